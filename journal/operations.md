@@ -43,7 +43,7 @@ waits for the loads that it has begun. Then Ratis transfers the lead, so a follo
 That follower's votes pass the same gate as any others.
 
 This can't live in a shutdown hook. There the JVM exits with 143 whatever happens, and closes the log's handlers meanwhile.
-Halting with 0 from the hook would cut off a profiler's own hook. So servers take the signal itself (`Signals`).
+Halting with 0 from the hook would cut off a profiler's own hook. So servers take the signal itself ([signals.md](signals.md)).
 
 ## A leader that can't do its job
 

@@ -2,11 +2,12 @@ package dev.permacode.cli.support;
 
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.SystemScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,73 +22,61 @@ public final class Exit {
   public static final int UNSETTLED = 3;
 
   /** How long an interrupted command gets to clean up. */
-  private static final int CLEAN_UP_SECONDS = 30;
+  private static final Duration TO_CLEAN_UP = Duration.ofSeconds(30);
 
   private final CompletableFuture<Boolean> toldToStop = new CompletableFuture<>();
-  private boolean signalled;
   private @Nullable String unsettled;
 
-  /** Runs the command and ends the process. SIGINT and SIGTERM interrupt the command's thread. */
+  /** Runs the command and ends the process. A signal to stop interrupts the command's thread. */
   public void after(IntSupplier command) {
     Thread main = Thread.currentThread();
-    CompletableFuture<Integer> status = new CompletableFuture<>();
-    try {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> onShutdown(main, status), "shutdown"));
-    } catch (IllegalStateException signalledAlready) {
-      return;
-    }
-    run(command, status);
-  }
-
-  private void run(IntSupplier command, CompletableFuture<Integer> status) {
-    try {
-      status.complete(command.getAsInt());
-    } catch (RuntimeException | Error e) {
-      status.complete(report(e));
-    }
-    System.exit(status.join());
-  }
-
-  private void onShutdown(Thread main, CompletableFuture<Integer> status) {
-    if (status.isDone()) {
-      return;
-    }
-    synchronized (this) {
-      signalled = true;
-    }
-    main.interrupt();
-    int code =
-        status.orTimeout(CLEAN_UP_SECONDS, TimeUnit.SECONDS).exceptionally(this::report).join();
-    Runtime.getRuntime().halt(code);
+    run(command, main::interrupt, () -> report(new InterruptedException()));
   }
 
   /**
    * For a server, whose normal end is a signal. That only ends {@link #awaitSignal}: an interrupt
-   * would break a start that is under way, and the JVM's shutdown would stop the log.
+   * would break a start that is under way.
    */
   public void afterServer(IntSupplier command) {
+    run(command, () -> toldToStop.complete(true), Exit::abandonServer);
+  }
+
+  private void run(IntSupplier command, Runnable stop, IntSupplier ifStuck) {
     Signals.onStop(
         () -> {
-          if (toldToStop.complete(true)) {
-            CompletableFuture.delayedExecutor(CLEAN_UP_SECONDS, TimeUnit.SECONDS)
-                .execute(Exit::abandon);
-          }
+          stop.run();
+          new SystemScheduler().sleep(TO_CLEAN_UP);
+          Runtime.getRuntime().halt(ifStuck.getAsInt());
         });
-    run(command, new CompletableFuture<>());
+    try {
+      System.exit(command.getAsInt());
+    } catch (RuntimeException | Error e) {
+      System.exit(report(e));
+    } finally {
+      // Only if even the report failed. The JVM's own status would be 1, whatever has committed.
+      Runtime.getRuntime().halt(failedStatus());
+    }
+  }
+
+  private synchronized int failedStatus() {
+    return unsettled == null ? FAILED : UNSETTLED;
   }
 
   public void awaitSignal() {
     toldToStop.join();
   }
 
-  private static void abandon() {
+  private static int abandonServer() {
     System.err.println("permacode: It did not stop in time. Check whether its disk hangs.");
-    Runtime.getRuntime().halt(FAILED);
+    return FAILED;
   }
 
-  /** Call it before asking for a commit. It refuses once the process has been told to stop. */
+  /**
+   * Call it before asking for a commit. It refuses once the process has been told to stop: Ctrl-C
+   * also ends whatever feeds a pipe, and what has been read by then looks like a whole input.
+   */
   public synchronized void loadMayCommit(String id) throws InterruptedException {
-    if (signalled) {
+    if (Signals.askedToStop()) {
       throw new InterruptedException();
     }
     unsettled = "The load may have committed. Run it again with --id " + id + " to settle it.";
@@ -108,12 +97,9 @@ public final class Exit {
     if (unsettled == null && failure instanceof StandardOutputException e && e.readerLeft()) {
       return FAILED;
     }
-    String cause = signalled ? "Interrupted." : describe(failure);
+    String cause = Signals.askedToStop() ? "Interrupted." : describe(failure);
     System.err.println("permacode: " + cause + (unsettled == null ? "" : " " + unsettled));
-    if (unsettled != null) {
-      return UNSETTLED;
-    }
-    return failure instanceof UsageException ? WRONG_USAGE : FAILED;
+    return unsettled == null && failure instanceof UsageException ? WRONG_USAGE : failedStatus();
   }
 
   private static String describe(Throwable failure) {

@@ -15,6 +15,21 @@ commit, nobody has written any.
 sees the other. The claim's file stays locked while its run lives, so the claim of a run that was killed before it wrote anything can be
 taken over. Without that, a killed load with a random id would block its own retry. These were reasoned, not timed.
 
+## What a killed command leaves
+
+`load`, `encode`, `decode`, `export` and `bitmap` were sent SIGKILL at random moments and run again, on 2 million Parquet rows.
+
+| Left after the rerun | How often | Cure |
+|---|---|---|
+| The copy of standard input | 13 of 18 kills of commands that read it | It loses its name before it is written, and is read through `/proc/self/fd` |
+| A claim that was still being written | 5 of 138 kills | A run that ends well removes those that it saw at its start, unless they are locked |
+| A manifest that was still being written | Never seen; found by reading | Its draft is named after the run, and goes with the run's claim |
+
+With these cures, 203 kills left nothing. Readers could have shared one open channel to the copy instead, but interrupting one of them would
+close it for all. That was not built.
+
+## Flushing, and folders inside inputs
+
 Outputs are not flushed unless `--sync` is given. They can be made again from the load's id, and the manifest's sizes show a file that a
 power failure cut short.
 

@@ -1,14 +1,17 @@
 package dev.permacode.cli;
 
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +108,29 @@ final class OutputTest extends Workbench {
 
     assertThat(manifestsIn("out")).hasSize(1);
     assertThat(run("decode", "out", "--out", "-").succeeded().out()).isEqualTo("c\n");
+  }
+
+  @Test
+  void aRerunClearsWhatKilledRunsLeftAndSparesALiveOne() throws Exception {
+    List<String> part = List.of("in", "--id", "hour", "--part", "0/2", "--out", "out");
+    try (Cli.Running killed = start("load", part)) {
+      awaitBegun("hour");
+      killed.signal("KILL").await();
+    }
+    String stem = "out/" + filesIn("out").getFirst().replace(".claim", "");
+    // What it would have left later, and another run earlier.
+    write(stem + "-0.tmp", "1\n");
+    write(stem + "-manifest.tmp", "{");
+    write("out/.permacode-" + UUID.randomUUID() + ".tmp", "{");
+    String live = ".permacode-" + UUID.randomUUID() + ".tmp";
+
+    try (FileChannel held = FileChannel.open(folder.resolve(write("out/" + live, "")), WRITE);
+        var _ = held.lock();
+        Cli.Running other = start("load", "other", "--id", "hour", "--part", "1/2")) {
+      run("load", part).succeeded();
+      other.await().succeeded();
+    }
+    assertThat(filesIn("out")).containsExactly(live, manifestsIn("out").getFirst(), "a.txt");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.permacode.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.cli.harness.Model;
@@ -7,6 +8,7 @@ import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Cli.Running;
 import dev.permacode.testkit.TestCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,10 +111,24 @@ final class PartsTest extends Workbench {
     run("decode", "out", "--out", "values").succeeded();
   }
 
+  /** Writes far more than a pipe holds, so the command is copying its input when this returns. */
+  private static void awaitReading(Running command) throws IOException {
+    command.process().getOutputStream().write("id\n".repeat(1 << 20).getBytes(UTF_8));
+  }
+
+  @Test
+  void aKilledLoadLeavesNoCopyOfStandardInput() throws Exception {
+    try (Running load = start("load", "-", "--spill-dir", "spill")) {
+      awaitReading(load);
+      load.signal("KILL").await();
+    }
+    assertThat(folder.resolve("spill")).isEmptyDirectory();
+  }
+
   @Test
   void anInterruptWhileReadingIsStatus1() throws Exception {
     try (Running load = start("load", "-", "--spill-dir", "spill", "--out", "out")) {
-      Cli.waitUntil(() -> !filesIn("spill").isEmpty());
+      awaitReading(load);
       load.signal("TERM").await().failed(1, "Interrupted");
     }
     assertThat(filesIn("spill")).isEmpty();

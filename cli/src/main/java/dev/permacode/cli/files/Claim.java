@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 record Claim(Job job, String run, List<String> files, List<CodeColumn> codeColumns) {
   private static final String PREFIX = ".permacode-";
   private static final String SUFFIX = ".claim";
+  private static final String DRAFT = ".tmp";
+
+  /** A run is named by a UUID. */
+  private static final String ANY_RUN = "????????-????-????-????-????????????";
 
   /** Reads all claims but the caller's own: opening that one again would drop its lock. */
   static List<Claim> allIn(Path folder, @Nullable Claim own) throws IOException {
@@ -44,9 +48,18 @@ record Claim(Job job, String run, List<String> files, List<CodeColumn> codeColum
     return claims;
   }
 
+  /** The claims that are still being written, or whose runs were killed at that. */
+  static List<Path> unstakedIn(Path folder) throws IOException {
+    List<Path> drafts = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, PREFIX + ANY_RUN + DRAFT)) {
+      files.forEach(drafts::add);
+    }
+    return drafts;
+  }
+
   /** Makes the claim known, already locked. Closing the result lets go of the lock. */
   Closeable stake(Path folder) throws IOException {
-    Path draft = folder.resolve(PREFIX + run + ".tmp");
+    Path draft = folder.resolve(PREFIX + run + DRAFT);
     FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
     try {
       channel.lock();
@@ -61,7 +74,11 @@ record Claim(Job job, String run, List<String> files, List<CodeColumn> codeColum
   }
 
   boolean isRunning(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(fileIn(folder), READ)) {
+    return isLocked(fileIn(folder));
+  }
+
+  static boolean isLocked(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, READ)) {
       return channel.tryLock(0, Long.MAX_VALUE, true) == null;
     } catch (NoSuchFileException finished) {
       return false;
@@ -70,10 +87,15 @@ record Claim(Job job, String run, List<String> files, List<CodeColumn> codeColum
 
   /** Where a file is written before it takes its name. */
   Path draftOf(Path folder, int index) {
-    return folder.resolve(files.get(index)).resolveSibling(PREFIX + run + "-" + index + ".tmp");
+    return folder.resolve(files.get(index)).resolveSibling(PREFIX + run + "-" + index + DRAFT);
+  }
+
+  Path draftOfManifest(Path folder) {
+    return folder.resolve(PREFIX + run + "-manifest" + DRAFT);
   }
 
   void deleteDrafts(Path folder) throws IOException {
+    Files.deleteIfExists(draftOfManifest(folder));
     for (int index = 0; index < files.size(); index++) {
       if (Files.exists(draftOf(folder, index))) {
         Files.deleteIfExists(draftOf(folder, index));

@@ -12,7 +12,6 @@ import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -21,7 +20,9 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -45,7 +46,7 @@ public final class Inputs implements AutoCloseable {
   private final List<Path> folders = new ArrayList<>();
   private final @Nullable String format;
   private boolean formatUsed;
-  private @Nullable Path copyOfStandardInput;
+  private @Nullable NamelessFile copyOfStandardInput;
 
   private Inputs(@Nullable String format) {
     this.format = format;
@@ -165,21 +166,15 @@ public final class Inputs implements AutoCloseable {
     String name = stem + "." + Objects.requireNonNullElse(format, "txt");
     formatUsed = true;
     try {
-      copyOfStandardInput = Files.createTempFile(scratch, "permacode-stdin-", ".tmp");
+      copyOfStandardInput = NamelessFile.createIn(scratch);
       // On another thread, because a read from a pipe can't be interrupted.
-      Parallel.forEach(
-          List.of(copyOfStandardInput),
-          copy -> {
-            try (OutputStream out = Files.newOutputStream(copy)) {
-              System.in.transferTo(out);
-            }
-          });
+      Parallel.forEach(List.of(copyOfStandardInput.out()), System.in::transferTo);
     } catch (IOException e) {
       throw PermacodeException.invalid(
           "Standard input can't be copied to %s: %s. Choose another folder with --spill-dir."
               .formatted(scratch, FileErrors.reason(e)));
     }
-    files.add(new InputFile(name, new Source(copyOfStandardInput, name)));
+    files.add(new InputFile(name, new Source(copyOfStandardInput.path(), name)));
   }
 
   /** Whether standard input starts like a table, JSON or binary data, and not a list of values. */
@@ -187,7 +182,7 @@ public final class Inputs implements AutoCloseable {
     if (copyOfStandardInput == null) {
       return false;
     }
-    try (InputStream in = Files.newInputStream(copyOfStandardInput)) {
+    try (InputStream in = Files.newInputStream(copyOfStandardInput.path())) {
       return STRUCTURED.matcher(new String(in.readNBytes(4096), ISO_8859_1)).lookingAt();
     }
   }
@@ -199,6 +194,18 @@ public final class Inputs implements AutoCloseable {
   /** Gives the outputs other names than the inputs'. */
   public void renameOutputs(UnaryOperator<String> rename) {
     files.replaceAll(file -> new InputFile(rename.apply(file.name()), file.source()));
+  }
+
+  /** Each file's real path, by the path that it is read through. Standard input has none. */
+  Map<Path, Path> realPaths() throws IOException {
+    Map<Path, Path> real = new LinkedHashMap<>();
+    for (InputFile file : files) {
+      Path path = file.source().path();
+      if (copyOfStandardInput == null || !path.equals(copyOfStandardInput.path())) {
+        real.put(path, path.toRealPath());
+      }
+    }
+    return real;
   }
 
   /** The real paths of every folder that was searched. */
@@ -230,7 +237,7 @@ public final class Inputs implements AutoCloseable {
   @Override
   public void close() throws IOException {
     if (copyOfStandardInput != null) {
-      Files.deleteIfExists(copyOfStandardInput);
+      copyOfStandardInput.close();
     }
   }
 }

@@ -39,9 +39,9 @@ record Manifest(Job job, long version, Map<String, Long> files, List<CodeColumn>
     return folder.resolve(PREFIX + job.key() + SUFFIX);
   }
 
-  Path writeTo(Path folder) throws IOException {
+  Path writeTo(Path folder, Path draft) throws IOException {
     Path file = fileOf(job, folder);
-    Folders.replace(file, Json.stored(this));
+    Folders.replace(file, Json.stored(this), draft);
     return file;
   }
 }

@@ -47,6 +47,10 @@ public final class OutputFolder implements Output {
 
   private final Set<CodeColumn> earlierColumns = new LinkedHashSet<>();
   private final List<Claim> earlierRuns = new ArrayList<>();
+
+  /** Found at the start and judged at the end, since a new one is without its lock for a moment. */
+  private final List<Path> unstakedClaims;
+
   private boolean halfPublished;
 
   private OutputFolder(Path folder, Claim claim, boolean sync) throws IOException {
@@ -54,6 +58,7 @@ public final class OutputFolder implements Output {
     this.sync = sync;
     this.claim = claim;
     names = Set.copyOf(claim.files());
+    unstakedClaims = Claim.unstakedIn(this.folder);
     lock = claim.stake(this.folder);
   }
 
@@ -98,10 +103,7 @@ public final class OutputFolder implements Output {
   /** Refuses inputs whose outputs would fall on each other, on an input, or among the inputs. */
   public static void checkApart(Path folder, Inputs inputs) throws IOException {
     checkOutside(folder, inputs);
-    Set<Path> sources = new HashSet<>();
-    for (InputFile file : inputs.files()) {
-      sources.add(file.source().path().toRealPath());
-    }
+    Set<Path> sources = Set.copyOf(inputs.realPaths().values());
     Map<String, InputFile> byName = new HashMap<>();
     for (InputFile file : inputs.files()) {
       String source = file.source().name();
@@ -200,13 +202,22 @@ public final class OutputFolder implements Output {
       }
       writeManifest(version);
       halfPublished = false;
-      for (Claim earlier : earlierRuns) {
-        if (!earlier.isRunning(folder)) {
-          earlier.withdraw(folder);
-        }
-      }
+      clearAfterKilledRuns();
     } catch (IOException e) {
       throw unwritable(folder, e);
+    }
+  }
+
+  private void clearAfterKilledRuns() throws IOException {
+    for (Claim earlier : earlierRuns) {
+      if (!earlier.isRunning(folder)) {
+        earlier.withdraw(folder);
+      }
+    }
+    for (Path draft : unstakedClaims) {
+      if (!Claim.isLocked(draft)) {
+        Files.deleteIfExists(draft);
+      }
     }
   }
 
@@ -269,7 +280,8 @@ public final class OutputFolder implements Output {
             .map(column -> column.writtenBy(claim.job(), version))
             .distinct()
             .toList();
-    syncIfAsked(new Manifest(claim.job(), version, sizes, codeColumns).writeTo(folder));
+    Manifest manifest = new Manifest(claim.job(), version, sizes, codeColumns);
+    syncIfAsked(manifest.writeTo(folder, claim.draftOfManifest(folder)));
     syncIfAsked(folder);
   }
 

@@ -30,7 +30,7 @@ public final class Provenance {
   /** By each listed file's real path. */
   private final Map<Path, Listing> listings = new HashMap<>();
 
-  private final Map<Path, Path> realPaths = new HashMap<>();
+  private final Map<Path, Path> realPaths;
 
   private record Listing(Path folder, Job job, long version, List<CodeColumn> codeColumns) {
     /** Of a column, or with null of a file that has no column names. */
@@ -56,13 +56,11 @@ public final class Provenance {
 
   /** Reads about every job in a folder that was searched, and any above that wrote an input. */
   public Provenance(Inputs inputs) throws IOException {
-    Set<Path> files = new HashSet<>();
+    realPaths = inputs.realPaths();
+    Set<Path> files = Set.copyOf(realPaths.values());
     Set<Path> searched = Set.copyOf(inputs.folders());
     Set<Path> folders = new LinkedHashSet<>(inputs.folders());
-    for (InputFile file : inputs.files()) {
-      Path real = file.source().path().toRealPath();
-      files.add(real);
-      realPaths.put(file.source().path(), real);
+    for (Path real : realPaths.values()) {
       for (Path above = real.getParent(); above != null; above = above.getParent()) {
         folders.add(above);
       }

@@ -38,7 +38,11 @@ public final class Folders {
 
   /** Writes a line so that readers see the old file or the new, and never a part. */
   public static void replace(Path file, String line) throws IOException {
-    Path draft = file.resolveSibling("." + UUID.randomUUID() + ".tmp");
+    replace(file, line, file.resolveSibling("." + UUID.randomUUID() + ".tmp"));
+  }
+
+  /** The same, for a caller that must be able to find the draft if this process is killed. */
+  public static void replace(Path file, String line, Path draft) throws IOException {
     try {
       Files.writeString(draft, line + "\n", CREATE_NEW, WRITE);
       Files.move(draft, file, ATOMIC_MOVE);

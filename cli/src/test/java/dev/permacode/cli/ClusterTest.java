@@ -84,6 +84,24 @@ final class ClusterTest extends Workbench {
   }
 
   @Test
+  void startReplacesNothingInAFolderOfOtherFiles() throws Exception {
+    try (TestCluster cluster = new TestCluster()) {
+      Path notes = Files.writeString(cluster.folder().resolve("notes.txt"), "mine");
+      Path address = Files.writeString(cluster.folder().resolve("address"), "production:7400");
+      cluster.start("--nodes", 1).failed(1, "address would be replaced", "another --dir");
+      assertThat(address).hasContent("production:7400");
+
+      Files.delete(address);
+      cluster.start("--nodes", 1, "--node-memory", "256m").succeeded();
+      cluster.stop().succeeded();
+      Files.delete(cluster.folder().resolve("cluster.json"));
+      cluster.start("--nodes", 1, "--node-memory", "256m").succeeded();
+      cluster.stop().succeeded();
+      assertThat(notes).hasContent("mine");
+    }
+  }
+
+  @Test
   void aNodeThatCannotStartIsReportedWithItsCause() throws Exception {
     try (TestCluster cluster = new TestCluster();
         ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

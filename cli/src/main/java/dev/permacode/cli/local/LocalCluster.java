@@ -1,5 +1,6 @@
 package dev.permacode.cli.local;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -32,10 +33,12 @@ public final class LocalCluster {
 
   private final Path folder;
   private final Path settingsFile;
+  private final Path addressFile;
 
   public LocalCluster(Path folder) throws IOException {
     this.folder = Folders.real(folder);
     settingsFile = this.folder.resolve("cluster.json");
+    addressFile = this.folder.resolve("address");
   }
 
   boolean exists() {
@@ -44,6 +47,7 @@ public final class LocalCluster {
 
   /** Starts the nodes that are down, and returns without waiting for them. */
   public Startup start(Wishes wishes) throws IOException, InterruptedException {
+    checkAddressFile();
     Files.createDirectories(folder);
     try (FileChannel _ = lock()) {
       Settings before = exists() ? settings() : Settings.NONE;
@@ -64,12 +68,23 @@ public final class LocalCluster {
         Folders.sync(settingsFile);
         Folders.sync(folder);
       }
-      Folders.replace(folder.resolve("address"), settings.seedList());
+      Folders.replace(addressFile, settings.seedList());
       List<Launch> launches = new ArrayList<>();
       for (LocalNode node : down) {
         launches.add(node.launch(settings.arguments(node.index())));
       }
       return new Startup(this, settings, launches);
+    }
+  }
+
+  /** The folder may hold other things, and one of them might have this name. */
+  private void checkAddressFile() throws IOException {
+    if (Files.exists(addressFile)
+        && !exists()
+        && !Files.readString(addressFile, ISO_8859_1).startsWith(Ports.HOST + ":")) {
+      throw PermacodeException.invalid(
+          "%s would be replaced, and is not a local cluster's. Move it away, or use another --dir."
+              .formatted(addressFile));
     }
   }
 

@@ -11,6 +11,7 @@ import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.net.NettyTransport;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A client of one cluster. It is thread-safe, and meant to be kept. Every failure is a {@link
@@ -32,6 +34,7 @@ public final class Permacode implements AutoCloseable {
 
   private final Connection connection;
   private final Runnable disconnect;
+  private final AtomicLong cluster = new AtomicLong(Envelope.ANY_CLUSTER);
 
   private Permacode(
       Scheduler scheduler,
@@ -109,6 +112,12 @@ public final class Permacode implements AutoCloseable {
   }
 
   private Dictionary open(Topology topology) {
+    // Until the first answer any cluster may be asked, so calls made together can reach two.
+    long first = cluster.compareAndExchange(Envelope.ANY_CLUSTER, topology.cluster());
+    if (first != Envelope.ANY_CLUSTER && first != topology.cluster()) {
+      throw PermacodeException.unavailable(
+          "Another cluster has answered at these addresses. Check them, and restart this program.");
+    }
     connection.catalog().pin(topology.cluster());
     return new Dictionary(new Atlas(connection, topology));
   }

@@ -107,7 +107,7 @@ class CredentialFolderTest {
     String edited = "\uFEFF# Ann's\n" + Files.readString(folder.file("read")).strip().indent(2);
     Credential same = Credential.fromBytes(edited.replace("\n", "\r\n").getBytes(UTF_8));
     assertThat(same.certificate()).isEqualTo(read("read").certificate());
-    assertThat(same.keyPem()).isEqualTo(read("read").keyPem());
+    assertThat(same.key()).isEqualTo(read("read").key());
   }
 
   @Test

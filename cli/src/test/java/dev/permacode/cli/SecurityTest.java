@@ -10,6 +10,7 @@ import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.security.Credential;
+import dev.permacode.core.security.Pem;
 import dev.permacode.core.security.Role;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Page;
@@ -205,9 +206,8 @@ class SecurityTest {
           .doesNotContain("private-", Long.toString(seed), "PRIVATE KEY")
           .doesNotContainIgnoringCase(Long.toHexString(seed));
       for (String name : List.of("admin", "node")) {
-        byte[] key = Credential.read(credential(cluster, name)).keyPem();
-        assertThat(said.toString())
-            .doesNotContain(new String(key, US_ASCII).lines().toArray(String[]::new));
+        String key = Pem.KEY.write(Credential.read(credential(cluster, name)).key().getEncoded());
+        assertThat(said.toString()).doesNotContain(key.lines().toArray(String[]::new));
       }
     }
   }

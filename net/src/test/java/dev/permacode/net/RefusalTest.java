@@ -8,6 +8,7 @@ import dev.permacode.authority.Authority;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.security.Credential;
+import dev.permacode.core.security.Pem;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import java.io.IOException;
@@ -94,7 +95,7 @@ class RefusalTest {
   }
 
   @Test
-  void callersWithoutAGoodCredentialAreToldWhy() {
+  void callersWithoutAGoodCredentialAreToldWhy() throws Exception {
     Credential leaked = authority.issue(Role.NODE);
     Credential stranger = Authority.create().issue(Role.NODE);
     Address at = listen(with(node, withdrawal(leaked)));
@@ -104,7 +105,8 @@ class RefusalTest {
       assertDenied(as(leaked).call(at, request), "has been withdrawn");
       assertDenied(as(expiringIn(-5, Role.READ)).call(at, request), "expired at");
     }
-    assertDenied(as(with(stranger, node.authoritiesPem())).call(at, HELLO), "does not accept");
+    String trusted = Pem.CERTIFICATE.write(node.authorities().get(0).getEncoded());
+    assertDenied(as(with(stranger, trusted.getBytes(US_ASCII))).call(at, HELLO), "does not accept");
     assertThat(served).isEmpty();
   }
 

@@ -8,6 +8,7 @@ import dev.permacode.authority.Authority;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.security.Credential;
+import dev.permacode.core.security.Pem;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import java.io.IOException;
@@ -150,7 +151,9 @@ class WebServerTest {
     SSLContext nameless = SSLContext.getInstance("TLS");
     nameless.init(null, new TrustManager[] {node.trustManager()}, null);
     Credential stranger =
-        with(Authority.create().issue(Role.ADMIN), new String(node.authoritiesPem(), UTF_8));
+        with(
+            Authority.create().issue(Role.ADMIN),
+            Pem.CERTIFICATE.write(node.authorities().get(0).getEncoded()));
     Credential expired =
         authority.issue("old", Role.ADMIN, List.of(), Instant.now().minusSeconds(60));
     try (WebServer server = start(PortSecurity.tls(node))) {

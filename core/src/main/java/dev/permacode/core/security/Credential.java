@@ -20,7 +20,6 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -123,24 +122,8 @@ public final class Credential {
     return List.copyOf(certificates.subList(1, certificates.size()));
   }
 
-  /** The key alone. It is secret. */
-  public byte[] keyPem() {
-    return blocks(Pem.KEY, 0, 1);
-  }
-
   public byte[] certificatePem() {
-    return blocks(Pem.CERTIFICATE, 0, 1);
-  }
-
-  public byte[] authoritiesPem() {
-    return blocks(Pem.CERTIFICATE, 1, certificates.size());
-  }
-
-  private byte[] blocks(Pem kind, int from, int to) {
-    return kind.read(pem).subList(from, to).stream()
-        .map(kind::write)
-        .collect(Collectors.joining())
-        .getBytes(ISO_8859_1);
+    return Pem.CERTIFICATE.write(Pem.CERTIFICATE.read(pem).get(0)).getBytes(ISO_8859_1);
   }
 
   /**

@@ -21,7 +21,7 @@ taken over. Without that, a killed load with a random id would block its own ret
 
 | Left after the rerun | How often | Cure |
 |---|---|---|
-| The copy of standard input | 13 of 18 kills of commands that read it | It loses its name before it is written, and is read through `/proc/self/fd` |
+| The copy of standard input | 13 of 24 kills of commands that read it | It loses its name before it is written, and is read through `/proc/self/fd` |
 | A claim that was still being written | 5 of 138 kills | A run that ends well removes those that it saw at its start, unless they are locked |
 | A manifest that was still being written | Never seen; found by reading | Its draft is named after the run, and goes with the run's claim |
 

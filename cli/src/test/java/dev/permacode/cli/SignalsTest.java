@@ -1,5 +1,6 @@
 package dev.permacode.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.cli.harness.Model;
@@ -52,6 +53,20 @@ final class SignalsTest extends Workbench {
           .contains("Handing over")
           .doesNotContain("permacode: ");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"load", "encode"})
+  void inputThatEndsWithASignalIsNotTakenAsWhole(String command) throws Exception {
+    run("load", write("known.txt", "id\n")).succeeded();
+    try (Running cut = onceJava(start(command, "-", "--out", "out"))) {
+      // More than a pipe holds, so the command is reading by the end of this.
+      cut.process().getOutputStream().write("id\n".repeat(30_000).getBytes(UTF_8));
+      cut.process().toHandle().destroy();
+      cut.feed("").await().failed(1, "Interrupted");
+    }
+    assertThat(filesIn("out")).isEmpty();
+    assertThat(committedLoads()).hasSize(1);
   }
 
   @Test

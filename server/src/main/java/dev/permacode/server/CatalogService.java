@@ -89,7 +89,7 @@ final class CatalogService implements AutoCloseable {
     } else if (!ours) {
       throw new PermacodeException(
           Kind.WRONG_NODE,
-          "The catalog at %s belongs to another cluster. Check the addresses, and that the voters have their own folders."
+          "The catalog at %s belongs to another cluster. If the cluster was made anew, restart this client or gateway. Otherwise check the addresses, and that the voters have their own folders."
               .formatted(options.address()));
     }
     return lead(office.get(), request);

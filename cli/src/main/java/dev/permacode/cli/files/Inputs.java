@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Comparator.comparingLong;
 
 import dev.permacode.cli.support.Parallel;
+import dev.permacode.cli.support.Signals;
 import dev.permacode.cli.support.UsageException;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
@@ -174,6 +175,8 @@ public final class Inputs implements AutoCloseable {
           "Standard input can't be copied to %s: %s. Choose another folder with --spill-dir."
               .formatted(scratch, FileErrors.reason(e)));
     }
+    // Ctrl-C also ends whatever feeds the pipe, and the cut input looks whole.
+    Signals.refuseIfAskedToStop();
     files.add(new InputFile(name, new Source(copyOfStandardInput.path(), name)));
   }
 

@@ -71,14 +71,9 @@ public final class Exit {
     return FAILED;
   }
 
-  /**
-   * Call it before asking for a commit. It refuses once the process has been told to stop: Ctrl-C
-   * also ends whatever feeds a pipe, and what has been read by then looks like a whole input.
-   */
+  /** Call it before asking for a commit. It refuses once the process has been told to stop. */
   public synchronized void loadMayCommit(String id) throws InterruptedException {
-    if (Signals.askedToStop()) {
-      throw new InterruptedException();
-    }
+    Signals.refuseIfAskedToStop();
     unsettled = "The load may have committed. Run it again with --id " + id + " to settle it.";
   }
 

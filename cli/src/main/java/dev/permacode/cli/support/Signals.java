@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  * The signals that ask for a stop. The launcher blocks them, so one that has come stays pending,
  * and every thread can see it from that moment.
  */
-final class Signals {
+public final class Signals {
   private static final int SIGHUP = 1;
   private static final int SIGINT = 2;
   private static final int SIGTERM = 15;
@@ -44,6 +44,12 @@ final class Signals {
           && (Libc.PENDING.get(JAVA_LONG, 0) & STOPS) != 0;
     } catch (Throwable e) {
       throw new IllegalStateException(e);
+    }
+  }
+
+  public static void refuseIfAskedToStop() throws InterruptedException {
+    if (askedToStop()) {
+      throw new InterruptedException();
     }
   }
 

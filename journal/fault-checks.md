@@ -192,6 +192,57 @@ sent, but the check wants a sentence and no trace. No earlier run had met this. 
 | `-Xrs`, or starting the JVM with the signals ignored | It then refuses our own handlers, so an interrupted load could not withdraw |
 | A launcher that waits beside the JVM, and holds a signal until `main` has begun | The process id would be a shell's, and SIGKILL or SIGSTOP would miss the JVM |
 
+## 72 nodes, hung disks, clocks and writers that lose power
+
+All at 93d5aea, on virtual machines, for 22 core-hours. One cluster had 72 nodes on 12 machines of 2 cores, each machine a rack, with relays
+and the grid at their defaults; the nodes' counts of requests show that both were used. The other had 3 nodes on 3 machines. Both had
+`--abandon-after 5`. No code was wrong and no commit lost, but **a writer's power loss leaves an output folder that no command will use** (below).
+
+Beside `bin/faults record` ran Python clients that share no code with the product, and are not kept: loads in parts, from Parquet to Parquet
+with `--sync`; rival loads of up to 400,000 rows from standard input, as text, CSV and Parquet, some of them killed; and
+latest and pinned reads. Every row's code and every read was compared with the export, and each version with its load's strings.
+
+| Run | Faults of machines | `record`: faults of writers, confirmed loads, reads | Python: versions, rows, reads |
+|---|---|---|---|
+| 72 nodes, 32 writers a load, seed 9301, 440 s | 5 power losses of nodes (2 of all, 1 with a wipe), 5 of writers, 6 partitions (3 one way), 2 pauses, 2 full disks (1 a writer's), a lossy link | 62; 3,531; 24,428 | 390; 50 million; 446 |
+| 72 nodes, 200 writers a load, `--repair-after 10`, seed 9302, 270 s | 3 hung disks (2 the leader's), 3 clock steps, 2 power losses (1 of all), a one-way partition, a full disk | 23; 1,221; 12,690 | 54; 11 million; 98 |
+| 3 nodes, seed 9301, 440 s | 6 hung disks (3 the leader's, 1 of all), 4 clock steps, 2 full disks (1 of all), 3 power losses of the writer | 67; 7,779; 39,161 | 250; 30 million; 160 |
+| 3 nodes, seed 9302, 270 s | 3 full disks (1 of all), 3 disks at 10 operations a second, the leader's disk hung | 32; 3,856; 22,756 | 136; 15 million; 89 |
+
+Of the Python clients' versions, 40 had 32 parts and 7 had 200. A hung disk is `fsfreeze` for 18 or 20 s. The clock steps were an hour or a
+day, either way, and each was undone by another.
+
+| Claim | Seen |
+|---|---|
+| One machine's fault costs only time | `record` went at most 6 s without a commit. A leader with a hung disk gave up its lead, and reads went on with all three disks hung. |
+| Every node loses power | Commits resumed 9 and 15 s after the loss, and after 25 s when a partition cut into the restart. |
+| Faults during a first start | Power was cut with 14 of 72 nodes joined, the network with 53, and each machine's nodes were killed at its first join. Each time 72 nodes came up, once each, and a load decoded and verified. So too with power losses before any join. |
+| `--sync` keeps files | All 1,371 outputs confirmed shortly before a power loss were whole, and in their manifests. None of the 69 without `--sync` was both. |
+| An aborted load's files are removed | Five machines' disks were hung so that a load could not commit, and its writer lost power. Its 54 pack files were gone, and not held open, once it was aborted; those of a machine that was off went after it started. |
+
+The Python checker caught each planted error in the two runs that had them: two swapped codes, a stale "latest", a wrong read, a missing output,
+a refused load that committed, and outputs without `--sync` passed off as synced.
+
+**The violation.** Claims and manifests are renamed into place before they are synced, and one that can't be read stops every command in its
+folder with `is damaged. Restore it or remove it.` After a power loss they were empty:
+
+| The writer lost power | Empty | Then |
+|---|---|---|
+| During a load, with or without `--sync` | its claim | The same `--id` exits with 1, as does every other part that shares the folder. The load's other writers wait in vain. |
+| Just after exit 0 with `--sync` | its claim, whose removal was not synced | The files are whole, but `decode` refuses the folder. |
+| Just after exit 0 without `--sync` | its manifest | The load can't be run again to remake its files. |
+
+Removing the empty claims let the loads go on.
+
+Killed writers also left their copies of standard input behind, which [has been cured since](output-folders.md#what-a-killed-command-leaves).
+And three loads with `--timeout 2` said `No replica of shard N can answer` and named one node, when only one machine had a fault.
+
+Three guesses were wrong:
+
+- Whole files seemed to be all that `--sync` had to show, and the checker looked only at them. The reruns found the claims.
+- A disk that was filled did not stay full, even with a loop that kept filling it. Large loads were refused, and small ones still committed.
+- Faults at fixed times after a mass start all missed the joins, which take about a second. Later ones waited for the first join in a log.
+
 ## Planted bugs
 
 Each was one edit to the product, run against `three-a` alone unless another trial is named.
@@ -221,15 +272,16 @@ because of that miss.
 
 - A disk that loses its own cache. The machines' power loss keeps direct writes, synced or not, and the simulator's disk stands in for
   them. `strace` of one load shows the right order: the direct blocks, the tail, `fdatasync`, the rename, and the folder's `fsync`.
-- A disk that hangs without failing, clock steps, and clusters of more than 9 nodes. Reads that go to only a third of the nodes
-  start at 48.
-- `bin/faults` loads at most 150,000 rows, from text files, into nodes of 256 MB. Parquet, bitmaps, counts, Spark, cold reads and larger
-  nodes have met faults only in the runs before the first release: with no cut links or full disks, and at most 8 million rows in a load.
+- Clusters of more than 72 nodes, or of more than 12 machines. Hung disks, clock steps and clusters of more than 9 nodes have met only the
+  runs above, without TLS; `bin/faults run` has none of them. No disk hung for over 26 s, and none hung for reads.
+- `bin/faults` loads at most 150,000 rows, from text files, into nodes of 256 MB. Bitmaps, counts, Spark and cold reads have met faults
+  only in the runs before the first release: with no cut links or full disks, and at most 8 million rows in a load. Parquet loads have met
+  those two with at most 800,000 rows.
 - Spark's `OUTCOME_UNKNOWN`, and a source that changes under a job. Only one of Spark's loads was refused.
-- Merges that are large enough to take turns, hundreds of writers, and faults during a mass start.
-- `--sync`, a writer's machine losing power, and loads from standard input. An interrupted thread in the library has only its own tests.
+- Merges that are large enough to take turns, and more than 200 writers.
+- `--sync` on a file system other than ext4, or for a command other than `load`. An interrupted thread in the library has only its own tests.
 - Nodes of different releases.
 - Roles, and credentials that expire or are withdrawn under load. The network between a caller and the gateway never fails.
 - Replacing every seed: `replace-nodes` keeps the first.
-- Whether an aborted load's files are removed: only that `status` no longer lists it.
+- The removal of an aborted load's files was watched once, in an empty dictionary. `bin/faults` sees only that `status` no longer lists it.
 - A seed fixes the choices of faults and strings, not the timing, so a failure may not repeat. Its record and logs are kept for that reason.

@@ -196,7 +196,7 @@ sent, but the check wants a sentence and no trace. No earlier run had met this. 
 
 All at 93d5aea, on virtual machines, for 22 core-hours. One cluster had 72 nodes on 12 machines of 2 cores, each machine a rack, with relays
 and the grid at their defaults; the nodes' counts of requests show that both were used. The other had 3 nodes on 3 machines. Both had
-`--abandon-after 5`. No code was wrong and no commit lost, but **a writer's power loss leaves an output folder that no command will use** (below).
+`--abandon-after 5`. No code was wrong and no commit lost, but **a writer's power loss left an output folder that no command would use** (below).
 
 Beside `bin/faults record` ran Python clients that share no code with the product, and are not kept: loads in parts, from Parquet to Parquet
 with `--sync`; rival loads of up to 400,000 rows from standard input, as text, CSV and Parquet, some of them killed; and
@@ -223,7 +223,7 @@ day, either way, and each was undone by another.
 The Python checker caught each planted error in the two runs that had them: two swapped codes, a stale "latest", a wrong read, a missing output,
 a refused load that committed, and outputs without `--sync` passed off as synced.
 
-**The violation.** Claims and manifests are renamed into place before they are synced, and one that can't be read stops every command in its
+**The violation.** Claims and manifests were renamed into place before they were synced, and one that can't be read stops every command in its
 folder with `is damaged. Restore it or remove it.` After a power loss they were empty:
 
 | The writer lost power | Empty | Then |
@@ -232,10 +232,10 @@ folder with `is damaged. Restore it or remove it.` After a power loss they were 
 | Just after exit 0 with `--sync` | its claim, whose removal was not synced | The files are whole, but `decode` refuses the folder. |
 | Just after exit 0 without `--sync` | its manifest | The load can't be run again to remake its files. |
 
-Removing the empty claims let the loads go on.
+Removing the empty claims let the loads go on. Both kinds of file are now [flushed first](output-folders.md#flushing-and-folders-inside-inputs).
 
 Killed writers also left their copies of standard input behind, which [has been cured since](output-folders.md#what-a-killed-command-leaves).
-And three loads with `--timeout 2` said `No replica of shard N can answer` and named one node, when only one machine had a fault.
+And three loads with `--timeout 2` said `No replica of shard N can answer` and named one node, when only one machine had a fault. It now says that none has answered.
 
 Three guesses were wrong:
 

@@ -33,5 +33,10 @@ close it for all. That was not built.
 Outputs are not flushed unless `--sync` is given. They can be made again from the load's id, and the manifest's sizes show a file that a
 power failure cut short.
 
+The wrong guess was that claims and manifests could go unflushed too. A real power loss left them empty, and an unreadable one stops every
+command in its folder ([fault-checks.md](fault-checks.md)). Each is now flushed before it takes its name, with or without `--sync`. Passing over
+an empty one would cost nothing, but a rerun could then not tell its own files, and a reader would take short files for another program's.
+Without `--sync` no folder is flushed, so this relies on a folder's renames reaching the disk in order, as they do with a journal.
+
 An `--out` inside an input folder is refused rather than skipped. Skipping would protect that run, but a later one with another `--out`
 would load the codes as strings, for ever.

@@ -299,8 +299,8 @@ final class Courier {
             + shard
             + " of '"
             + atlas.spec.name()
-            + "' can answer. "
+            + "' has answered. "
             + reasons
-            + (kind == Kind.UNAVAILABLE ? " Bring one of these nodes back." : ""));
+            + (kind == Kind.UNAVAILABLE ? " Bring a node back, or allow more time." : ""));
   }
 }

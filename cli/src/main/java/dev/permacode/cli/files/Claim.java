@@ -64,6 +64,8 @@ record Claim(Job job, String run, List<String> files, List<CodeColumn> codeColum
     try {
       channel.lock();
       Channels.newOutputStream(channel).write(Json.stored(this).getBytes(UTF_8));
+      // A claim that a power failure had emptied would stop every command in the folder.
+      channel.force(true);
       Files.move(draft, fileIn(folder), ATOMIC_MOVE);
       return channel;
     } catch (IOException e) {

@@ -39,9 +39,7 @@ record Manifest(Job job, long version, Map<String, Long> files, List<CodeColumn>
     return folder.resolve(PREFIX + job.key() + SUFFIX);
   }
 
-  Path writeTo(Path folder, Path draft) throws IOException {
-    Path file = fileOf(job, folder);
-    Folders.replace(file, Json.stored(this), draft);
-    return file;
+  void writeTo(Path folder, Path draft) throws IOException {
+    Folders.replace(fileOf(job, folder), Json.stored(this), draft);
   }
 }

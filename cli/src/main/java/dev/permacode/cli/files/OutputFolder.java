@@ -37,6 +37,10 @@ import java.util.stream.Stream;
  */
 public final class OutputFolder implements Output {
   private final Path folder;
+
+  /** The folder or, if this run made it, the nearest above that it did not make. */
+  private final Path existing;
+
   private final boolean sync;
   private final Claim claim;
   private final Set<String> names;
@@ -54,7 +58,9 @@ public final class OutputFolder implements Output {
   private boolean halfPublished;
 
   private OutputFolder(Path folder, Claim claim, boolean sync) throws IOException {
-    this.folder = Files.createDirectories(Folders.real(folder));
+    this.folder = Folders.real(folder);
+    existing = Folders.nearestExisting(this.folder);
+    Files.createDirectories(this.folder);
     this.sync = sync;
     this.claim = claim;
     names = Set.copyOf(claim.files());
@@ -203,6 +209,8 @@ public final class OutputFolder implements Output {
       writeManifest(version);
       halfPublished = false;
       clearAfterKilledRuns();
+      claim.withdraw(folder);
+      syncUpTo(folder, existing);
     } catch (IOException e) {
       throw unwritable(folder, e);
     }
@@ -249,10 +257,7 @@ public final class OutputFolder implements Output {
       // A rename as well, but one that fails if another program has taken the name since.
       Files.move(draft, folder.resolve(name));
     }
-    for (Path above = draft; !above.equals(folder); ) {
-      above = Folders.parentOf(above);
-      syncIfAsked(above);
-    }
+    syncUpTo(Folders.parentOf(draft), folder);
   }
 
   /** Whether a run of this job that started later, while this one was stalled, wrote the file. */
@@ -281,8 +286,15 @@ public final class OutputFolder implements Output {
             .distinct()
             .toList();
     Manifest manifest = new Manifest(claim.job(), version, sizes, codeColumns);
-    syncIfAsked(manifest.writeTo(folder, claim.draftOfManifest(folder)));
+    manifest.writeTo(folder, claim.draftOfManifest(folder));
     syncIfAsked(folder);
+  }
+
+  private void syncUpTo(Path lowest, Path highest) throws IOException {
+    syncIfAsked(lowest);
+    if (!lowest.equals(highest)) {
+      syncUpTo(Folders.parentOf(lowest), highest);
+    }
   }
 
   private void syncIfAsked(Path path) throws IOException {

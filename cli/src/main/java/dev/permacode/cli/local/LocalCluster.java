@@ -65,7 +65,6 @@ public final class LocalCluster {
       if (!settings.equals(before)) {
         Folders.replace(settingsFile, Json.stored(settings));
         // Without its ports the cluster could not be started again.
-        Folders.sync(settingsFile);
         Folders.sync(folder);
       }
       Folders.replace(addressFile, settings.seedList());

@@ -36,7 +36,10 @@ public final class Folders {
     return real(parentOf(absolute)).resolve(absolute.getFileName()).normalize();
   }
 
-  /** Writes a line so that readers see the old file or the new, and never a part. */
+  /**
+   * Writes a line so that readers see the old file or the new, and never a part, even after a power
+   * failure.
+   */
   public static void replace(Path file, String line) throws IOException {
     replace(file, line, file.resolveSibling("." + UUID.randomUUID() + ".tmp"));
   }
@@ -45,6 +48,7 @@ public final class Folders {
   public static void replace(Path file, String line, Path draft) throws IOException {
     try {
       Files.writeString(draft, line + "\n", CREATE_NEW, WRITE);
+      sync(draft);
       Files.move(draft, file, ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);

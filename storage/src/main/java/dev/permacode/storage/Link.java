@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param last the newest version whose strings it holds
  * @param adopted the codes of a staged slab; a merged one holds its own
  */
-record Link(Slab slab, long parentDigest, long digest, Head last, @Nullable Spans adopted) {
+record Link(Slab slab, long parentDigest, long digest, Head last, @Nullable Numbering adopted) {
   static Link merged(Slab slab) {
     SlabHeader.Merged origin = (SlabHeader.Merged) slab.header().origin();
     return new Link(slab, origin.parentDigest(), origin.digest(), origin.last(), null);
@@ -22,7 +22,7 @@ record Link(Slab slab, long parentDigest, long digest, Head last, @Nullable Span
     return new Link(slab, 0, 0, new Head(0, count, 0), Spans.skipping(new BitSet(), count, 1));
   }
 
-  Spans spans() {
+  Numbering numbering() {
     return adopted != null ? adopted : slab.open().contents().spans();
   }
 
@@ -31,8 +31,7 @@ record Link(Slab slab, long parentDigest, long digest, Head last, @Nullable Span
     if (adopted == null) {
       return slab.header().count();
     }
-    int last = adopted.count() - 1;
-    return (int) (adopted.codes()[last] + adopted.lengths()[last] - adopted.codes()[0]);
+    return (int) (adopted.lastCode() - adopted.firstCode() + 1);
   }
 
   /** The stored bytes, less the share of dropped strings. */

@@ -226,7 +226,7 @@ final class Search {
   }
 
   private void setCodes(SlabReader slab, Group group) {
-    Spans spans = group.link.spans();
+    Numbering numbering = group.link.numbering();
     for (int i = group.from, to = group.to; i < to; i++) {
       int index = indexes[i];
       // Now and then a string shares its fingerprint with others, which must all be tried.
@@ -234,7 +234,7 @@ final class Search {
           slab.holds(ordinals[i], strings, index)
               ? ordinals[i]
               : slab.find(strings, index, fingerprintOf(index));
-      long code = ordinal == SlabReader.ABSENT ? Codes.NONE : spans.codeOf(ordinal);
+      long code = ordinal == SlabReader.ABSENT ? Codes.NONE : numbering.codeOf(ordinal);
       // Another slab of this batch may have given the code.
       codes[index] = Math.max(codes[index], code <= size ? code : Codes.NONE);
     }

@@ -10,16 +10,18 @@ import dev.permacode.core.strings.Strings;
 public final class SlabCheck {
   private final DictionarySpec spec;
   private final Link link;
-  private final Spans spans;
+  private final Numbering numbering;
+  private final Spans segments;
   private final SegmentProof proof;
-  private int span;
+  private int segment;
   private long entrySum;
   private long misencoded = Codes.NONE;
 
   private SlabCheck(DictionarySpec spec, Link link) {
     this.spec = spec;
     this.link = link;
-    this.spans = link.spans();
+    this.numbering = link.numbering();
+    this.segments = segmentsOf(link);
     this.proof = new SegmentProof(spec, link.slab().header().shard(), link.parentDigest());
   }
 
@@ -56,7 +58,7 @@ public final class SlabCheck {
   private int compareCodes(long[] encoded, int firstOrdinal, long size) {
     int compared = 0;
     for (int i = 0; i < encoded.length; i++) {
-      long code = spans.codeOf(firstOrdinal + i);
+      long code = numbering.codeOf(firstOrdinal + i);
       if (code != Codes.NONE && code <= size) {
         compared++;
         misencoded = encoded[i] != code ? code : misencoded;
@@ -70,23 +72,30 @@ public final class SlabCheck {
       int ordinal = firstOrdinal + i;
       long fingerprint = KeyedHash.placeInRange(hashes[i], spec.shards());
       entrySum += Digests.mix(IndexBlock.entry(fingerprint, ordinal));
-      if (span < spans.count() && ordinal >= spans.ordinals()[span]) {
+      if (segment < segments.count() && isNumbered(ordinal)) {
         proof.add(strings, i, hashes[i]);
-        if (ordinal + 1 == spans.ordinals()[span] + spans.lengths()[span]) {
-          endSpan();
+        if (ordinal + 1 == segments.ordinals()[segment] + segments.lengths()[segment]) {
+          proof.endSegment(segments.codes()[segment++]);
         }
       }
     }
   }
 
-  /** A merged slab has a span for each segment; a staged one is one segment, cut by its drops. */
-  private void endSpan() {
-    if (link.adopted() == null) {
-      proof.endSegment(spans.codes()[span]);
-    } else if (span == spans.count() - 1) {
-      proof.endSegment(spans.codes()[0]);
+  private boolean isNumbered(int ordinal) {
+    return link.adopted() == null
+        ? ordinal >= segments.ordinals()[segment]
+        : numbering.codeOf(ordinal) != Codes.NONE;
+  }
+
+  /** A merged slab has a span for each segment; a staged one is one segment, drops and all. */
+  private static Spans segmentsOf(Link link) {
+    Numbering adopted = link.adopted();
+    if (adopted == null) {
+      return link.slab().open().contents().spans();
     }
-    span++;
+    Spans.Builder whole = new Spans.Builder();
+    whole.add(0, adopted.endThrough(adopted.lastCode()), adopted.firstCode());
+    return whole.build();
   }
 
   /** The strings first: if they are right, a repair can rebuild the rest from them. */

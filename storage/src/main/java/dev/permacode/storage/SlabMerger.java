@@ -40,16 +40,16 @@ final class SlabMerger {
 
   private Input copyStrings(Link link) {
     Input input = new Input(link, output.count());
-    Spans spans = input.spans;
+    SlabReader reader = new SlabReader(link.slab());
     if (link.adopted() != null) {
-      outputSpans.add(input.base, link.count(), spans.codes()[0]);
+      outputSpans.add(input.base, link.count(), input.numbering.firstCode());
     } else {
+      Spans spans = reader.contents().spans();
       for (int span = 0; span < spans.count(); span++) {
         outputSpans.add(
             input.base + spans.ordinals()[span], spans.lengths()[span], spans.codes()[span]);
       }
     }
-    SlabReader reader = new SlabReader(link.slab());
     int[] firsts = reader.contents().blockOrdinals();
     for (int block = 0; block < firsts.length; block++) {
       int end = block + 1 < firsts.length ? firsts[block + 1] : link.slab().header().count();
@@ -110,7 +110,7 @@ final class SlabMerger {
   private static final class Input {
     final Slab slab;
     final SlabReader index;
-    final Spans spans;
+    final Numbering numbering;
     final boolean hasDrops;
     final int base;
     int block;
@@ -119,7 +119,7 @@ final class SlabMerger {
     Input(Link link, int base) {
       this.slab = link.slab();
       this.index = new SlabReader(slab);
-      this.spans = link.spans();
+      this.numbering = link.numbering();
       this.hasDrops = link.count() < link.slab().header().count();
       this.base = base;
     }
@@ -129,8 +129,8 @@ final class SlabMerger {
       if (!hasDrops) {
         return base + ordinal;
       }
-      long code = spans.codeOf(ordinal);
-      return code == Codes.NONE ? -1 : base + (int) (code - spans.codes()[0]);
+      long code = numbering.codeOf(ordinal);
+      return code == Codes.NONE ? -1 : base + (int) (code - numbering.firstCode());
     }
   }
 }

@@ -7,8 +7,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Stretches of a slab's ordinals that have consecutive codes. Both rise. */
-public record Spans(int[] ordinals, int[] lengths, long[] codes) {
+public record Spans(int[] ordinals, int[] lengths, long[] codes) implements Numbering {
   static final Spans NONE = new Builder().build();
+  static final int BITS_EACH = 2 * Integer.SIZE + Long.SIZE;
 
   /** Numbers the ordinals below {@code count} that are not dropped, from {@code firstCode} on. */
   static Spans skipping(BitSet dropped, int count, long firstCode) {
@@ -28,24 +29,34 @@ public record Spans(int[] ordinals, int[] lengths, long[] codes) {
     return ordinals.length;
   }
 
-  /** The ordinal's code, or none if it was dropped. */
-  long codeOf(int ordinal) {
+  @Override
+  public long firstCode() {
+    return codes[0];
+  }
+
+  @Override
+  public long lastCode() {
+    return codes[count() - 1] + lengths[count() - 1] - 1;
+  }
+
+  @Override
+  public long codeOf(int ordinal) {
     int span = floor(Arrays.binarySearch(ordinals, ordinal));
     return span >= 0 && ordinal - ordinals[span] < lengths[span]
         ? codes[span] + (ordinal - ordinals[span])
         : Codes.NONE;
   }
 
-  /** The code's ordinal, or -1. */
-  int ordinalOf(long code) {
+  @Override
+  public int ordinalOf(long code) {
     int span = floor(Arrays.binarySearch(codes, code));
     return span >= 0 && code - codes[span] < lengths[span]
         ? ordinals[span] + (int) (code - codes[span])
         : -1;
   }
 
-  /** The ordinal after the last one whose code is at most the given one. */
-  int endThrough(long code) {
+  @Override
+  public int endThrough(long code) {
     int span = floor(Arrays.binarySearch(codes, code));
     return span < 0 ? 0 : ordinals[span] + (int) Math.min(lengths[span], code - codes[span] + 1);
   }

@@ -26,7 +26,7 @@ public final class StagedSegment {
   private final BitSet dropped = new BitSet(0);
   private int count;
   private long digest;
-  private volatile @Nullable Spans adopted;
+  private volatile @Nullable Numbering adopted;
 
   /** Every string with a code this low is dropped. */
   private long checkedSize;
@@ -91,7 +91,7 @@ public final class StagedSegment {
     KeyedHash hash = spec.hash();
     long rivalCount = 0;
     for (Link rival : rivals) {
-      rivalCount += rival.spans().endThrough(size) - rival.spans().endThrough(checkedSize);
+      rivalCount += rival.numbering().endThrough(size) - rival.numbering().endThrough(checkedSize);
     }
     if (rivalCount < header.count()) {
       rivals.forEach(rival -> dropStringsOf(rival, staged, hash, size));
@@ -119,8 +119,8 @@ public final class StagedSegment {
     SlabScan.range(
         rival.slab(),
         hash,
-        rival.spans().endThrough(checkedSize),
-        rival.spans().endThrough(size),
+        rival.numbering().endThrough(checkedSize),
+        rival.numbering().endThrough(size),
         (strings, hashes, from, to, first) -> {
           long[] numbers = new long[to];
           reader.encode(own, header.count(), strings, hashes, from, to, numbers);
@@ -148,9 +148,9 @@ public final class StagedSegment {
     if (slab == null || extended != committed.shardDigest()) {
       return Optional.empty();
     }
-    Spans spans = Spans.skipping(dropped, header.count(), committed.firstCode());
-    adopted = spans;
-    return Optional.of(new Link(slab, chain.digest(), extended, step.head(), spans));
+    Numbering numbering = Numbering.skipping(dropped, header.count(), committed.firstCode());
+    adopted = numbering;
+    return Optional.of(new Link(slab, chain.digest(), extended, step.head(), numbering));
   }
 
   /**
@@ -158,10 +158,10 @@ public final class StagedSegment {
    * this segment is committed (R2).
    */
   public boolean codesOf(int[] ordinals, long[] into, int at) {
-    Spans spans = adopted;
-    for (int i = 0; spans != null && i < ordinals.length; i++) {
-      into[at + i] = spans.codeOf(ordinals[i]);
+    Numbering numbering = adopted;
+    for (int i = 0; numbering != null && i < ordinals.length; i++) {
+      into[at + i] = numbering.codeOf(ordinals[i]);
     }
-    return spans != null;
+    return numbering != null;
   }
 }

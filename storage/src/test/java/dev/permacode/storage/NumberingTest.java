@@ -1,0 +1,78 @@
+package dev.permacode.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.permacode.core.strings.Codes;
+import java.lang.management.ManagementFactory;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NumberingTest {
+  private static final long FIRST_CODE = 4_294_967_000L;
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "64, 0.5", "512, 0.1", "513, 0.9", "9000, 0.001", "9000, 0.5", "9000, 0.999"})
+  void bothFormsNumberTheOrdinalsThatAreLeft(int count, double droppedShare) {
+    for (int seed = 0; seed < 10; seed++) {
+      Random random = new Random(seed);
+      BitSet dropped = new BitSet();
+      IntStream.range(0, count)
+          .filter(_ -> random.nextDouble() < droppedShare)
+          .forEach(dropped::set);
+      dropped.clear(random.nextInt(count));
+      int[] kept = IntStream.range(0, count).filter(ordinal -> !dropped.get(ordinal)).toArray();
+
+      assertNumbers(new Survivors(dropped, count, FIRST_CODE), kept);
+      assertNumbers(Spans.skipping(dropped, count, FIRST_CODE), kept);
+      Numbering survivors = new Survivors(dropped, count, FIRST_CODE);
+      assertThat(dropped.stream().mapToLong(survivors::codeOf)).allMatch(c -> c == Codes.NONE);
+    }
+  }
+
+  private static void assertNumbers(Numbering numbering, int[] kept) {
+    long lastCode = FIRST_CODE + kept.length - 1;
+    int end = kept[kept.length - 1] + 1;
+    for (int rank = 0; rank < kept.length; rank++) {
+      assertThat(numbering.codeOf(kept[rank])).isEqualTo(FIRST_CODE + rank);
+      assertThat(numbering.ordinalOf(FIRST_CODE + rank)).isEqualTo(kept[rank]);
+      assertThat(numbering.endThrough(FIRST_CODE + rank)).isEqualTo(kept[rank] + 1);
+    }
+    assertThat(numbering.firstCode()).isEqualTo(FIRST_CODE);
+    assertThat(numbering.lastCode()).isEqualTo(lastCode);
+    assertThat(IntStream.of(-64, -1, end, end + 64).mapToLong(numbering::codeOf))
+        .containsOnly(Codes.NONE);
+    assertThat(numbering.ordinalOf(FIRST_CODE - 1)).isEqualTo(-1);
+    assertThat(numbering.ordinalOf(lastCode + 1)).isEqualTo(-1);
+    assertThat(numbering.endThrough(FIRST_CODE - 1)).isZero();
+    assertThat(numbering.endThrough(Long.MAX_VALUE)).isEqualTo(end);
+  }
+
+  /** A node does this again at every start, so one that ran out here would never come back. */
+  @Test
+  void takingInALoadThatLostHalfToARivalNeedsUnderAByteOfHeapAString() {
+    int count = 200_000;
+    List<String> ids = IntStream.range(0, 2 * count).mapToObj(id -> "id-" + id).toList();
+    Reference reference = new Reference(1, 64, 1);
+    TestReplica replica = new TestReplica(reference, 1);
+    Reference.Load backfill = reference.begin(ids.subList(0, count));
+    replica.stage(backfill);
+    TestReplica.load(ids.subList(count / 2, count / 2 + count), replica);
+    replica.rebase(backfill, 0);
+    reference.commit(backfill);
+
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+    boolean followed = replica.follow();
+    long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+
+    assertThat(followed).isTrue();
+    assertThat(allocated).isBetween(1L, (long) count);
+    replica.assertAnswers(reference.head());
+  }
+}

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ProtocolTest {
   /** A hash of the messages' layouts for each protocol, from 1. */
-  private static final List<Integer> LAYOUTS = List.of(861183622);
+  private static final List<Integer> LAYOUTS = List.of(861183622, -103110165);
 
   @Test
   void theProtocolsNumberRisesWhenAMessageChanges() {

@@ -1,6 +1,7 @@
 package dev.permacode.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Contribution;
@@ -12,9 +13,16 @@ import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Receipt;
 import dev.permacode.client.RowStream;
 import dev.permacode.client.Ticket;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.LocalDisk;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.protocol.Call;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.Strings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,7 +30,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +68,127 @@ class StagingMemoryTest {
 
       assertThat(users.load(Strings.of(List.of("a", "b"))).result().size()).isEqualTo(2);
       assertThat(failed).isTrue();
+    }
+  }
+
+  @Test
+  void aLoadOfTooManyPiecesIsRefusedAndLeavesRoomForOthers() {
+    try (SoloNode node = new SoloNode(folder, 32 << 20)) {
+      Dictionary users =
+          node.client(ClientOptions.defaults().withMemoryBytes(1 << 20))
+              .create("users", DictionaryOptions.defaults().withReplicas(1).withShards(2048));
+      Dictionary roomy = node.client(ClientOptions.defaults()).dictionary("users");
+      Strings ids = ids(0, 1_500_000);
+
+      assertThatThrownBy(() -> users.load(ids))
+          .isInstanceOfSatisfying(
+              PermacodeException.class, e -> assertThat(e.kind()).isEqualTo(Kind.INVALID))
+          .hasMessageContaining("more pieces than a node has memory for");
+      assertThat(roomy.load(ids).result().size()).isEqualTo(ids.count());
+    }
+  }
+
+  @Test
+  void manyLoadsOnASlowDiskMergeAFewShardsAtATime() {
+    Scheduler scheduler = new SystemScheduler();
+    SlowDisk disk = new SlowDisk(folder, scheduler);
+    try (SoloNode node = new SoloNode(folder, 96 << 20, disk, scheduler)) {
+      Dictionary users =
+          node.client(ClientOptions.defaults())
+              .create("users", DictionaryOptions.defaults().withReplicas(1).withShards(2));
+
+      IntStream.range(0, 6)
+          .mapToObj(load -> ids(load * 10_000, 10_000))
+          .map(ids -> scheduler.fork(() -> users.load(ids)))
+          .toList()
+          .forEach(scheduler::join);
+
+      assertThat(disk.mostAtOnce.get()).isBetween(1, 2);
+      assertThat(users.load(ids(0, 1)).result().size()).isEqualTo(60_000);
+    }
+  }
+
+  @Test
+  void aCopyBringsNoMoreThanItAsksFor() {
+    List<Reply.Extents> replies = new CopyOnWriteArrayList<>();
+    try (SoloNode node = new SoloNode(folder, 96 << 20)) {
+      Dictionary users =
+          node.client(ClientOptions.defaults())
+              .create("users", DictionaryOptions.defaults().withReplicas(1).withShards(1));
+      node.listener =
+          message -> {
+            Envelope sent = Envelope.decode(message);
+            if (sent.request() instanceof NodeRequest.Rebase rebase && replies.isEmpty()) {
+              replies.add(copy(node, sent, rebase, 1000));
+              replies.add(copy(node, sent, rebase, 1 << 20));
+            }
+          };
+      users.load(ids(0, 10_000));
+    }
+    assertThat(replies).extracting(reply -> reply.extents().size()).containsExactly(0, 1);
+    assertThat(replies).extracting(Reply.Extents::withheld).containsExactly(true, false);
+  }
+
+  private static Reply.Extents copy(
+      SoloNode node, Envelope sent, NodeRequest.Rebase rebase, int maxBytes) {
+    NodeRequest.Copy copy =
+        new NodeRequest.Copy(
+            rebase.dictionary(), rebase.staging(), new int[] {0}, new int[] {0}, maxBytes);
+    byte[] message = new Envelope(sent.cluster(), sent.node(), sent.revision(), copy).encode();
+    return Call.resultOf(node.call(SoloNode.ADDRESS, message).join());
+  }
+
+  private static Strings ids(int first, int count) {
+    return Strings.of(IntStream.range(first, first + count).mapToObj(id -> "id-" + id).toList());
+  }
+
+  /** Counts the extents that wait for it, each of which has a merge's memory behind it. */
+  private static final class SlowDisk extends LocalDisk {
+    private static final int LEAST_EXTENT_BYTES = 8 << 10;
+
+    final AtomicInteger mostAtOnce = new AtomicInteger();
+    private final AtomicInteger waiting = new AtomicInteger();
+    private final Scheduler scheduler;
+
+    SlowDisk(Path folder, Scheduler scheduler) {
+      super(folder);
+      this.scheduler = scheduler;
+    }
+
+    @Override
+    public File createBulk(String name) {
+      File file = create(name);
+      return new File() {
+        @Override
+        public void write(long position, byte[] from, int offset, int length) {
+          if (length >= LEAST_EXTENT_BYTES) {
+            mostAtOnce.accumulateAndGet(waiting.incrementAndGet(), Math::max);
+            scheduler.sleep(Duration.ofMillis(200));
+            waiting.decrementAndGet();
+          }
+          file.write(position, from, offset, length);
+        }
+
+        @Override
+        public void read(long position, byte[] into, int offset, int length) {
+          file.read(position, into, offset, length);
+        }
+
+        @Override
+        public long size() {
+          return file.size();
+        }
+
+        @Override
+        public void sync() {
+          file.sync();
+        }
+
+        @Override
+        public void close() {
+          file.close();
+        }
+      };
     }
   }
 

@@ -74,6 +74,7 @@ final class DirectFile implements Disk.File {
           Block block = blockToFill(number, at + count);
           if (block.put(at, from, start, count)) {
             backlog.acquireUninterruptibly();
+            disk.sharedBacklog.acquireUninterruptibly();
             storeSoon(number, block);
           }
         });
@@ -86,11 +87,22 @@ final class DirectFile implements Disk.File {
   }
 
   private synchronized void storeSoon(long number, Block block) {
-    if (closed) {
-      backlog.release();
-    } else {
-      storing.execute(() -> store(number, block));
+    boolean queued = false;
+    try {
+      if (!closed) {
+        storing.execute(() -> store(number, block));
+        queued = true;
+      }
+    } finally {
+      if (!queued) {
+        leaveBacklog();
+      }
     }
+  }
+
+  private void leaveBacklog() {
+    disk.sharedBacklog.release();
+    backlog.release();
   }
 
   private void store(long number, Block block) {
@@ -103,7 +115,7 @@ final class DirectFile implements Disk.File {
     } catch (PermacodeException e) {
       failure = e;
     } finally {
-      backlog.release();
+      leaveBacklog();
     }
   }
 

@@ -15,6 +15,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 
 /**
  * A folder whose finished files are read through memory maps, so a cached page costs no call. The
@@ -22,6 +23,9 @@ import java.nio.file.Path;
  */
 public final class MappedDisk extends LocalDisk {
   private static final int CACHE_LINE_BYTES = 64;
+
+  /** The blocks that may wait for the disk in all files: enough for a load and a merge (R12). */
+  final Semaphore sharedBacklog;
 
   private final PageCache cache;
 
@@ -33,6 +37,7 @@ public final class MappedDisk extends LocalDisk {
     this.cache = new PageCache(memoryBytes);
     this.memoryBytes = memoryBytes;
     this.blocks = new BlockPool(memoryBytes);
+    this.sharedBacklog = new Semaphore(2 * blocks.backlog, true);
   }
 
   @Override

@@ -33,7 +33,7 @@ public record SlabHeader(
     return (int) Math.ceilDiv(pages(), Pages.PER_EXTENT);
   }
 
-  int extentBytes(int extent) {
+  public int extentBytes(int extent) {
     long left = pages() - (long) extent * Pages.PER_EXTENT;
     return (int) Math.min(left, Pages.PER_EXTENT) * Pages.STORED_BYTES;
   }

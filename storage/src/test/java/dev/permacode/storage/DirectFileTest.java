@@ -13,6 +13,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +67,28 @@ class DirectFileTest {
       file.write(gapAt + 1L, new byte[100], 0, 100);
       assertThatThrownBy(file::sync).hasMessageContaining("never written");
     }
+  }
+
+  @Test
+  void aFileWaitsWhileOthersFillTheBacklogAndGivesBackItsPlaces() throws IOException {
+    MappedDisk disk = new MappedDisk(folder, 0);
+    int places = disk.sharedBacklog.drainPermits();
+    byte[] block = new byte[new BlockPool(0).blockBytes];
+    try (Disk.File sound = disk.createBulk("a");
+        Disk.File failing = disk.createBulk("b")) {
+      CompletableFuture<Void> write =
+          CompletableFuture.runAsync(() -> sound.write(0, block, 0, block.length));
+      assertThatThrownBy(() -> write.get(300, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+      disk.sharedBacklog.release(places);
+      write.join();
+      sound.sync();
+
+      Files.delete(folder.resolve("b"));
+      failing.write(0, block, 0, block.length);
+      assertThatThrownBy(failing::sync).isInstanceOf(PermacodeException.class);
+    }
+    assertThat(disk.sharedBacklog.availablePermits()).isEqualTo(places);
   }
 
   @Test

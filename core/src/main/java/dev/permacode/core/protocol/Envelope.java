@@ -15,7 +15,7 @@ public record Envelope(long cluster, int node, long revision, Request<?> request
   public static final byte SERVICE = 0;
 
   /** The second byte. It rises whenever a request or a reply changes. */
-  public static final byte PROTOCOL = 1;
+  public static final byte PROTOCOL = 2;
 
   /** For a first contact, before the cluster's id is known. */
   public static final long ANY_CLUSTER = 0;

@@ -76,7 +76,7 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
   }
 
   /** Asks for staged segments, each from the given extent on. The answer waits a moment for one. */
-  record Copy(long dictionary, StagingId staging, int[] shards, int[] extents)
+  record Copy(long dictionary, StagingId staging, int[] shards, int[] extents, int maxBytes)
       implements Scoped<Reply.Extents> {
     public Copy {
       require(shards.length == extents.length && Arrays.stream(extents).allMatch(n -> n >= 0));

@@ -76,7 +76,8 @@ public sealed interface Reply
   /** Part of a staged segment as it is on disk, with its header. An empty segment has no pages. */
   record Extent(byte[] header, int number, byte[] pages) {}
 
-  record Extents(List<Extent> extents) implements Reply {}
+  /** {@code withheld} says that another extent is ready, but would pass the request's limit. */
+  record Extents(List<Extent> extents, boolean withheld) implements Reply {}
 
   /** Says that a final segment of this content is durable on the node (R7). */
   record Acknowledgement(int shard, int count, long digest) {}

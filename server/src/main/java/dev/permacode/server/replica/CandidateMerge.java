@@ -53,7 +53,7 @@ final class CandidateMerge {
   private final Candidates candidates;
   private final KeyedHash hash;
   private final int shards;
-  private final SegmentWriter segment;
+  private final long checkedSize;
   private final Queue<Slice> unopened = new ArrayDeque<>();
   private final List<Cursor> open = new ArrayList<>();
   private final Map<Slice, Supplier<int[]>> ordinalsBySlice = new LinkedHashMap<>();
@@ -62,44 +62,42 @@ final class CandidateMerge {
   private long[] hashes = new long[0];
   private int[] places = new int[0];
 
-  private CandidateMerge(Candidates candidates, DictionarySpec spec, SegmentWriter segment) {
+  CandidateMerge(Candidates candidates, Candidates.Proven proven, DictionarySpec spec) {
     this.candidates = candidates;
     this.hash = spec.hash();
     this.shards = spec.shards();
-    this.segment = segment;
+    this.checkedSize = proven.checkedSize();
+    proven.slices().stream()
+        .sorted((a, b) -> Long.compareUnsigned(a.firstHash, b.firstHash))
+        .forEachOrdered(unopened::add);
   }
 
-  static StagedSegment stage(
-      Candidates candidates,
-      Candidates.Proven proven,
-      StagingId id,
-      DictionarySpec spec,
-      SegmentWriter segment) {
-    CandidateMerge merge = new CandidateMerge(candidates, spec, segment);
-    merge.unopened.addAll(inOrder(proven));
-    merge.run();
-    StagedSegment staged = segment.finish(id, proven.checkedSize());
-    merge.ordinalsBySlice.forEach(
+  StagedSegment stage(StagingId id, SegmentWriter segment) {
+    while (!open.isEmpty() || !unopened.isEmpty()) {
+      if (open.isEmpty()) {
+        begin(unopened.remove(), segment);
+      } else {
+        gatherThrough(openWindow());
+        store(segment);
+      }
+    }
+    StagedSegment staged = segment.finish(id, checkedSize);
+    ordinalsBySlice.forEach(
         (slice, ordinals) -> slice.placed = new Candidates.Placed(staged, ordinals));
     return staged;
   }
 
-  private static List<Slice> inOrder(Candidates.Proven proven) {
-    return proven.slices().stream()
-        .sorted((a, b) -> Long.compareUnsigned(a.firstHash, b.firstHash))
-        .toList();
-  }
-
   /** The most memory that the slices which are open together will take. */
-  static long peakBytes(Candidates.Proven proven) {
-    Queue<Slice> open = new PriorityQueue<>((a, b) -> Long.compareUnsigned(a.lastHash, b.lastHash));
+  long peakBytes() {
+    Queue<Slice> together =
+        new PriorityQueue<>((a, b) -> Long.compareUnsigned(a.lastHash, b.lastHash));
     long bytes = 0;
     long peak = 0;
-    for (Slice slice : inOrder(proven)) {
-      open.add(slice);
+    for (Slice slice : unopened) {
+      together.add(slice);
       bytes += openBytes(slice);
-      while (Long.compareUnsigned(open.element().lastHash, slice.firstHash) < 0) {
-        bytes -= openBytes(open.remove());
+      while (Long.compareUnsigned(together.element().lastHash, slice.firstHash) < 0) {
+        bytes -= openBytes(together.remove());
       }
       peak = Math.max(peak, bytes);
     }
@@ -110,21 +108,10 @@ final class CandidateMerge {
     return slice.plainBytes + (long) BYTES_PER_OPEN_STRING * slice.count;
   }
 
-  private void run() {
-    while (!open.isEmpty() || !unopened.isEmpty()) {
-      if (open.isEmpty()) {
-        begin(unopened.remove());
-      } else {
-        gatherThrough(openWindow());
-        store();
-      }
-    }
-  }
-
   /**
    * A slice that overlaps no other, as in a load from one writer, goes in without being unpacked.
    */
-  private void begin(Slice slice) {
+  private void begin(Slice slice, SegmentWriter segment) {
     Slice next = unopened.peek();
     boolean alone = next == null || Long.compareUnsigned(slice.lastHash, next.firstHash) < 0;
     if (!alone || slice.summary == null) {
@@ -178,7 +165,7 @@ final class CandidateMerge {
     }
   }
 
-  private void store() {
+  private void store(SegmentWriter segment) {
     int count =
         deduplicator.run(
             window,

@@ -87,6 +87,7 @@ final class Candidates implements AutoCloseable {
   private final KeyedHash hash;
   private final int shards;
   private final Spool spool;
+  private final Allowance allowance;
   private final int sliceBytes;
   private final Map<Key, Pieces> pieces = new HashMap<>();
 
@@ -94,6 +95,7 @@ final class Candidates implements AutoCloseable {
     this.hash = spec.hash();
     this.shards = spec.shards();
     this.spool = machine.newSpool();
+    this.allowance = new Allowance(machine.pieceMemory());
     this.sliceBytes =
         Math.clamp(machine.memoryBytes() / SLICES_IN_MEMORY, 1, PackedBlock.TARGET_BYTES);
   }
@@ -120,9 +122,10 @@ final class Candidates implements AutoCloseable {
               spool.keep(to - from == misses.strings.count() ? piece.strings() : packer.block()),
               mayStayWhole ? summarize(misses, from, to) : null));
     }
+    allowance.take(piece, slices.size());
     synchronized (this) {
       Pieces held = pieces.computeIfAbsent(new Key(run, piece.shard()), key -> new Pieces());
-      held.byNumber.putIfAbsent(piece.number(), slices);
+      held.byNumber.putIfAbsent(piece.number(), List.copyOf(slices));
       held.checkedSize = Math.min(held.checkedSize, checkedSize);
       held.total = piece.last() ? piece.number() + 1 : held.total;
     }
@@ -229,6 +232,7 @@ final class Candidates implements AutoCloseable {
 
   @Override
   public void close() {
+    allowance.close();
     spool.close();
   }
 }

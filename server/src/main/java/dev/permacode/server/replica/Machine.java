@@ -11,6 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * @param candidateMemory the bytes left for loads' candidates, past which they go to disk (R12)
  * @param extentMemory the bytes left for {@link BuiltExtents}
+ * @param pieceMemory the bytes left for loads' {@link Allowance}s
+ * @param merges a permit for each merge that may run, whichever load it belongs to
  * @param largeMerges a permit for each MiB that merges too large for one worker may take together
  */
 record Machine(
@@ -22,7 +24,10 @@ record Machine(
     long memoryBytes,
     AtomicLong candidateMemory,
     AtomicLong extentMemory,
-    Permits largeMerges) {
+    AtomicLong pieceMemory,
+    Permits merges,
+    Permits largeMerges,
+    Copying copying) {
 
   /** What one thread needs to build or copy a segment. */
   private static final long BYTES_PER_WORKER = 24 << 20;
@@ -30,21 +35,47 @@ record Machine(
   /** What one thread needs to look up a piece. */
   private static final long BYTES_PER_LOOKUP = 6 << 20;
 
+  /** Even the least heap has this much to spare. */
+  private static final long LEAST_PIECE_MEMORY = 16 << 20;
+
+  static Machine of(
+      Scheduler scheduler, Disk disk, Membership membership, Witness witness, long memoryBytes) {
+    // Twice one load's workers, so that a backfill leaves as many for the others.
+    int turns = 2 * workers(scheduler, memoryBytes);
+    return new Machine(
+        scheduler,
+        disk,
+        membership,
+        witness,
+        new Throttle(scheduler),
+        memoryBytes,
+        new AtomicLong(memoryBytes / 5),
+        new AtomicLong(memoryBytes / 16),
+        new AtomicLong(Math.max(LEAST_PIECE_MEMORY, memoryBytes / 2)),
+        new Permits(scheduler, turns),
+        new Permits(scheduler, Math.clamp((memoryBytes / 4) >> 20, 1, Integer.MAX_VALUE)),
+        new Copying(scheduler, memoryBytes / 16, turns));
+  }
+
   Spool newSpool() {
     return new Spool(scheduler, disk, candidateMemory);
   }
 
-  /** A merge that needs more than a worker's memory waits until the others leave room (R12). */
+  /** A merge waits for a turn and, if it needs more than a worker's memory, for room (R12). */
   void merge(long bytes, Runnable work) {
     if (bytes <= BYTES_PER_WORKER) {
-      work.run();
+      merges.run(work);
     } else {
-      largeMerges.run(bytes >> 20, work);
+      largeMerges.run(bytes >> 20, () -> merges.run(work));
     }
   }
 
   /** The threads for one kind of heavy work: one a core, if there is memory for them. */
   int workers() {
+    return workers(scheduler, memoryBytes);
+  }
+
+  private static int workers(Scheduler scheduler, long memoryBytes) {
     return Math.clamp(memoryBytes / 4 / BYTES_PER_WORKER, 1, scheduler.parallelism());
   }
 

@@ -149,11 +149,14 @@ final class OpenLoad implements AutoCloseable {
       for (int n = request.extents()[i];
           n < segment.header().extents() && bytes < COPY_REPLY_BYTES;
           n++) {
+        if (bytes + segment.header().extentBytes(n) > request.maxBytes()) {
+          return new Reply.Extents(extents, true);
+        }
         extents.add(new Reply.Extent(header, n, pagesOf(segment, n)));
         bytes += extents.getLast().pages().length;
       }
     }
-    return new Reply.Extents(extents);
+    return new Reply.Extents(extents, false);
   }
 
   private byte[] pagesOf(StagedSegment segment, int extent) {

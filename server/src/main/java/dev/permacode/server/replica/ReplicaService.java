@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,18 +76,7 @@ public final class ReplicaService implements AutoCloseable {
     disk.list().stream().filter(name -> name.endsWith(PackWriter.UNFINISHED)).forEach(disk::delete);
     // The last process may have died between a rename and its sync.
     disk.syncDirectory();
-    this.machine =
-        new Machine(
-            scheduler,
-            disk,
-            membership,
-            witness,
-            new Throttle(scheduler),
-            options.memoryBytes(),
-            new AtomicLong(options.memoryBytes() / 5),
-            new AtomicLong(options.memoryBytes() / 16),
-            new Permits(
-                scheduler, Math.clamp((options.memoryBytes() / 4) >> 20, 1, Integer.MAX_VALUE)));
+    this.machine = Machine.of(scheduler, disk, membership, witness, options.memoryBytes());
     this.opening = new Permits(scheduler, 1);
     this.pulsed = new Signal(scheduler);
     this.keepingUp = new Chore(scheduler, RETRY, this::keepUp);

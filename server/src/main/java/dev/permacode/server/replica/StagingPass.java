@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.server.replica.Copying.Catch;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.PackWriter;
 import dev.permacode.storage.SegmentWriter;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * One try at staging the shards that this node still lacks, under one routing. It builds those that
@@ -169,25 +171,27 @@ final class StagingPass {
       WorkQueue builders,
       List<CompletableFuture<Boolean>> tasks) {
     if (proven.slices().stream().mapToLong(slice -> slice.count).sum() <= FEW_STRINGS) {
-      build(pack, shard, proven);
+      build(pack, shard, new CandidateMerge(load.candidates, proven, shards.spec));
       return;
     }
     tasks.add(
         builders.submit(
             () -> {
-              machine.merge(CandidateMerge.peakBytes(proven), () -> build(pack, shard, proven));
+              if (!cancelled.isDone()) {
+                CandidateMerge merge = new CandidateMerge(load.candidates, proven, shards.spec);
+                machine.merge(merge.peakBytes(), () -> build(pack, shard, merge));
+              }
               load.news.raise();
               return true;
             }));
   }
 
-  private void build(PackWriter pack, int shard, Candidates.Proven proven) {
+  private void build(PackWriter pack, int shard, CandidateMerge merge) {
     try {
       if (!cancelled.isDone()) {
         BuiltExtents.Keeper keeper = load.built.newKeeper();
         SegmentWriter writer = new SegmentWriter(pack, shard, keeper);
-        StagedSegment segment =
-            CandidateMerge.stage(load.candidates, proven, id, shards.spec, writer);
+        StagedSegment segment = merge.stage(id, writer);
         keeper.finish(segment.header());
         written.put(shard, segment);
         toBuild.decrementAndGet();
@@ -215,33 +219,47 @@ final class StagingPass {
   /** {@code copied} has, for each shard that is still wanted, where its extents went so far. */
   private boolean copy(PackWriter pack, int server, Map<Integer, List<Long>> copied) {
     Map<Integer, SlabHeader> headers = new TreeMap<>();
+    Consumer<Reply.Extent> store = extent -> store(pack, extent, copied, headers);
+    machine.copying().openLane();
     try {
-      while (!copied.isEmpty()) {
+      while (!copied.isEmpty() && !cancelled.isDone()) {
         boolean nothingMoreComing = load.isClosed();
-        Call<Reply.Extents> call = machine.membership().call(server, copyRequest(copied));
-        machine.scheduler().await(CompletableFuture.anyOf(call.future(), cancelled), COPY_PATIENCE);
-        if (cancelled.isDone()) {
-          call.cancel();
+        Catch brought =
+            machine.copying().fetch(most -> ask(server, copyRequest(copied, most), store));
+        if (brought == Catch.NOTHING && nothingMoreComing) {
           return true;
         }
-        List<Reply.Extent> extents = call.result().extents();
-        if (extents.isEmpty() && nothingMoreComing) {
-          return true;
-        }
-        extents.forEach(extent -> store(pack, extent, copied, headers));
       }
     } catch (RuntimeException e) {
       fail(List.copyOf(copied.keySet()), e);
+    } finally {
+      machine.copying().closeLane();
     }
     return true;
   }
 
-  private NodeRequest.Copy copyRequest(Map<Integer, List<Long>> copied) {
+  private Catch ask(int server, NodeRequest.Copy request, Consumer<Reply.Extent> store) {
+    Call<Reply.Extents> call = machine.membership().call(server, request);
+    machine.scheduler().await(CompletableFuture.anyOf(call.future(), cancelled), COPY_PATIENCE);
+    if (cancelled.isDone()) {
+      call.cancel();
+      return Catch.NOTHING;
+    }
+    Reply.Extents reply = call.result();
+    reply.extents().forEach(store);
+    if (!reply.extents().isEmpty()) {
+      return Catch.SOME;
+    }
+    return reply.withheld() ? Catch.TOO_LARGE : Catch.NOTHING;
+  }
+
+  private NodeRequest.Copy copyRequest(Map<Integer, List<Long>> copied, int maxBytes) {
     return new NodeRequest.Copy(
         shards.spec.id(),
         id,
         copied.keySet().stream().mapToInt(Integer::intValue).toArray(),
-        copied.values().stream().mapToInt(List::size).toArray());
+        copied.values().stream().mapToInt(List::size).toArray(),
+        maxBytes);
   }
 
   private void store(

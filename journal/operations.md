@@ -45,6 +45,9 @@ That follower's votes pass the same gate as any others.
 This can't live in a shutdown hook. There the JVM exits with 143 whatever happens, and closes the log's handlers meanwhile.
 Halting with 0 from the hook would cut off a profiler's own hook. So servers take the signal itself ([signals.md](signals.md)).
 
+A node that had closed could still write its witness, after it had let go of its folder's lock. On two cores that made a test fail to delete the
+folder. `NodeDisk` now waits for the changes that have begun, and refuses later ones.
+
 ## A leader that can't do its job
 
 The same transfer mends two faults that used to need a person.

@@ -45,7 +45,7 @@ public final class Node implements Transport.Handler, AutoCloseable {
   private final NodeOptions options;
   private final Scheduler scheduler;
   private final Meter meter;
-  private final InsistentDisk disk;
+  private final NodeDisk disk;
   private final ReplicaService replicas;
   private final CatalogService catalog;
   private final Pace pace;
@@ -82,7 +82,7 @@ public final class Node implements Transport.Handler, AutoCloseable {
     this.options = options;
     this.scheduler = scheduler;
     this.meter = new Meter(scheduler);
-    this.disk = new InsistentDisk(scheduler, folder);
+    this.disk = new NodeDisk(scheduler, folder);
     this.replicas = new ReplicaService(options, scheduler, transport, disk);
     this.membership = replicas.membership();
     this.distributor = new Distributor(scheduler, transport);

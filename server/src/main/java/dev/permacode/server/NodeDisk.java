@@ -2,35 +2,58 @@ package dev.permacode.server;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /**
- * A disk on which a delete that fails is tried again in the background. Files are mostly deleted
- * while cleaning up after an error, by code that then forgets them.
+ * A node's folder, which it leaves tidy and at rest. A delete that fails is tried again in the
+ * background, since files are mostly deleted after an error, by code that then forgets them. Once
+ * this is closed no name changes: threads may linger, and the folder may be another node's by then.
  */
-final class InsistentDisk implements Disk, AutoCloseable {
+final class NodeDisk implements Disk, AutoCloseable {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   private final Scheduler scheduler;
   private final Disk disk;
   private final Set<String> undeleted = new ConcurrentSkipListSet<>();
   private final AtomicBoolean retrying = new AtomicBoolean();
+  private final Permits changes;
   private volatile boolean closed;
 
-  InsistentDisk(Scheduler scheduler, Disk disk) {
+  NodeDisk(Scheduler scheduler, Disk disk) {
     this.scheduler = scheduler;
     this.disk = disk;
+    this.changes = new Permits(scheduler, Integer.MAX_VALUE);
+  }
+
+  private <T> T unlessClosed(Supplier<T> change) {
+    return changes.call(
+        () -> {
+          if (closed) {
+            throw PermacodeException.unavailable("The node is stopping.");
+          }
+          return change.get();
+        });
+  }
+
+  private void runUnlessClosed(Runnable change) {
+    unlessClosed(
+        () -> {
+          change.run();
+          return true;
+        });
   }
 
   @Override
   public void delete(String name) {
     try {
-      disk.delete(name);
+      runUnlessClosed(() -> disk.delete(name));
       undeleted.remove(name);
     } catch (PermacodeException tryLater) {
       undeleted.add(name);
@@ -55,12 +78,12 @@ final class InsistentDisk implements Disk, AutoCloseable {
 
   @Override
   public File create(String name) {
-    return disk.create(name);
+    return unlessClosed(() -> disk.create(name));
   }
 
   @Override
   public File createBulk(String name) {
-    return disk.createBulk(name);
+    return unlessClosed(() -> disk.createBulk(name));
   }
 
   @Override
@@ -70,7 +93,7 @@ final class InsistentDisk implements Disk, AutoCloseable {
 
   @Override
   public void rename(String from, String to) {
-    disk.rename(from, to);
+    runUnlessClosed(() -> disk.rename(from, to));
   }
 
   @Override
@@ -88,8 +111,9 @@ final class InsistentDisk implements Disk, AutoCloseable {
     return disk.isCold();
   }
 
+  /** Waits for the changes that have begun. */
   @Override
   public void close() {
-    closed = true;
+    changes.run(Integer.MAX_VALUE, () -> closed = true);
   }
 }

@@ -64,6 +64,13 @@ final class OutputTest extends Workbench {
   }
 
   @Test
+  void aLeftoverThatCannotBeRemovedFailsNoLoad() throws Exception {
+    write("out/.permacode-" + UUID.randomUUID() + ".tmp/not-empty", "");
+    run("load", "in", "--out", "out").succeeded();
+    assertThat(manifestsIn("out")).hasSize(1);
+  }
+
+  @Test
   void onlyTheSameLoadMayReplaceAFile() throws Exception {
     run("load", "in", "--id", "first", "--out", "out").succeeded();
     List<String> codes = lines("out/a.txt");

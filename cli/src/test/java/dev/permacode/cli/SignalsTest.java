@@ -8,6 +8,8 @@ import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Cli.Running;
 import dev.permacode.testkit.TestCluster;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -52,6 +54,17 @@ final class SignalsTest extends Workbench {
       assertThat(node.signal("TERM").await().succeeded().err())
           .contains("Handing over")
           .doesNotContain("permacode: ");
+    }
+  }
+
+  @Test
+  void aNodeThatIsStoppedStillNamesItsOwnTrouble() throws Exception {
+    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + taken.getLocalPort();
+      onceJava(cli.start("node", "--data", "data", "--listen", address, "--seeds", address))
+          .signal("TERM")
+          .await()
+          .failed(1, address);
     }
   }
 

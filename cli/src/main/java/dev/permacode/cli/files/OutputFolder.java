@@ -223,8 +223,12 @@ public final class OutputFolder implements Output {
       }
     }
     for (Path draft : unstakedClaims) {
-      if (!Claim.isLocked(draft)) {
-        Files.deleteIfExists(draft);
+      try {
+        if (!Claim.isLocked(draft)) {
+          Files.deleteIfExists(draft);
+        }
+      } catch (IOException anotherUsers) {
+        // It is in nobody's way, and this run's files are whole.
       }
     }
   }

@@ -25,11 +25,13 @@ public final class Exit {
   private static final Duration TO_CLEAN_UP = Duration.ofSeconds(30);
 
   private final CompletableFuture<Boolean> toldToStop = new CompletableFuture<>();
+  private volatile boolean interruptible;
   private @Nullable String unsettled;
 
   /** Runs the command and ends the process. A signal to stop interrupts the command's thread. */
   public void after(IntSupplier command) {
     Thread main = Thread.currentThread();
+    interruptible = true;
     run(command, main::interrupt, () -> report(new InterruptedException()));
   }
 
@@ -92,7 +94,7 @@ public final class Exit {
     if (unsettled == null && failure instanceof StandardOutputException e && e.readerLeft()) {
       return FAILED;
     }
-    String cause = Signals.askedToStop() ? "Interrupted." : describe(failure);
+    String cause = interruptible && Signals.askedToStop() ? "Interrupted." : describe(failure);
     System.err.println("permacode: " + cause + (unsettled == null ? "" : " " + unsettled));
     return unsettled == null && failure instanceof UsageException ? WRONG_USAGE : failedStatus();
   }

@@ -58,6 +58,13 @@ class HandoverTest {
       assertThat(client.status().history().recent())
           .extracting(EndedLoad::loadId)
           .contains("later");
+
+      client.create("opened-since").load(ids("c"));
+      assertThat(offersTaken(stopping)).isEqualTo(offers);
+      LocalNodes.await(
+          () ->
+              client.status().nodes().stream()
+                  .anyMatch(node -> node.trouble().equals("It is stopping.")));
     }
   }
 }

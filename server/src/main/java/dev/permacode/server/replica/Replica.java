@@ -290,8 +290,8 @@ final class Replica implements AutoCloseable {
   }
 
   /** From now on the writers of new loads are sent to the other holders. */
-  void stopTakingLoads() {
-    lastServed = loads.keySet().stream().max(Long::compare).orElse(0L);
+  synchronized void stopTakingLoads() {
+    lastServed = Math.min(lastServed, loads.keySet().stream().max(Long::compare).orElse(0L));
   }
 
   boolean isServingALoad() {

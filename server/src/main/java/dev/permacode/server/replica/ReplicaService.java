@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaService implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(ReplicaService.class.getName());
   private static final Duration TICK = Duration.ofMillis(500);
+  private static final String STOPPING = "It is stopping.";
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final Duration SECOND = Duration.ofSeconds(1);
   private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(15);
@@ -209,9 +210,15 @@ public final class ReplicaService implements AutoCloseable {
 
   private Replica replica(long dictionary) {
     Replica open = replicas.get(dictionary);
-    return open != null
-        ? open
-        : opening.call(() -> replicas.computeIfAbsent(dictionary, id -> new Replica(machine, id)));
+    return open != null ? open : opening.call(() -> open(dictionary));
+  }
+
+  private Replica open(long dictionary) {
+    Replica opened = replicas.computeIfAbsent(dictionary, id -> new Replica(machine, id));
+    if (stopping) {
+      opened.stopTakingLoads();
+    }
+    return opened;
   }
 
   public Reply answer(Envelope envelope, NodeRequest.Scoped<?> request) {
@@ -231,12 +238,13 @@ public final class ReplicaService implements AutoCloseable {
     lastPulse = new Pulse(envelope.revision(), pulse.progress(), scheduler.nanoTime());
     pulsed.raise();
     Stock stock = stock(topology);
+    String trouble = stock.trouble().isEmpty() ? catalogTrouble : stock.trouble();
     return new Reply.Health(
         topology.revision(),
         stock.bytes(),
         stock.behind(),
         machine.witness().all(),
-        stock.trouble().isEmpty() ? catalogTrouble : stock.trouble(),
+        stopping ? STOPPING : trouble,
         unready().isEmpty());
   }
 
@@ -276,7 +284,7 @@ public final class ReplicaService implements AutoCloseable {
   public String unready() {
     Pulse pulse = lastPulse;
     if (stopping) {
-      return "It is stopping.";
+      return STOPPING;
     } else if (!membership.hasJoined()) {
       return ("It has not joined the cluster. " + keepingUp.trouble()).strip();
     } else if (pulse == null || scheduler.since(pulse.atNanos()).compareTo(OUT_OF_TOUCH) > 0) {

@@ -170,7 +170,7 @@ Two guesses were wrong:
 - 32 writers were meant to make merges large enough to take turns, but none of 19 stacks sampled in a merge was on that path. A build in which
   every merge takes its turn passed 2,000 seeds of the simulator and the quick run.
 
-### The last runs
+### Two runs that were not clean
 
 Both are of seed 9105, all 20 trials, at c6793e4. Neither had a wrong code, a lost commit or a false exit status. **Neither was clean.**
 
@@ -183,14 +183,9 @@ In the first, a node of `lost-disks` was paused in the second in which that shel
 the trial waited in vain for it. A small program, paused in the same way, got SIGHUP and then SIGCONT from the kernel. So keep the shell that
 starts the check alive. In the second run that trial was clean.
 
-**The second is open.** A writer in `three-a` was signalled while its JVM was still starting, before any of our code had run. The JVM began
-to shut down beside its own start, printed `InternalError: Bad level: 3` with a trace, and exited with 1. That status is true, since nothing was
-sent, but the check wants a sentence and no trace. No earlier run had met this. We did not loosen the check, and found no small cure:
-
-| Option, none of them tried | |
-|---|---|
-| `-Xrs`, or starting the JVM with the signals ignored | It then refuses our own handlers, so an interrupted load could not withdraw |
-| A launcher that waits beside the JVM, and holds a signal until `main` has begun | The process id would be a shell's, and SIGKILL or SIGSTOP would miss the JVM |
+In the second, a writer in `three-a` was signalled while its JVM was still starting. The JVM printed `InternalError: Bad level: 3` with a
+trace, and exited with 1. That status is true, but the check wants a sentence and no trace. The check stayed as it was, and the launcher now
+[blocks the signals](signals.md).
 
 ## 72 nodes, hung disks, clocks and writers that lose power
 
@@ -243,6 +238,46 @@ Three guesses were wrong:
 - A disk that was filled did not stay full, even with a loop that kept filling it. Large loads were refused, and small ones still committed.
 - Faults at fixed times after a mass start all missed the joins, which take about a second. Later ones waited for the first join in a log.
 
+## The release
+
+The check was made three times, each by models that had not written the code, since each of the first two led to small fixes. **No run broke
+a promise.** A load is counted once it is confirmed. The scripts beside `bin/faults` share no code with the product, and caught the errors that
+were planted in their records.
+
+| Commit | Run | Faults | Loads | Reads |
+|---|---|---|---|---|
+| fc5befb | `bin/faults run`, seeds 9105 and 64271 | 3,779 | 42,294 | 194,757 |
+| | `record` on virtual machines: 72 nodes, 3 nodes, and 5 voters with TLS, with the faults of the section above | | 17,962 | 111,396 |
+| | Rival Parquet loads on nodes of 256 MB, bitmaps and PySpark: 7 runs, 328 million rows | | 216 | 670 |
+| d78a9a9 | `bin/faults run`, seeds 9105 and 731942 | 3,764 | 41,877 | 191,923 |
+| | `record` on virtual machines: 72 nodes and 3 nodes | | 12,306 | 71,700 |
+| | Two of the Parquet and PySpark runs again: 193 million rows | 88 | 78 | 306 |
+| **8b7bf7b** | `bin/faults run`, seed 9105 | 1,939 | 19,912 | 98,926 |
+| | `record` on virtual machines: 72 nodes and 3 nodes | 81 of nodes, 170 of writers | 13,781 | 77,957 |
+| | The PySpark run again: 79 million rows | 45 | 36 | 170 |
+
+The 1,939 were 767 of the network, 339 of writers, 238 pauses, 222 kills, 94 full disks, 71 SIGTERMs, 71 flipped bits, 68 wipes, 62 rollbacks
+and 7 changes of membership.
+
+After a writer's power loss no claim or manifest was damaged, and every output that had been confirmed with `--sync` was whole. The simulator
+passed 3,000 seeds from 41,700,000 at fc5befb, 3,000 from 88,410,001 at d78a9a9, and 2,000 from 99,520,001 at 8b7bf7b. One more PySpark run at fc5befb was void: its script never
+gave the drivers a job.
+
+| Found | Cure |
+|---|---|
+| A server that had been signalled said `Interrupted.` in place of its own error | d78a9a9 |
+| Another user's half-written claim could fail a load whose files were whole | d78a9a9 |
+| An interrupted `create` can exit with 1 though the dictionary was made | The manual had claimed too much, and now says so |
+| A node that was stopped just after its start took the whole 20 s. A replica that opened after the signal could still take new loads | 8b7bf7b |
+| `/restartable` said yes while another voter was stopping. Stopping a second one then cost 3 s without a catalog | 8b7bf7b |
+| `/restartable` does not wait for a stopping node that is no voter, and hears of a voter one pulse late | None: a rolling restart waits for each exit |
+| A node that is stopping may log that a file "was replaced", or a trace from Ratis | None: nothing follows from either |
+| `--sync` flushes the entry of `--out` in its parent only if that run made the folder | None: a journal flushes it anyway |
+
+The 72 nodes confirmed 3,531 loads at 93d5aea and only 1,369 at fc5befb, which looked like the cost of
+[sharing memory between loads](review.md#three-more-ways-to-run-a-node-out-of-memory). But those were different machines. In turns on the same
+ones, for 52 s each, 93d5aea confirmed 376, 377 and 403 loads, and d78a9a9 377, 423 and 332. Those turns had no loads in 32 parts.
+
 ## Planted bugs
 
 Each was one edit to the product, run against `three-a` alone unless another trial is named.
@@ -273,9 +308,9 @@ because of that miss.
 - A disk that loses its own cache. The machines' power loss keeps direct writes, synced or not, and the simulator's disk stands in for
   them. `strace` of one load shows the right order: the direct blocks, the tail, `fdatasync`, the rename, and the folder's `fsync`.
 - Clusters of more than 72 nodes, or of more than 12 machines. Hung disks, clock steps and clusters of more than 9 nodes have met only the
-  runs above, without TLS; `bin/faults run` has none of them. No disk hung for over 26 s, and none hung for reads.
+  runs on virtual machines, without TLS; `bin/faults run` has none of them. No disk hung for over 26 s, and none hung for reads.
 - `bin/faults` loads at most 150,000 rows, from text files, into nodes of 256 MB. Bitmaps, counts, Spark and cold reads have met faults
-  only in the runs before the first release: with no cut links or full disks, and at most 8 million rows in a load. Parquet loads have met
+  only in runs by scripts that are not kept: with no cut links or full disks, and at most 8 million rows in a load. Parquet loads have met
   those two with at most 800,000 rows.
 - Spark's `OUTCOME_UNKNOWN`, and a source that changes under a job. Only one of Spark's loads was refused.
 - Merges that are large enough to take turns, and more than 200 writers.

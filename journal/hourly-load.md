@@ -128,6 +128,14 @@ the machine moves this ratio about as much as the change did. The fair statement
 
 What the writer still touches is nearly all needed: 17 bytes of key and 8 of bookkeeping a row, and 16 for each distinct string sent.
 
+## 9. The release
+
+Later the same machine was slower for both systems. The standard hour took 2.90 s against DuckDB's 5.48 at fc5befb, and 2.62 s against 5.20 at
+8b7bf7b: 0.53 and 0.50. The mixed hour was 0.52. So over four builds the ratio has been 0.49 to 0.53, and we report the goal as missed.
+
+Flushed claims, blocked signals and shared staging memory had come in between, so we suspected them. In turns, with `--dictionary 30000000
+--hours 6`, c6793e4 had medians of 2.83, 2.86 and 3.13 s, and fc5befb 2.82, 3.04 and 2.66 s. They cost nothing that this can show.
+
 ## What is left
 
 - 0.48 s of starting and ending: 0.17 for the JVM to load its cache of classes, about 0.12 for picocli, and 0.15 for the first calls and

@@ -249,34 +249,18 @@ class OutcomeTest {
     assertThat(failure).hasMessageContaining("did commit, as version 1");
   }
 
-  private record UnreadableForCodes(Disk.File file) implements Disk.File {
+  private static final class UnreadableForCodes extends ForwardingFile {
+    UnreadableForCodes(Disk.File file) {
+      super(file);
+    }
+
     @Override
     public void read(long position, byte[] into, int offset, int length) {
       if (StackWalker.getInstance()
           .walk(all -> all.anyMatch(at -> at.getMethodName().equals("nextCodes")))) {
         throw PermacodeException.damaged("The disk failed.");
       }
-      file.read(position, into, offset, length);
-    }
-
-    @Override
-    public long size() {
-      return file.size();
-    }
-
-    @Override
-    public void write(long position, byte[] from, int offset, int length) {
-      file.write(position, from, offset, length);
-    }
-
-    @Override
-    public void sync() {
-      file.sync();
-    }
-
-    @Override
-    public void close() {
-      file.close();
+      super.read(position, into, offset, length);
     }
   }
 }

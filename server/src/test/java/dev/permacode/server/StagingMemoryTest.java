@@ -157,8 +157,7 @@ class StagingMemoryTest {
 
     @Override
     public File createBulk(String name) {
-      File file = create(name);
-      return new File() {
+      return new ForwardingFile(create(name)) {
         @Override
         public void write(long position, byte[] from, int offset, int length) {
           if (length >= LEAST_EXTENT_BYTES) {
@@ -166,27 +165,7 @@ class StagingMemoryTest {
             scheduler.sleep(Duration.ofMillis(200));
             waiting.decrementAndGet();
           }
-          file.write(position, from, offset, length);
-        }
-
-        @Override
-        public void read(long position, byte[] into, int offset, int length) {
-          file.read(position, into, offset, length);
-        }
-
-        @Override
-        public long size() {
-          return file.size();
-        }
-
-        @Override
-        public void sync() {
-          file.sync();
-        }
-
-        @Override
-        public void close() {
-          file.close();
+          super.write(position, from, offset, length);
         }
       };
     }

@@ -11,26 +11,28 @@
   <!-- Each module depends only on those above it. -->
   <modules>
     <module>core</module>
-    <module>authority</module>
-    <module>net</module>
-    <module>web</module>
-    <module>client</module>
-    <module>storage</module>
-    <module>consensus</module>
-    <module>server</module>
-    <module>monitor</module>
-    <module>formats</module>
-    <module>gateway</module>
+    <module>protocol/messages</module>
+    <module>protocol/authority</module>
+    <module>protocol/net</module>
+    <module>protocol/web</module>
+    <module>client/library</module>
+    <module>server/storage</module>
+    <module>server/consensus</module>
+    <module>server/node</module>
+    <module>server/monitor</module>
+    <module>pipeline/formats</module>
+    <module>pipeline/files</module>
+    <module>connectors/gateway</module>
     <module>cli</module>
-    <module>simulator</module>
-    <module>bench</module>
-    <module>faults</module>
-    <module>client-shaded</module>
-    <module>spark</module>
-    <module>bench-spark</module>
-    <module>release</module>
+    <module>client/shaded</module>
+    <module>connectors/spark</module>
+    <module>bench/scenarios</module>
+    <module>bench/spark</module>
+    <module>verification/simulator</module>
+    <module>verification/faults</module>
+    <module>verification/release</module>
     <!-- Only for the tests of other modules. -->
-    <module>testkit</module>
+    <module>verification/testkit</module>
   </modules>
 
   <properties>
@@ -128,6 +130,9 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <systemPropertyVariables>
+            <checkout>${maven.multiModuleProjectDirectory}</checkout>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

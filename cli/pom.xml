@@ -32,7 +32,7 @@
     </dependency>
     <dependency>
       <groupId>dev.permacode</groupId>
-      <artifactId>permacode-formats</artifactId>
+      <artifactId>permacode-pipeline</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

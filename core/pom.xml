@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>permacode-core</artifactId>
-  <description>String batches, hashing, packing, messages, and the interfaces to clock, network and disk.</description>
+  <description>String batches, hashing, packing, and the interfaces to clock, network and disk.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
-import dev.permacode.cli.support.Folders;
+import dev.permacode.pipeline.support.Folders;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Cli.Running;
 import dev.permacode.testkit.TestCluster;

@@ -2,19 +2,19 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
-import dev.permacode.cli.counts.Grouping;
-import dev.permacode.cli.files.Column;
-import dev.permacode.cli.files.Inputs;
-import dev.permacode.cli.files.Job;
-import dev.permacode.cli.files.Origin;
-import dev.permacode.cli.files.Output;
-import dev.permacode.cli.files.Provenance;
 import dev.permacode.cli.support.Exit;
-import dev.permacode.cli.support.Progress;
-import dev.permacode.cli.support.UsageException;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.pipeline.counts.Grouping;
+import dev.permacode.pipeline.files.Column;
+import dev.permacode.pipeline.files.Inputs;
+import dev.permacode.pipeline.files.Job;
+import dev.permacode.pipeline.files.Origin;
+import dev.permacode.pipeline.files.Output;
+import dev.permacode.pipeline.files.Provenance;
+import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;

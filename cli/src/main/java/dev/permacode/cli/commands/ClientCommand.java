@@ -1,10 +1,10 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.Exit;
-import dev.permacode.cli.support.UsageException;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.security.Credential;
+import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

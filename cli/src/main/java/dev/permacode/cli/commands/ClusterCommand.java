@@ -5,7 +5,7 @@ import dev.permacode.cli.local.Startup;
 import dev.permacode.cli.local.Wishes;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Size;
-import dev.permacode.cli.support.UsageException;
+import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.cli.support.UsageException;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.pipeline.support.UsageException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,11 +1,11 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.cli.files.Part;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Size;
 import dev.permacode.cli.support.Times;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.pipeline.files.Part;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

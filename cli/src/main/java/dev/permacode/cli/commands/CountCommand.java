@@ -2,13 +2,13 @@ package dev.permacode.cli.commands;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.permacode.cli.counts.GroupName;
-import dev.permacode.cli.counts.Unions;
-import dev.permacode.cli.files.InputFile;
-import dev.permacode.cli.files.Inputs;
-import dev.permacode.cli.files.Provenance;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.formats.Source;
+import dev.permacode.pipeline.counts.GroupName;
+import dev.permacode.pipeline.counts.Unions;
+import dev.permacode.pipeline.files.InputFile;
+import dev.permacode.pipeline.files.Inputs;
+import dev.permacode.pipeline.files.Provenance;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

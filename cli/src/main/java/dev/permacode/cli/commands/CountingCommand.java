@@ -1,7 +1,7 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.cli.files.Inputs;
-import dev.permacode.cli.files.Provenance;
+import dev.permacode.pipeline.files.Inputs;
+import dev.permacode.pipeline.files.Provenance;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

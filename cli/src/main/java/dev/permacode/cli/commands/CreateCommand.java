@@ -1,9 +1,9 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.cli.support.UsageException;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
+import dev.permacode.pipeline.support.UsageException;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

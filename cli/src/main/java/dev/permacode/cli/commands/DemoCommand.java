@@ -2,7 +2,6 @@ package dev.permacode.cli.commands;
 
 import dev.permacode.cli.local.ScratchCluster;
 import dev.permacode.cli.support.Exit;
-import dev.permacode.cli.support.Parallel;
 import dev.permacode.cli.support.Size;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.LoadResult;
@@ -13,6 +12,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.bitmap.Bitmap;
+import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

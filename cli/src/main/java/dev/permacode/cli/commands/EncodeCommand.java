@@ -2,17 +2,17 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
-import dev.permacode.cli.files.Column;
-import dev.permacode.cli.files.Encoding;
-import dev.permacode.cli.files.Inputs;
-import dev.permacode.cli.files.Job;
-import dev.permacode.cli.files.Output;
-import dev.permacode.cli.support.Parallel;
-import dev.permacode.cli.support.Progress;
 import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
+import dev.permacode.pipeline.files.Column;
+import dev.permacode.pipeline.files.Encoding;
+import dev.permacode.pipeline.files.Inputs;
+import dev.permacode.pipeline.files.Job;
+import dev.permacode.pipeline.files.Output;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.support.Progress;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -2,15 +2,15 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
-import dev.permacode.cli.files.CodeColumn;
-import dev.permacode.cli.files.Job;
-import dev.permacode.cli.files.Lookahead;
-import dev.permacode.cli.files.Output;
-import dev.permacode.cli.support.Progress;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import dev.permacode.formats.Formats;
+import dev.permacode.pipeline.files.CodeColumn;
+import dev.permacode.pipeline.files.Job;
+import dev.permacode.pipeline.files.Lookahead;
+import dev.permacode.pipeline.files.Output;
+import dev.permacode.pipeline.support.Progress;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

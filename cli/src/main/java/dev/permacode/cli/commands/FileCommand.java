@@ -1,19 +1,19 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.cli.files.CodeColumn;
-import dev.permacode.cli.files.Column;
-import dev.permacode.cli.files.Inputs;
-import dev.permacode.cli.files.Job;
-import dev.permacode.cli.files.Output;
-import dev.permacode.cli.files.Provenance;
-import dev.permacode.cli.support.Parallel;
-import dev.permacode.cli.support.UsageException;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
+import dev.permacode.pipeline.files.CodeColumn;
+import dev.permacode.pipeline.files.Column;
+import dev.permacode.pipeline.files.Inputs;
+import dev.permacode.pipeline.files.Job;
+import dev.permacode.pipeline.files.Output;
+import dev.permacode.pipeline.files.Provenance;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Size;
-import dev.permacode.cli.support.UsageException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.monitor.Monitor;
+import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.server.NodeProcess;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.cli.files.CodeColumn;
-import dev.permacode.cli.files.Inputs;
-import dev.permacode.cli.files.Job;
-import dev.permacode.cli.files.Output;
-import dev.permacode.cli.files.OutputFolder;
-import dev.permacode.cli.files.StandardOutput;
-import dev.permacode.cli.support.UsageException;
+import dev.permacode.pipeline.files.CodeColumn;
+import dev.permacode.pipeline.files.Inputs;
+import dev.permacode.pipeline.files.Job;
+import dev.permacode.pipeline.files.Output;
+import dev.permacode.pipeline.files.OutputFolder;
+import dev.permacode.pipeline.files.StandardOutput;
+import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.cli.support.UsageException;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.PortSecurity;
+import dev.permacode.pipeline.support.UsageException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -2,8 +2,6 @@ package dev.permacode.cli.commands;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.permacode.cli.files.OutputFolder;
-import dev.permacode.cli.support.Json;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Rehearsal;
@@ -14,6 +12,8 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.formats.Formats;
 import dev.permacode.net.NettyTransport;
+import dev.permacode.pipeline.files.OutputFolder;
+import dev.permacode.pipeline.support.Json;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,11 +2,11 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
-import dev.permacode.cli.support.Progress;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Verification;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.pipeline.support.Progress;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

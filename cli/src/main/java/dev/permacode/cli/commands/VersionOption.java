@@ -1,8 +1,8 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.cli.support.UsageException;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Snapshot;
+import dev.permacode.pipeline.support.UsageException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -2,10 +2,10 @@ package dev.permacode.cli.local;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.permacode.cli.support.Size;
-import dev.permacode.cli.support.UsageException;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.security.Role;
+import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.server.NodeOptions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

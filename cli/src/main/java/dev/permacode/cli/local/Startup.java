@@ -1,7 +1,6 @@
 package dev.permacode.cli.local;
 
 import dev.permacode.cli.local.LocalNode.Launch;
-import dev.permacode.cli.support.Progress;
 import dev.permacode.cli.support.Times;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
@@ -10,6 +9,7 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.NodeStatus;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.Role;
+import dev.permacode.pipeline.support.Progress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,0 +1,148 @@
+package dev.permacode.pipeline.counts;
+
+import dev.permacode.core.env.LocalDisk;
+import dev.permacode.core.env.Spool;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.formats.Batches;
+import dev.permacode.formats.Numbering;
+import dev.permacode.formats.bitmap.Bitmap;
+import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.pipeline.files.Column;
+import dev.permacode.pipeline.support.Parallel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a bitmap for each group of rows. Readers deal the codes out to partitions, and then each
+ * partition is sorted on its own. Codes and finished bitmaps spill to disk beyond a budget.
+ */
+public final class Grouping implements AutoCloseable {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** A batch is copied twice as it is sorted, and a core may have a part in several. */
+  private static final long BATCH_BYTES = Math.min(8 << 20, HEAP_BYTES / CORES / 32);
+
+  private record Section(Column codes, @Nullable Column names, int index) {}
+
+  private final Groups groups = new Groups();
+  private final List<Partition> partitions =
+      Stream.generate(() -> new Partition(BATCH_BYTES)).limit(Dealer.PARTITIONS).toList();
+  private final Spool spool;
+  private final LongAdder rows = new LongAdder();
+  private final LongAdder nulls = new LongAdder();
+
+  public Grouping(Path spillFolder) {
+    spool =
+        new Spool(
+            new SystemScheduler(), new LocalDisk(spillFolder), new AtomicLong(HEAP_BYTES / 4));
+  }
+
+  /** Reads two columns of the same files. Without {@code names}, all rows are one group. */
+  public void read(List<Column> codes, @Nullable List<Column> names)
+      throws IOException, InterruptedException {
+    if (names == null) {
+      groups.add(GroupName.ALL);
+    }
+    Queue<Section> sections = new ConcurrentLinkedQueue<>();
+    for (int file = 0; file < codes.size(); file++) {
+      for (int index = 0; index < codes.get(file).input().sections(); index++) {
+        sections.add(new Section(codes.get(file), names == null ? null : names.get(file), index));
+      }
+    }
+    Parallel.forEach(
+        Collections.nCopies(Math.min(CORES, sections.size()), sections), this::readAll);
+  }
+
+  private void readAll(Queue<Section> sections) throws InterruptedException {
+    Dealer dealer = new Dealer(partitions, spool);
+    for (Section section; (section = sections.poll()) != null; ) {
+      read(section, dealer);
+    }
+    dealer.deal();
+  }
+
+  private void read(Section section, Dealer dealer) throws InterruptedException {
+    int[] allInOneGroup = new int[Batches.ROWS];
+    Column names = section.names();
+    try (Batches<Codes> batches = section.codes().input().readCodes(section.index());
+        Batches<int[]> numbered =
+            names == null
+                ? () -> allInOneGroup
+                : names.input().readNumbers(section.index(), groups)) {
+      for (Codes batch; (batch = batches.next()) != null; ) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        int[] numbers = numbered.next();
+        if (numbers == null || (names != null && numbers.length != batch.count())) {
+          throw section.codes().source().changed();
+        }
+        numberNulls(numbers, batch.array());
+        nulls.add(batch.count() - dealer.add(numbers, batch.array()));
+        rows.add(batch.count());
+      }
+    }
+  }
+
+  /** A row with neither a code nor a group is a blank line, and makes no group. */
+  private void numberNulls(int[] numbers, long[] codes) {
+    for (int row = 0; row < codes.length; row++) {
+      if (numbers[row] == Numbering.NULL && codes[row] != Codes.NONE) {
+        numbers[row] = groups.numberOfNull();
+      }
+    }
+  }
+
+  public long rows() {
+    return rows.sum();
+  }
+
+  public long nulls() {
+    return nulls.sum();
+  }
+
+  public List<String> fileNames(BitmapFormat format) {
+    String ending = format.ending();
+    return groups.stems().stream().map(stem -> stem + ending).toList();
+  }
+
+  /** The files' contents, in the order of their names. A group without codes has one too. */
+  public List<Supplier<byte[]>> build(BitmapFormat format)
+      throws IOException, InterruptedException {
+    byte[] empty = format.write(Bitmap.of());
+    List<Supplier<byte[]>> files =
+        new ArrayList<>(Collections.nCopies(groups.stems().size(), () -> empty));
+    long batches = partitions.stream().mapToLong(Partition::batches).sum();
+    Parallel.forEach(
+        partitions.stream()
+            .filter(partition -> partition.batches() > 0)
+            .sorted(Comparator.comparingInt(Partition::batches).reversed())
+            .toList(),
+        partition -> {
+          // Twice its share, so that the largest group is not left to finish alone.
+          int cores = (int) Math.ceilDiv(2L * CORES * partition.batches(), batches);
+          partition
+              .build(cores)
+              .forEach((group, bitmap) -> files.set(group, spool.keep(format.write(bitmap))));
+        });
+    return files;
+  }
+
+  @Override
+  public void close() {
+    spool.close();
+  }
+}

@@ -1,0 +1,105 @@
+package dev.permacode.pipeline.counts;
+
+import dev.permacode.core.Bytes;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.formats.Numbering;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers groups from 0 as they are met. Finding one that is known takes no lock. */
+final class Groups implements Numbering {
+  /** Each is a file. */
+  static final int MOST = 1_000_000;
+
+  /** Its fields are final, so a thread that finds it in the table sees all of it. */
+  private record Group(long hash, byte[] name, int number) {}
+
+  private final KeyedHash hasher = new KeyedHash(ThreadLocalRandom.current().nextLong(), Long.SIZE);
+  private final List<String> stems = new ArrayList<>();
+  private volatile @Nullable Group[] table = new Group[4096];
+  private volatile int nullNumber = -1;
+
+  int numberOfNull() {
+    return nullNumber >= 0 ? nullNumber : addNull();
+  }
+
+  @Override
+  public int numberOf(Strings names, int row) {
+    long hash = hasher.of(names, row);
+    Group known = find(hash, names, row);
+    return known != null ? known.number() : add(hash, names, row);
+  }
+
+  private @Nullable Group find(long hash, Strings names, int row) {
+    @Nullable Group[] slots = table;
+    int length = names.length(row);
+    for (int slot = (int) hash; ; slot++) {
+      Group group = slots[slot & (slots.length - 1)];
+      if (group == null
+          || (group.hash() == hash
+              && group.name().length == length
+              && Bytes.equal(group.name(), 0, names.bytes(), names.start(row), length))) {
+        return group;
+      }
+    }
+  }
+
+  private synchronized int add(long hash, Strings names, int row) {
+    Group known = find(hash, names, row);
+    if (known != null) {
+      return known.number();
+    }
+    if (2 * stems.size() > table.length) {
+      grow();
+    }
+    int start = names.start(row);
+    byte[] name = Arrays.copyOfRange(names.bytes(), start, start + names.length(row));
+    Group group = new Group(hash, name, add(GroupName.stem(name)));
+    place(group, table);
+    return group.number();
+  }
+
+  private synchronized int addNull() {
+    if (nullNumber < 0) {
+      nullNumber = add(GroupName.NULL);
+    }
+    return nullNumber;
+  }
+
+  synchronized int add(String stem) {
+    if (stems.size() == MOST) {
+      throw PermacodeException.invalid(
+          "There are over %,d groups, and each would be a file. Check --by.".formatted(MOST));
+    }
+    stems.add(stem);
+    return stems.size() - 1;
+  }
+
+  private void grow() {
+    @Nullable Group[] larger = new Group[2 * table.length];
+    for (Group group : table) {
+      if (group != null) {
+        place(group, larger);
+      }
+    }
+    table = larger;
+  }
+
+  private static void place(Group group, @Nullable Group[] slots) {
+    int slot = (int) group.hash();
+    while (slots[slot & (slots.length - 1)] != null) {
+      slot++;
+    }
+    slots[slot & (slots.length - 1)] = group;
+  }
+
+  /** By number. */
+  synchronized List<String> stems() {
+    return List.copyOf(stems);
+  }
+}

@@ -1,0 +1,59 @@
+package dev.permacode.pipeline.counts;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.permacode.formats.Source;
+import dev.permacode.formats.bitmap.Bitmap;
+import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.pipeline.support.Parallel;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The sizes of unions of bitmap files, of which only so many are in memory at once. */
+public final class Unions {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /** A sparse bitmap is twice as large in memory, and the union needs room too. */
+  private static final long BYTES_AT_ONCE = Runtime.getRuntime().maxMemory() / 12;
+
+  /** How many members the files with one stem have between them. */
+  public record Named(String stem, long count) {}
+
+  private Unions() {}
+
+  public static long count(List<Source> files) {
+    return count(files, BYTES_AT_ONCE);
+  }
+
+  /** In the order of the stems. */
+  public static List<Named> countByName(List<Source> files)
+      throws IOException, InterruptedException {
+    Map<String, List<Source>> byStem =
+        files.stream()
+            .collect(groupingBy(file -> BitmapFormat.stem(file.path().getFileName().toString())));
+    List<Map.Entry<String, List<Source>>> largestFirst = new ArrayList<>(byStem.entrySet());
+    largestFirst.sort(Comparator.comparingLong(name -> -name.getValue().getFirst().sizeBytes()));
+    return Parallel.map(
+            largestFirst,
+            name -> new Named(name.getKey(), count(name.getValue(), BYTES_AT_ONCE / CORES)))
+        .stream()
+        .sorted(Comparator.comparing(Named::stem))
+        .toList();
+  }
+
+  private static long count(List<Source> files, long bytesAtOnce) {
+    Bitmap union = Bitmap.of();
+    for (int from = 0, to = 0; from < files.size(); from = to) {
+      for (long bytes = 0; to < files.size() && bytes < bytesAtOnce; to++) {
+        bytes += files.get(to).sizeBytes();
+      }
+      Stream<Bitmap> read = files.subList(from, to).parallelStream().map(BitmapFormat::read);
+      union = Bitmap.union(Stream.concat(Stream.of(union), read).toList());
+    }
+    return union.count();
+  }
+}

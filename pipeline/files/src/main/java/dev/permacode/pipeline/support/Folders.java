@@ -1,0 +1,72 @@
+package dev.permacode.pipeline.support;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** Small jobs on files and folders. */
+public final class Folders {
+  private Folders() {}
+
+  public static Path parentOf(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+
+  /** The path itself, or the nearest folder above it that exists. */
+  public static Path nearestExisting(Path path) {
+    return Files.exists(path, LinkOption.NOFOLLOW_LINKS) ? path : nearestExisting(parentOf(path));
+  }
+
+  /** The path with its links resolved. It need not exist yet. */
+  public static Path real(Path path) throws IOException {
+    Path absolute = path.toAbsolutePath();
+    if (Files.exists(absolute)) {
+      return absolute.toRealPath();
+    }
+    return real(parentOf(absolute)).resolve(absolute.getFileName()).normalize();
+  }
+
+  /**
+   * Writes a line so that readers see the old file or the new, and never a part, even after a power
+   * failure.
+   */
+  public static void replace(Path file, String line) throws IOException {
+    replace(file, line, file.resolveSibling("." + UUID.randomUUID() + ".tmp"));
+  }
+
+  /** The same, for a caller that must be able to find the draft if this process is killed. */
+  public static void replace(Path file, String line, Path draft) throws IOException {
+    try {
+      Files.writeString(draft, line + "\n", CREATE_NEW, WRITE);
+      sync(draft);
+      Files.move(draft, file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  /** Flushes a file, or a folder's list of names, to disk. */
+  public static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  public static void delete(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.permacode.pipeline.support;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.std.ToStringSerializer;
+
+/** Records to and from JSON, with names in snake case. */
+public final class Json {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .addModule(new SimpleModule().addSerializer(Address.class, ToStringSerializer.instance))
+          .build();
+
+  /** Of the files that commands leave for later ones. See docs/storage-format.md. */
+  private static final int FORMAT = 1;
+
+  private record Stored(int format, @JsonUnwrapped Object content) {}
+
+  private Json() {}
+
+  /** Does now the reflection that writing the type will need. */
+  public static void preload(Class<?> type) {
+    var _ = MAPPER.writerFor(type);
+    var _ = MAPPER.writerFor(Stored.class);
+  }
+
+  public static String of(Object value) {
+    return MAPPER.writeValueAsString(value);
+  }
+
+  /** The text of a file for {@link #read}: the record, and the format's version. */
+  public static String stored(Object value) {
+    return of(new Stored(FORMAT, value));
+  }
+
+  public static <T> T read(Path file, Class<T> type) throws IOException {
+    try {
+      JsonNode tree = MAPPER.readTree(Files.readAllBytes(file));
+      long format = tree.path("format").asLong(FORMAT);
+      if (format > FORMAT) {
+        throw PermacodeException.tooNew(file.toString(), format, FORMAT);
+      } else if (!tree.isObject()) {
+        throw damaged(file);
+      }
+      return MAPPER.treeToValue(tree, type);
+    } catch (JacksonException e) {
+      throw damaged(file);
+    }
+  }
+
+  private static PermacodeException damaged(Path file) {
+    return PermacodeException.damaged(file + " is damaged. Restore it or remove it.");
+  }
+}

@@ -1,0 +1,93 @@
+package dev.permacode.pipeline.support;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+
+/** Runs work on all cores. The first failure stops the rest, and is thrown as it was. */
+public final class Parallel {
+  /** How long stopped work gets to let go of its files. */
+  private static final int WIND_DOWN_SECONDS = 2;
+
+  /** Work on one item. */
+  @FunctionalInterface
+  public interface Action<T> {
+    void run(T item) throws IOException, InterruptedException;
+  }
+
+  /** Work on one item, with a result. */
+  @FunctionalInterface
+  public interface Mapping<T, R> {
+    R apply(T item) throws IOException, InterruptedException;
+  }
+
+  /** The result of work that is under way. */
+  @FunctionalInterface
+  public interface Pending<R> {
+    R get() throws IOException, InterruptedException;
+  }
+
+  private Parallel() {}
+
+  /** Starts work that needs no cleaning up if its result is never asked for. */
+  public static <R> Pending<R> start(Pending<R> work) {
+    FutureTask<R> task = new FutureTask<>(work::get);
+    Thread.ofPlatform().name("worker").daemon().start(task);
+    return () -> resultOf(task);
+  }
+
+  /** Starts the items in their order. */
+  public static <T> void forEach(List<T> items, Action<T> action)
+      throws IOException, InterruptedException {
+    map(
+        items,
+        item -> {
+          action.run(item);
+          return item;
+        });
+  }
+
+  public static <T, R> List<R> map(List<T> items, Mapping<T, R> mapping)
+      throws IOException, InterruptedException {
+    ExecutorService threads =
+        Executors.newFixedThreadPool(
+            Math.max(2, Runtime.getRuntime().availableProcessors()),
+            Thread.ofPlatform().name("worker-", 0).daemon().factory());
+    try {
+      CompletionService<R> finished = new ExecutorCompletionService<>(threads);
+      List<Future<R>> results = new ArrayList<>();
+      for (T item : items) {
+        results.add(finished.submit(() -> mapping.apply(item)));
+      }
+      for (int i = 0; i < results.size(); i++) {
+        var _ = resultOf(finished.take());
+      }
+      return results.stream().map(Future::resultNow).toList();
+    } finally {
+      threads.shutdownNow();
+      threads.awaitTermination(WIND_DOWN_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private static <R> R resultOf(Future<R> work) throws IOException, InterruptedException {
+    try {
+      return work.get();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case InterruptedException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case Error cause -> throw cause;
+        case null, default -> throw new IllegalStateException(e);
+      }
+    }
+  }
+}

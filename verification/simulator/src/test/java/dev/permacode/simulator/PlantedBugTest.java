@@ -1,0 +1,67 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** The checks can fail: each bug, compiled in place of the product's own class, is caught. */
+@Execution(ExecutionMode.CONCURRENT)
+class PlantedBugTest {
+  @ParameterizedTest
+  @FieldSource("dev.permacode.simulator.Plant#ALL")
+  void isCaught(Plant plant, @TempDir Path folder) throws IOException {
+    List<String> javac =
+        new ArrayList<>(List.of("-proc:none", "-cp", Fork.CLASS_PATH, "-d", folder.toString()));
+    for (Plant.Edit edit : plant.edits()) {
+      javac.add(apply(edit, folder).toString());
+    }
+    ByteArrayOutputStream errors = new ByteArrayOutputStream();
+    int status =
+        ToolProvider.getSystemJavaCompiler().run(null, null, errors, javac.toArray(String[]::new));
+    assertThat(status).as(errors.toString(StandardCharsets.UTF_8)).isZero();
+
+    String classPath = folder + File.pathSeparator + Fork.CLASS_PATH;
+    String output = Fork.simulate(classPath, 2, "run", "1", "5000", "1");
+    String caught = output.lines().filter(line -> line.startsWith("seed ")).findFirst().orElse("");
+    System.out.println(plant + ": " + caught);
+    assertThat(caught).as(output).contains(" fails ");
+  }
+
+  private static Path apply(Plant.Edit edit, Path folder) throws IOException {
+    String file = "src/main/java/dev/permacode/" + edit.className().replace('.', '/') + ".java";
+    Path original =
+        Stream.of("client/library", "server/storage", "server/consensus", "server/node")
+            .map(module -> Path.of("../..", module, file))
+            .filter(Files::exists)
+            .findAny()
+            .orElseThrow(() -> new AssertionError("No module has " + file));
+    String anySpacing =
+        edit.sound()
+            .replace(" ", "")
+            .chars()
+            .mapToObj(letter -> Pattern.quote(Character.toString(letter)))
+            .collect(Collectors.joining("\\s*"));
+    Matcher place = Pattern.compile(anySpacing).matcher(Files.readString(original));
+    assertThat(place.results().count()).as("places where %s applies", edit).isOne();
+    return Files.writeString(
+        folder.resolve(original.getFileName()),
+        place.replaceFirst(Matcher.quoteReplacement(edit.broken())));
+  }
+}

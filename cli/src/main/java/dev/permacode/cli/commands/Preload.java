@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.LoadOptions;
-import dev.permacode.client.Rehearsal;
+import dev.permacode.client.load.Rehearsal;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.Envelope;

@@ -1,5 +1,9 @@
 package dev.permacode.client;
 
+import dev.permacode.client.load.Piece;
+import dev.permacode.client.load.Waves;
+import dev.permacode.client.routing.Router;
+import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.protocol.Head;
 import java.util.List;
 
@@ -11,10 +15,11 @@ public final class BulkEncoder implements AutoCloseable {
   private final Head version;
   private final Waves waves;
 
-  BulkEncoder(Atlas atlas, Head version) {
+  BulkEncoder(ShardMap shardMap, Head version) {
     this.version = version;
     this.waves =
-        new Waves(atlas, Courier.forBulk(atlas), atlas.connection.newSpool(), true, this::send);
+        new Waves(
+            shardMap, Router.forBulk(shardMap), shardMap.context.newSpool(), true, this::send);
   }
 
   private void send(List<Piece> frame) {
@@ -23,7 +28,7 @@ public final class BulkEncoder implements AutoCloseable {
   }
 
   public RowStream newStream() {
-    return waves.newStream();
+    return new RowStream(waves);
   }
 
   /** Encodes what is left. Every stream must have ended. */

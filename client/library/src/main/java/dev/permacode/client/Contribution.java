@@ -1,5 +1,8 @@
 package dev.permacode.client;
 
+import dev.permacode.client.load.Run;
+import dev.permacode.client.routing.Router;
+import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Spool;
@@ -15,32 +18,32 @@ import dev.permacode.core.protocol.Strikes;
  * <p>Streams may be filled at once. The other calls are for one thread at a time.
  */
 public final class Contribution implements AutoCloseable {
-  private final Atlas atlas;
-  private final Courier courier;
+  private final ShardMap shardMap;
+  private final Router router;
   private final Run run;
   private volatile long attempt;
   private boolean sent;
 
-  Contribution(Atlas atlas, Spool spool, Ticket ticket, boolean wantCodes) {
-    if (!(ticket.state(atlas.spec) instanceof LoadState.Open open)) {
+  Contribution(ShardMap shardMap, Spool spool, Ticket ticket, boolean wantCodes) {
+    if (!(ticket.state(shardMap.spec) instanceof LoadState.Open open)) {
       throw PermacodeException.invalid("The load has committed, and takes no more strings.");
     }
-    this.atlas = atlas;
-    this.courier = Courier.forBulk(atlas);
-    long id = atlas.connection.scheduler().randomLong();
+    this.shardMap = shardMap;
+    this.router = Router.forBulk(shardMap);
+    long id = shardMap.context.scheduler().randomLong();
     Run.Start start = new Run.Start(id, open.head(), false, wantCodes);
-    this.run = new Run(atlas, courier, spool, start, () -> attempt);
+    this.run = new Run(shardMap, router, spool, start, () -> attempt);
     follow(open);
   }
 
   private void follow(LoadState.Open load) {
     attempt = load.attempt();
-    courier.merge(load.strikes());
-    atlas.catchUpWith(load.revision());
+    router.merge(load.strikes());
+    shardMap.catchUpWith(load.revision());
   }
 
   public RowStream newStream() {
-    return run.waves.newStream();
+    return new RowStream(run.waves);
   }
 
   /** A receipt that only names this contribution. The writer will ask it to deliver. */
@@ -50,7 +53,7 @@ public final class Contribution implements AutoCloseable {
 
   /** Sends whatever is not yet where the ticket wants it. Every stream must have ended. */
   public Receipt deliver(Ticket ticket) {
-    if (!(ticket.state(atlas.spec) instanceof LoadState.Open open)) {
+    if (!(ticket.state(shardMap.spec) instanceof LoadState.Open open)) {
       return promise();
     }
     follow(open);
@@ -59,11 +62,11 @@ public final class Contribution implements AutoCloseable {
       run.waves.sendLastWave(true);
       sent = true;
     }
-    Deadline deadline = atlas.connection.newDeadline();
+    Deadline deadline = shardMap.context.newDeadline();
     while (true) {
-      long revision = atlas.topology().revision();
-      Strikes strikes = courier.strikes();
-      Layout layout = atlas.layout();
+      long revision = shardMap.topology().revision();
+      Strikes strikes = router.strikes();
+      Layout layout = shardMap.layout();
       if (!run.resendAstray(attempt, strikes, layout)) {
         return Receipt.of(
             new Receipt.Facts(run.id, attempt, strikes.routing(layout), strikes, revision));
@@ -79,7 +82,7 @@ public final class Contribution implements AutoCloseable {
    * row has a code, if this was not committed and has strings that are not in the version.
    */
   public boolean fetchCodes(Ticket ticket) {
-    if (!sent || !(ticket.state(atlas.spec) instanceof LoadState.Committed load)) {
+    if (!sent || !(ticket.state(shardMap.spec) instanceof LoadState.Committed load)) {
       throw new IllegalStateException("Codes come only after a delivery and the commit.");
     }
     return run.fetchCodes(load);

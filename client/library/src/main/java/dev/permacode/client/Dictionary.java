@@ -1,5 +1,10 @@
 package dev.permacode.client;
 
+import dev.permacode.client.read.Lookups;
+import dev.permacode.client.read.Verifier;
+import dev.permacode.client.routing.ClientContext;
+import dev.permacode.client.routing.Router;
+import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
@@ -17,54 +22,54 @@ public final class Dictionary {
   /** How long readers keep away from a node that failed them. */
   private static final Duration READERS_GRUDGE = Duration.ofSeconds(10);
 
-  private final Atlas atlas;
+  private final ShardMap shardMap;
   private final Lookups lookups;
   private final AtomicLong contributionsBudget;
 
-  Dictionary(Atlas atlas) {
-    this.atlas = atlas;
-    this.lookups = new Lookups(atlas, Courier.forReads(atlas, READERS_GRUDGE));
-    this.contributionsBudget = atlas.connection.newSpoolBudget();
+  Dictionary(ShardMap shardMap) {
+    this.shardMap = shardMap;
+    this.lookups = new Lookups(shardMap, Router.forReads(shardMap, READERS_GRUDGE));
+    this.contributionsBudget = shardMap.context.newSpoolBudget();
   }
 
   public String name() {
-    return atlas.spec.name();
+    return shardMap.spec.name();
   }
 
   /** Tells this dictionary's codes from those of any other, whatever its name or cluster. */
   public String identity() {
-    return atlas.spec.identity();
+    return shardMap.spec.identity();
   }
 
   public int shards() {
-    return atlas.spec.shards();
+    return shardMap.spec.shards();
   }
 
   public int replicas() {
-    return atlas.spec.replicas();
+    return shardMap.spec.replicas();
   }
 
   /** The newest version: it includes every load that had committed when this was called. */
   public Snapshot latest() {
-    return new Snapshot(atlas, lookups, latestHead());
+    return new Snapshot(shardMap, lookups, latestHead());
   }
 
   private Head latestHead() {
     List<Version> newest =
-        atlas.connection.ask(new CatalogRequest.Latest(atlas.spec.id())).versions();
-    return newest.isEmpty() ? atlas.spec.emptyHead() : newest.get(0).head();
+        shardMap.context.ask(new CatalogRequest.Latest(shardMap.spec.id())).versions();
+    return newest.isEmpty() ? shardMap.spec.emptyHead() : newest.get(0).head();
   }
 
   /** A committed version. Reading it needs only one replica of each shard that is touched. */
   public Snapshot at(long version) {
-    return new Snapshot(atlas, lookups, head(version));
+    return new Snapshot(shardMap, lookups, head(version));
   }
 
   private Head head(long version) {
     if (version < 0) {
       throw PermacodeException.invalid("Versions count from 0.");
     }
-    return version == 0 ? atlas.spec.emptyHead() : list(version, version).get(0).head();
+    return version == 0 ? shardMap.spec.emptyHead() : list(version, version).get(0).head();
   }
 
   /** Every committed load, oldest first. */
@@ -78,15 +83,15 @@ public final class Dictionary {
   }
 
   private List<Version> list(long from, long to) {
-    return atlas
-        .connection
-        .ask(new CatalogRequest.ListVersions(atlas.spec.id(), from, to))
+    return shardMap
+        .context
+        .ask(new CatalogRequest.ListVersions(shardMap.spec.id(), from, to))
         .versions();
   }
 
   /** Starts one writer's run of a load. Close it when its codes have been read. */
   public Load begin(LoadOptions options) {
-    return new Load(atlas, options);
+    return new Load(shardMap, options);
   }
 
   /**
@@ -94,9 +99,9 @@ public final class Dictionary {
    * this object's contributions share one budget for what they keep once it is sent.
    */
   public Contribution contribute(Ticket ticket, boolean wantCodes) {
-    Connection connection = atlas.connection;
-    Spool spool = new Spool(connection.scheduler(), connection.spill(), contributionsBudget);
-    return new Contribution(atlas, spool, ticket, wantCodes);
+    ClientContext context = shardMap.context;
+    Spool spool = new Spool(context.scheduler(), context.spill(), contributionsBudget);
+    return new Contribution(shardMap, spool, ticket, wantCodes);
   }
 
   /** Loads one batch under a random id. */
@@ -104,7 +109,7 @@ public final class Dictionary {
     return load(
         String.format(
             "%016x%016x",
-            atlas.connection.scheduler().randomLong(), atlas.connection.scheduler().randomLong()),
+            shardMap.context.scheduler().randomLong(), shardMap.context.scheduler().randomLong()),
         values);
   }
 
@@ -130,7 +135,7 @@ public final class Dictionary {
 
   /** Rereads every replica, and checks everything about the version that can be checked at rest. */
   public Verification verify(long version) {
-    atlas.catchUpWith(Long.MAX_VALUE);
-    return new Verifier(atlas, head(version)).run();
+    shardMap.catchUpWith(Long.MAX_VALUE);
+    return new Verifier(shardMap, head(version)).run();
   }
 }

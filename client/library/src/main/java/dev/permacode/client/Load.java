@@ -1,5 +1,11 @@
 package dev.permacode.client;
 
+import dev.permacode.client.load.LargeLoadQueue;
+import dev.permacode.client.load.Participation;
+import dev.permacode.client.load.Run;
+import dev.permacode.client.load.Waves;
+import dev.permacode.client.routing.Router;
+import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
@@ -20,10 +26,10 @@ import java.util.Map;
 public final class Load implements AutoCloseable {
   private static final Duration LEAST_REPORT_TIMEOUT = Duration.ofSeconds(2);
 
-  private final Atlas atlas;
+  private final ShardMap shardMap;
   private final Scheduler scheduler;
   private final LoadOptions options;
-  private final Courier courier;
+  private final Router router;
   private final Run run;
   private final Waves waves;
   private final Participation participation;
@@ -32,20 +38,21 @@ public final class Load implements AutoCloseable {
   private long phaseStartNanos;
   private boolean withdrawn;
 
-  Load(Atlas atlas, LoadOptions options) {
-    this.atlas = atlas;
-    this.scheduler = atlas.connection.scheduler();
+  Load(ShardMap shardMap, LoadOptions options) {
+    this.shardMap = shardMap;
+    this.scheduler = shardMap.context.scheduler();
     this.phaseStartNanos = scheduler.nanoTime();
     this.options = options;
-    this.courier = Courier.forPart(atlas, options.part(), options.parts());
-    this.participation = new Participation(atlas, courier, options);
+    this.router = Router.forPart(shardMap, options.part(), options.parts());
+    this.participation = new Participation(shardMap, router, options);
     this.committedBefore = participation.committed().isPresent();
     Run.Start start =
         new Run.Start(participation.run, participation.base, committedBefore, options.wantCodes());
-    this.run = new Run(atlas, courier, atlas.connection.newSpool(), start, participation::attempt);
+    this.run =
+        new Run(shardMap, router, shardMap.context.newSpool(), start, participation::attempt);
     this.waves = run.waves;
     if (!committedBefore && options.parts() == 1) {
-      run.chooseBaseIfLarge(new Line(atlas.connection, participation)::awaitTurn);
+      run.chooseBaseIfLarge(new LargeLoadQueue(shardMap.context, participation)::awaitTurn);
     }
     endPhase("begin");
   }
@@ -55,7 +62,7 @@ public final class Load implements AutoCloseable {
   }
 
   public RowStream newStream() {
-    return waves.newStream();
+    return new RowStream(waves);
   }
 
   /**
@@ -70,11 +77,12 @@ public final class Load implements AutoCloseable {
 
   /** What other processes need to {@linkplain Dictionary#contribute contribute} to this part. */
   public Ticket ticket() {
-    long revision = atlas.topology().revision();
+    long revision = shardMap.topology().revision();
     Head base = participation.base;
     LoadState open =
-        new LoadState.Open(participation.attempt(), base, courier.strikes(), revision, 0, "");
-    return Ticket.of(atlas.spec, participation.committed().map(LoadState.class::cast).orElse(open));
+        new LoadState.Open(participation.attempt(), base, router.strikes(), revision, 0, "");
+    return Ticket.of(
+        shardMap.spec, participation.committed().map(LoadState.class::cast).orElse(open));
   }
 
   /** Whether the id is committed with another run's strings, which may differ from these (R5). */
@@ -126,21 +134,21 @@ public final class Load implements AutoCloseable {
         waves.nulls(),
         version.added(),
         version.size(),
-        Arrays.stream(courier.strikes().counts()).sum(),
+        Arrays.stream(router.strikes().counts()).sum(),
         Collections.unmodifiableMap(phases));
   }
 
   private void awaitCommit(Crew crew) {
-    deliverAstray(crew, participation.attempt(), courier.strikes().routing(atlas.layout()));
+    deliverAstray(crew, participation.attempt(), router.strikes().routing(shardMap.layout()));
     endPhase("join");
-    Deadline deadline = atlas.connection.newDeadline();
+    Deadline deadline = shardMap.context.newDeadline();
     long steps = 0;
     String waitingFor = "";
     while (participation.committed().isEmpty()) {
       if (deadline.passed()) {
         throw PermacodeException.unavailable(
             ("The load made no progress for "
-                    + atlas.connection.options().timeout().toSeconds()
+                    + shardMap.context.options().timeout().toSeconds()
                     + " s. "
                     + waitingFor)
                 .strip());
@@ -149,8 +157,8 @@ public final class Load implements AutoCloseable {
         deadline.restart();
       }
       long attempt = participation.attempt();
-      Strikes strikes = courier.strikes();
-      Layout layout = atlas.layout();
+      Strikes strikes = router.strikes();
+      Layout layout = shardMap.layout();
       long startNanos = scheduler.nanoTime();
       boolean resent = run.resendAstray(attempt, strikes, layout);
       if (deliverAstray(crew, attempt, strikes.routing(layout)) || resent) {
@@ -174,8 +182,8 @@ public final class Load implements AutoCloseable {
   private boolean enlist(Crew crew) {
     List<Receipt.Facts> receipts = crew.receipts().stream().map(Receipt::facts).toList();
     for (Receipt.Facts receipt : receipts) {
-      courier.merge(receipt.strikes());
-      atlas.catchUpWith(receipt.revision());
+      router.merge(receipt.strikes());
+      shardMap.catchUpWith(receipt.revision());
     }
     return participation.nameCrew(receipts.stream().mapToLong(Receipt.Facts::run).toArray());
   }

@@ -1,5 +1,7 @@
 package dev.permacode.client;
 
+import dev.permacode.client.routing.ClientContext;
+import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Disk;
@@ -32,7 +34,7 @@ public final class Permacode implements AutoCloseable {
   /** As many as a large cluster has. */
   private static final int SEEDS_SHARED = 5;
 
-  private final Connection connection;
+  private final ClientContext context;
   private final Runnable disconnect;
   private final AtomicLong cluster = new AtomicLong(Envelope.ANY_CLUSTER);
 
@@ -45,7 +47,7 @@ public final class Permacode implements AutoCloseable {
       int fanOut,
       Runnable disconnect) {
     CatalogClient catalog = new CatalogClient(scheduler, transport, addresses);
-    this.connection = new Connection(scheduler, transport, spill, catalog, options, fanOut);
+    this.context = new ClientContext(scheduler, transport, spill, catalog, options, fanOut);
     this.disconnect = disconnect;
   }
 
@@ -93,7 +95,7 @@ public final class Permacode implements AutoCloseable {
 
   /** Makes an empty dictionary. Fails with {@code EXISTS} if the name is taken. */
   public Dictionary create(String name, DictionaryOptions options) {
-    Scheduler chance = connection.scheduler();
+    Scheduler chance = context.scheduler();
     DictionarySpec spec =
         new DictionarySpec(
             chance.randomLong(),
@@ -103,12 +105,12 @@ public final class Permacode implements AutoCloseable {
             options.replicas(),
             options.hashBits(),
             options.firstCode());
-    return open(connection.ask(new CatalogRequest.Create(spec)));
+    return open(context.ask(new CatalogRequest.Create(spec)));
   }
 
   /** Opens a dictionary, or fails with {@code NOT_FOUND}. Keep it: it caches where shards are. */
   public Dictionary dictionary(String name) {
-    return open(connection.ask(new CatalogRequest.Describe(name, 0)));
+    return open(context.ask(new CatalogRequest.Describe(name, 0)));
   }
 
   private Dictionary open(Topology topology) {
@@ -118,15 +120,15 @@ public final class Permacode implements AutoCloseable {
       throw PermacodeException.unavailable(
           "Another cluster has answered at these addresses. Check them, and restart this program.");
     }
-    connection.catalog().pin(topology.cluster());
-    return new Dictionary(new Atlas(connection, topology));
+    context.catalog().pin(topology.cluster());
+    return new Dictionary(new ShardMap(context, topology));
   }
 
   /** How the cluster stands. Without a leader, that is the one problem that it lists. */
   public ClusterStatus status() {
     try {
-      Duration timeout = Collections.min(List.of(STATUS_TIMEOUT, connection.options().timeout()));
-      return connection.catalog().call(new CatalogRequest.Status(true), timeout);
+      Duration timeout = Collections.min(List.of(STATUS_TIMEOUT, context.options().timeout()));
+      return context.catalog().call(new CatalogRequest.Status(true), timeout);
     } catch (PermacodeException e) {
       if (e.kind() != PermacodeException.Kind.UNAVAILABLE) {
         throw e;
@@ -139,7 +141,7 @@ public final class Permacode implements AutoCloseable {
    * Starts moving everything off a node. It may stop once {@link #status} shows it holds nothing.
    */
   public void drain(Address node) {
-    connection.ask(new CatalogRequest.Drain(node));
+    context.ask(new CatalogRequest.Drain(node));
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.permacode.client;
 
+import dev.permacode.client.load.Chunk;
+import dev.permacode.client.load.ChunkBuilder;
+import dev.permacode.client.load.Waves;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayDeque;
@@ -30,6 +33,7 @@ public final class RowStream {
 
   RowStream(Waves waves) {
     this.waves = waves;
+    waves.streamOpened();
   }
 
   /** Copies the rows, so the batch can be reused. Waits while memory is full. */

@@ -1,5 +1,7 @@
 package dev.permacode.client;
 
+import dev.permacode.client.read.Lookups;
+import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.strings.Codes;
@@ -8,12 +10,12 @@ import java.util.Optional;
 
 /** One version of a dictionary: all of it, and nothing later. Thread-safe. */
 public final class Snapshot {
-  private final Atlas atlas;
+  private final ShardMap shardMap;
   private final Lookups lookups;
   private final Head head;
 
-  Snapshot(Atlas atlas, Lookups lookups, Head head) {
-    this.atlas = atlas;
+  Snapshot(ShardMap shardMap, Lookups lookups, Head head) {
+    this.shardMap = shardMap;
     this.lookups = lookups;
     this.head = head;
   }
@@ -29,7 +31,7 @@ public final class Snapshot {
 
   /** 1, unless a test asked otherwise. */
   public long firstCode() {
-    return atlas.spec.firstCode();
+    return shardMap.spec.firstCode();
   }
 
   /** Each row's code; a null has none. Fails with {@code MISSING} if a string is not here. */
@@ -71,11 +73,11 @@ public final class Snapshot {
 
   /** For more rows than fit in memory, or than are worth asking about a batch at a time. */
   public BulkEncoder bulkEncoder() {
-    return new BulkEncoder(atlas, head);
+    return new BulkEncoder(shardMap, head);
   }
 
   @Override
   public String toString() {
-    return "version " + version() + " of '" + atlas.spec.name() + "'";
+    return "version " + version() + " of '" + shardMap.spec.name() + "'";
   }
 }

@@ -41,7 +41,7 @@ record Plant(String name, Edit... edits) {
                   "held.total < 0")),
           new Plant(
               "R5 a run that lost doesn't look for its strings",
-              new Edit("client.Run", "!withMisses().isEmpty()", "false")),
+              new Edit("client.load.Run", "!withMisses().isEmpty()", "false")),
           new Plant(
               "R6 the rebase starts from the highest base",
               new Edit(

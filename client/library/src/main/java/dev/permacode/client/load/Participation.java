@@ -1,0 +1,205 @@
+package dev.permacode.client.load;
+
+import dev.permacode.client.LoadOptions;
+import dev.permacode.client.routing.Router;
+import dev.permacode.client.routing.ShardMap;
+import dev.permacode.core.Digests;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Permits;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.CatalogRequest.Phase;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.LoadState;
+import dev.permacode.core.protocol.Tree;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run's dealings with the coordinator. It joins the load's open attempt, and the next one if
+ * that is aborted, and repeats everything in each report, so that the coordinator can be replaced.
+ */
+public final class Participation {
+  private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+  private static final Duration WITHDRAW_TIMEOUT = Duration.ofSeconds(3);
+
+  public final long run;
+
+  /** The head when this run began. */
+  public final Head base;
+
+  private final ShardMap shardMap;
+  private final Scheduler scheduler;
+  private final Router router;
+  private final LoadOptions options;
+  private final Permits beginning;
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private volatile long attempt;
+  private volatile LoadState.@Nullable Committed committed;
+  private Phase phase = Phase.READING;
+  private long[] crew = new long[0];
+  private long deliveredIn;
+  private long routing;
+  private long sequence;
+
+  public Participation(ShardMap shardMap, Router router, LoadOptions options) {
+    this.shardMap = shardMap;
+    this.scheduler = shardMap.context.scheduler();
+    this.router = router;
+    this.options = options;
+    this.run = scheduler.randomLong();
+    this.beginning = new Permits(scheduler, 1);
+    LoadState state = begin(shardMap.context.options().timeout());
+    this.base =
+        state instanceof LoadState.Open open
+            ? open.head()
+            : committed().orElseThrow().version().head();
+    scheduler.execute(this::keepAlive);
+  }
+
+  private LoadState begin(Duration timeout) {
+    CatalogRequest.Begin request =
+        new CatalogRequest.Begin(shardMap.spec.id(), options.id(), options.parts());
+    LoadState state = ask(request, timeout);
+    if (state instanceof LoadState.Open open) {
+      // A replaced leader may name an earlier one, and withdrawing from that would stop nothing.
+      attempt = Math.max(attempt, open.attempt());
+    }
+    return learn(state);
+  }
+
+  /** The writers of a large load speak to the leader in crowds, each through a relay. */
+  private LoadState ask(CatalogRequest<LoadState> request, Duration timeout) {
+    int fanOut = shardMap.context.fanOut();
+    if (options.parts() < fanOut) {
+      return shardMap.context.catalog().call(request, timeout);
+    }
+    int crowd = options.part() / Tree.widthFor(options.parts(), fanOut);
+    return shardMap.askWith(Digests.fold(options.id().hashCode(), crowd), request, timeout);
+  }
+
+  private LoadState learn(LoadState state) {
+    if (state instanceof LoadState.Committed outcome) {
+      committed = outcome;
+      stopped.complete(true);
+    } else if (state instanceof LoadState.Open open) {
+      router.merge(open.strikes());
+      shardMap.catchUpWith(open.revision());
+    }
+    return state;
+  }
+
+  public long attempt() {
+    return attempt;
+  }
+
+  public Optional<LoadState.Committed> committed() {
+    return Optional.ofNullable(committed);
+  }
+
+  /** Says whose strings belong to this part, besides its own. Returns whether that is news. */
+  public synchronized boolean nameCrew(long[] runs) {
+    if (Arrays.equals(crew, runs)) {
+      return false;
+    }
+    crew = runs;
+    phase = phase == Phase.DELIVERED ? Phase.SENDING : phase;
+    return true;
+  }
+
+  private void keepAlive() {
+    while (!scheduler.await(stopped, HEARTBEAT)) {
+      reportQuietly();
+    }
+  }
+
+  /** Lets staging start while the last pieces are still on their way. */
+  public void announceSending() {
+    synchronized (this) {
+      phase = Phase.SENDING;
+    }
+    scheduler.execute(this::reportQuietly);
+  }
+
+  private void reportQuietly() {
+    try {
+      report(false, HEARTBEAT.multipliedBy(2));
+    } catch (PermacodeException commitWillFindOut) {
+      // Only the commit needs the coordinator.
+    }
+  }
+
+  /** Says that all pieces are where this routing wants them, and waits a moment for news. */
+  public LoadState reportDelivered(long inAttempt, long underRouting, Duration timeout) {
+    synchronized (this) {
+      phase = Phase.DELIVERED;
+      deliveredIn = inAttempt;
+      routing = underRouting;
+    }
+    return report(true, timeout);
+  }
+
+  private LoadState report(boolean hold, Duration timeout) {
+    CatalogRequest.Report report = nextReport(hold);
+    LoadState state = learn(ask(report, timeout));
+    if (state instanceof LoadState.Stopped) {
+      beginning.run(
+          () -> {
+            if (attempt == report.writer().attempt() && !stopped.isDone()) {
+              begin(timeout);
+            }
+          });
+    }
+    return state;
+  }
+
+  private synchronized CatalogRequest.Report nextReport(boolean hold) {
+    CatalogRequest.Writer writer = writer();
+    boolean deliveredElsewhere = phase == Phase.DELIVERED && writer.attempt() != deliveredIn;
+    return new CatalogRequest.Report(
+        writer,
+        crew,
+        ++sequence,
+        deliveredElsewhere ? Phase.SENDING : phase,
+        router.strikes(),
+        routing,
+        hold);
+  }
+
+  CatalogRequest.Writer writer() {
+    return new CatalogRequest.Writer(
+        shardMap.spec.id(), options.id(), attempt, options.part(), run);
+  }
+
+  /**
+   * Gives up, and returns whether the load is now certain not to commit with this writer's part.
+   */
+  public boolean withdraw() {
+    stopped.complete(true);
+    if (committed != null) {
+      return false;
+    }
+    try {
+      // After any begin that is under way, so that the newest attempt is the one withdrawn from.
+      CatalogRequest.Withdraw request = beginning.call(this::withdrawal);
+      // An interrupt is the usual reason to give up, and must not keep the coordinator from
+      // hearing.
+      LoadState state =
+          scheduler.despiteInterrupt(
+              () -> shardMap.context.catalog().call(request, WITHDRAW_TIMEOUT));
+      if (state instanceof LoadState.Committed) {
+        learn(state);
+      }
+      return state instanceof LoadState.Stopped;
+    } catch (PermacodeException noAnswer) {
+      return false;
+    }
+  }
+
+  private synchronized CatalogRequest.Withdraw withdrawal() {
+    return new CatalogRequest.Withdraw(writer(), phase);
+  }
+}

@@ -1,0 +1,134 @@
+package dev.permacode.client.load;
+
+import dev.permacode.client.routing.Router;
+import dev.permacode.core.env.Spool;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.strings.PackedCodes;
+import dev.permacode.core.strings.Strings;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Distinct strings of one shard from one wave, and what the nodes have said about them. */
+public final class Piece implements Router.Parcel {
+  /** Which attempt and node hold the piece's candidates. */
+  record Delivery(long attempt, Router.Route route) {}
+
+  private final int shard;
+  private final int number;
+  private final boolean last;
+  private final int position;
+  private final int count;
+  private final int packedBytes;
+  private Supplier<byte[]> strings;
+  private @Nullable Supplier<byte[]> answer;
+  private @Nullable Supplier<byte[]> codesOfMisses;
+  private int misses;
+  private @Nullable Delivery delivery;
+
+  /** {@code position} is that of the first string among the wave's distinct ones. */
+  Piece(int shard, int number, boolean last, int position, int count, byte[] strings) {
+    this.shard = shard;
+    this.number = number;
+    this.last = last;
+    this.position = position;
+    this.count = count;
+    this.packedBytes = strings.length;
+    this.strings = () -> strings;
+  }
+
+  @Override
+  public int shard() {
+    return shard;
+  }
+
+  @Override
+  public int count() {
+    return count;
+  }
+
+  int packedBytes() {
+    return packedBytes;
+  }
+
+  int number() {
+    return number;
+  }
+
+  byte[] strings() {
+    return strings.get();
+  }
+
+  NodeRequest.Piece onWire() {
+    return new NodeRequest.Piece(shard, number, last, strings());
+  }
+
+  /** Keeps the strings, in case they must go to another node. */
+  void retain(Spool spool) {
+    strings = spool.keep(strings.get());
+  }
+
+  public void release() {
+    strings = () -> new byte[0];
+  }
+
+  /** Takes a code, or none, for every string. */
+  void answered(byte[] codes, Spool spool) {
+    PackedCodes.checkCount(codes, count);
+    answer = spool.keep(codes);
+    codesOfMisses = null;
+    misses = PackedCodes.gaps(codes);
+  }
+
+  /** Every replica gives the same answer at one version, so only the first is kept. */
+  void offered(byte[] codes, Delivery to, Spool spool) {
+    if (answer == null) {
+      answered(codes, spool);
+    }
+    delivery = to;
+  }
+
+  boolean isAt(Delivery expected) {
+    return expected.equals(delivery);
+  }
+
+  /** Takes a code for each miss, unless the node could not give them all. */
+  void resolved(byte[] codes, Spool spool) {
+    if (codes.length > 0 && PackedCodes.count(codes) == misses && PackedCodes.gaps(codes) == 0) {
+      codesOfMisses = spool.keep(codes);
+      misses = 0;
+    }
+  }
+
+  int misses() {
+    return misses;
+  }
+
+  void writeCodes(WaveCodes codes) {
+    byte[] known = Objects.requireNonNull(answer).get();
+    byte[] fresh = codesOfMisses == null ? null : codesOfMisses.get();
+    long[] some = new long[Math.min(count, Strings.STRIDE)];
+    long[] fillers = new long[some.length + 1];
+    for (int done = 0, used = 0, step; done < count; done += step) {
+      step = Math.min(some.length, count - done);
+      PackedCodes.unpackRange(known, done, some, 0, step);
+      if (fresh != null) {
+        PackedCodes.unpackRange(
+            fresh, used, fillers, 0, Math.min(step, PackedCodes.count(fresh) - used));
+        used += fillGaps(some, step, fillers);
+      }
+      codes.set(position + done, some, step);
+    }
+  }
+
+  /** Returns how many gaps there were. It has no branch, since they fall at random. */
+  private static int fillGaps(long[] codes, int count, long[] fillers) {
+    int used = 0;
+    for (int i = 0; i < count; i++) {
+      long isGap = (codes[i] - 1) >> 63;
+      codes[i] |= fillers[used] & isGap;
+      used -= (int) isGap;
+    }
+    return used;
+  }
+}

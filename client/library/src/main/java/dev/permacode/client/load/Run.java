@@ -1,0 +1,148 @@
+package dev.permacode.client.load;
+
+import dev.permacode.client.routing.Router;
+import dev.permacode.client.routing.ShardMap;
+import dev.permacode.core.env.Spool;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.LoadState;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Strikes;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * One run's dealings with the replicas. It keeps its strings until the commit, so it can send them
+ * again wherever a node fails.
+ */
+public final class Run {
+  public final long id;
+  public final Waves waves;
+
+  private final ShardMap shardMap;
+  private final Router router;
+  private volatile Head base;
+  private final LongSupplier openAttempt;
+  private final boolean wantCodes;
+  private final boolean committedBefore;
+
+  /**
+   * The start of a run.
+   *
+   * @param base the version that all of its strings are checked against, in every attempt (R6)
+   * @param committedBefore whether that is the load's own version, so that it can only encode
+   */
+  public record Start(long id, Head base, boolean committedBefore, boolean wantCodes) {}
+
+  public Run(ShardMap shardMap, Router router, Spool spool, Start start, LongSupplier openAttempt) {
+    this.shardMap = shardMap;
+    this.router = router;
+    this.id = start.id();
+    this.base = start.base();
+    this.committedBefore = start.committedBefore();
+    this.wantCodes = start.wantCodes();
+    this.openAttempt = openAttempt;
+    this.waves = new Waves(shardMap, router, spool, wantCodes, this::send);
+  }
+
+  /** Lets a large run choose a later base, just before it sends its first piece. */
+  public void chooseBaseIfLarge(Supplier<Head> choice) {
+    waves.beforeLargeFirstWave = () -> base = choice.get();
+  }
+
+  private void send(List<Piece> frame) {
+    if (committedBefore) {
+      waves.encode(frame, base);
+      frame.forEach(Piece::release);
+    } else {
+      offer(frame);
+      frame.forEach(piece -> piece.retain(waves.spool));
+    }
+  }
+
+  private void offer(List<Piece> frame) {
+    router.deliver(
+        frame,
+        pieces -> {
+          long attempt = openAttempt.getAsLong();
+          return new Router.Errand<>(
+              new NodeRequest.Offer(
+                  shardMap.spec.id(),
+                  attempt,
+                  id,
+                  base,
+                  pieces.stream().map(Piece::onWire).toList()),
+              (blocks, route) -> {
+                for (int i = 0; i < pieces.size(); i++) {
+                  pieces
+                      .get(i)
+                      .offered(blocks.get(i), new Piece.Delivery(attempt, route), waves.spool);
+                }
+                return List.of();
+              });
+        });
+  }
+
+  /** Sends the pieces that are not where this routing wants them. Returns whether any were. */
+  public boolean resendAstray(long attempt, Strikes strikes, Layout layout) {
+    List<Piece> astray =
+        waves.pieces().stream().filter(p -> !isDelivered(p, attempt, strikes, layout)).toList();
+    if (!astray.isEmpty()) {
+      waves.resend(astray, this::offer);
+    }
+    return !astray.isEmpty();
+  }
+
+  private static boolean isDelivered(Piece piece, long attempt, Strikes strikes, Layout layout) {
+    int server = strikes.serverOf(layout, piece.shard());
+    return piece.isAt(new Piece.Delivery(attempt, new Router.Route(server, strikes.of(server))));
+  }
+
+  /**
+   * By position where the node that staged them can tell, and otherwise by string (R5). Returns
+   * false, and gives no row a code, if a string is not in the version.
+   */
+  public boolean fetchCodes(LoadState.Committed load) {
+    Head version = load.version().head();
+    boolean ours = load.includes(id);
+    if (ours && !wantCodes) {
+      return true;
+    }
+    if (ours) {
+      waves.resend(withMisses(), frame -> resolve(frame, load.attempt(), version));
+    }
+    if (!committedBefore) {
+      waves.resend(withMisses(), frame -> waves.encode(frame, version));
+    }
+    if (!withMisses().isEmpty()) {
+      return false;
+    }
+    waves.handOutCodes();
+    return true;
+  }
+
+  private List<Piece> withMisses() {
+    return waves.pieces().stream().filter(piece -> piece.misses() > 0).toList();
+  }
+
+  private void resolve(List<Piece> frame, long attempt, Head version) {
+    router.deliver(
+        frame,
+        pieces ->
+            new Router.Errand<>(
+                new NodeRequest.Resolve(
+                    shardMap.spec.id(),
+                    attempt,
+                    id,
+                    version,
+                    pieces.stream().mapToInt(Piece::shard).toArray(),
+                    pieces.stream().mapToInt(Piece::number).toArray()),
+                (blocks, route) -> {
+                  for (int i = 0; i < pieces.size(); i++) {
+                    pieces.get(i).resolved(blocks.get(i), waves.spool);
+                  }
+                  return List.of();
+                }));
+  }
+}

@@ -1,0 +1,225 @@
+package dev.permacode.client.read;
+
+import dev.permacode.client.routing.Router;
+import dev.permacode.client.routing.ShardMap;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Deduplicator;
+import dev.permacode.core.strings.Keys;
+import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.PackedCodes;
+import dev.permacode.core.strings.Packer;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.strings.UniformSort;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Encodes and decodes batches: each distinct key is asked about once, in one request a node. */
+public final class Lookups {
+  private static final int ROW_BITS = 16;
+  private static final int MAX_RESERVED_BYTES = 8 << 20;
+
+  private final ShardMap shardMap;
+  private final Router router;
+  private final CodeMap codeMap;
+
+  /** From the last answer, so that the next one's list need not grow. */
+  private volatile int usualStringBytes;
+
+  public Lookups(ShardMap shardMap, Router router) {
+    this.shardMap = shardMap;
+    this.router = router;
+    this.codeMap = new CodeMap(shardMap);
+  }
+
+  public Codes encode(Head version, Strings values) {
+    long[] codes = new long[values.count()];
+    List<Integer> starts = new ArrayList<>(List.of(0));
+    for (int row = 1, start = 0; row < values.count(); row++) {
+      if (row - start == PackedBlock.MAX_COUNT
+          || values.start(row) - values.start(start) >= PackedBlock.TARGET_BYTES) {
+        starts.add(row);
+        start = row;
+      }
+    }
+    starts.add(values.count());
+    shardMap
+        .context
+        .scheduler()
+        .parallel(
+            starts.size() - 1,
+            i -> encode(version, values, starts.get(i), starts.get(i + 1), codes));
+    return new Codes(codes);
+  }
+
+  private void encode(Head version, Strings values, int from, int to, long[] codes) {
+    Strings strings = withoutNulls(values, from, to);
+    long[] hashes = shardMap.hash.ofAll(strings);
+    Deduplicator deduplicator = new Deduplicator();
+    int count = deduplicator.run(strings, hashes);
+    int[] distinct = deduplicator.distinct();
+    List<Stretch> stretches = new ArrayList<>();
+    for (int start = 0, end = 0; start < count; start = end) {
+      int shard = shardMap.spec.shardOf(hashes[distinct[start]]);
+      while (end < count && shardMap.spec.shardOf(hashes[distinct[end]]) == shard) {
+        end++;
+      }
+      stretches.add(new Stretch(shard, start, end));
+    }
+    long[] found = new long[count];
+    Keys keys = Keys.of(strings);
+    router.deliver(
+        stretches, some -> encoding(version, keys, distinct, Stretch.places(some), found));
+    for (int row = from, next = 0; row < to; row++) {
+      if (!values.isNull(row)) {
+        codes[row] = found[deduplicator.ranks()[next++]];
+      }
+    }
+  }
+
+  private static Strings withoutNulls(Strings values, int from, int to) {
+    if (to - from == values.count() && IntStream.range(from, to).noneMatch(values::isNull)) {
+      return values;
+    }
+    Strings strings = new Strings(to - from, values.start(to) - values.start(from));
+    for (int row = from; row < to; row++) {
+      if (!values.isNull(row)) {
+        strings.add(values, row);
+      }
+    }
+    return strings;
+  }
+
+  private Router.Errand<Stretch> encoding(
+      Head version, Keys keys, int[] distinct, int[] ranks, long[] found) {
+    int[] chosen = new int[ranks.length];
+    Arrays.setAll(chosen, i -> distinct[ranks[i]]);
+    byte[] block = new Packer(keys, chosen, 0, chosen.length, Integer.MAX_VALUE).block();
+    return new Router.Errand<>(
+        new NodeRequest.Encode(shardMap.spec.id(), version, List.of(block)),
+        (blocks, route) -> {
+          long[] codes = PackedCodes.unpack(blocks.get(0), ranks.length);
+          for (int i = 0; i < codes.length; i++) {
+            found[ranks[i]] = codes[i];
+          }
+          return List.of();
+        });
+  }
+
+  /** The codes must all be in the version, or none. Empty if the strings exceed the limit. */
+  public Optional<Strings> decode(Head version, long[] codes, long maxBytes) {
+    try {
+      return Optional.of(decode(version, codes, new AnswerLimit(maxBytes)));
+    } catch (AnswerLimit.Exceeded e) {
+      return Optional.empty();
+    }
+  }
+
+  private Strings decode(Head version, long[] codes, AnswerLimit allowance) {
+    Strings[] parts = new Strings[Math.max(1, (codes.length + (1 << ROW_BITS) - 1) >> ROW_BITS)];
+    shardMap
+        .context
+        .scheduler()
+        .parallel(
+            parts.length,
+            i ->
+                parts[i] =
+                    decode(
+                        version,
+                        codes,
+                        i << ROW_BITS,
+                        (int) Math.min(codes.length, (i + 1L) << ROW_BITS),
+                        allowance));
+    for (int i = 1; i < parts.length; i++) {
+      parts[0].addAll(parts[i], 0, parts[i].count());
+    }
+    return parts[0];
+  }
+
+  private Strings decode(Head version, long[] codes, int from, int to, AnswerLimit allowance) {
+    long[] keys = new long[to - from];
+    int count = 0;
+    for (int row = from; row < to; row++) {
+      if (codes[row] != Codes.NONE) {
+        keys[count++] = ((codes[row] - shardMap.spec.firstCode()) << ROW_BITS) | (row - from);
+      }
+    }
+    long[] sorted = new UniformSort().sort(keys, count);
+    long[] distinct = new long[count];
+    int[] rankOfRow = new int[to - from];
+    int ranks = 0;
+    for (int i = 0; i < count; i++) {
+      long code = (sorted[i] >>> ROW_BITS) + shardMap.spec.firstCode();
+      if (ranks == 0 || distinct[ranks - 1] != code) {
+        distinct[ranks++] = code;
+      }
+      rankOfRow[(char) sorted[i]] = ranks - 1;
+    }
+    Strings found =
+        new Strings(ranks, (int) Math.min(MAX_RESERVED_BYTES, (long) ranks * usualStringBytes));
+    int[] indexOfRank = new int[ranks];
+    router.deliver(
+        codeMap.stretches(distinct, ranks),
+        some -> {
+          allowance.check(found.totalBytes());
+          return decoding(version, some, distinct, found, indexOfRank);
+        });
+    usualStringBytes = found.totalBytes() / Math.max(1, ranks) + 1;
+    int[] indexOfRow = new int[to - from];
+    for (int row = from; row < to; row++) {
+      indexOfRow[row - from] = codes[row] == Codes.NONE ? -1 : indexOfRank[rankOfRow[row - from]];
+    }
+    return inRowOrder(found, indexOfRow, allowance);
+  }
+
+  /** A negative index gives a null. */
+  private static Strings inRowOrder(Strings found, int[] indexOfRow, AnswerLimit allowance) {
+    long bytes = 0;
+    boolean alreadyInOrder = true;
+    for (int row = 0; row < indexOfRow.length; row++) {
+      bytes += indexOfRow[row] < 0 ? 0 : found.length(indexOfRow[row]);
+      alreadyInOrder &= indexOfRow[row] == row;
+    }
+    allowance.spend(bytes);
+    if (alreadyInOrder) {
+      return found;
+    }
+    Strings values = new Strings(indexOfRow.length, (int) Math.min(MAX_RESERVED_BYTES, bytes));
+    for (int index : indexOfRow) {
+      if (index < 0) {
+        values.addNull();
+      } else {
+        values.add(found, index);
+      }
+    }
+    return values;
+  }
+
+  private Router.Errand<Stretch> decoding(
+      Head version, List<Stretch> stretches, long[] distinct, Strings found, int[] indexOfRank) {
+    int[] ranks = Stretch.places(stretches);
+    long[] codes = new long[ranks.length];
+    Arrays.setAll(codes, i -> distinct[ranks[i]]);
+    int[] shards = new int[ranks.length];
+    int filled = 0;
+    for (Stretch stretch : stretches) {
+      Arrays.fill(shards, filled, filled + stretch.count(), stretch.shard());
+      filled += stretch.count();
+    }
+    return new Router.Errand<>(
+        new NodeRequest.Decode(shardMap.spec.id(), version, shards, codes),
+        (blocks, route) -> {
+          int first = found.count();
+          PackedBlock.unpack(blocks.get(0), found);
+          int answered = found.count() - first;
+          for (int i = 0; i < answered; i++) {
+            indexOfRank[ranks[i]] = first + i;
+          }
+          return Stretch.without(stretches, answered);
+        });
+  }
+}

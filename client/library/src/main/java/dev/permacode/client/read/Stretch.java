@@ -1,0 +1,42 @@
+package dev.permacode.client.read;
+
+import dev.permacode.client.routing.Router;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Neighbours in a sorted batch, {@code from} up to {@code to}, that belong to one shard. */
+record Stretch(int shard, int from, int to) implements Router.Parcel {
+  @Override
+  public int count() {
+    return to - from;
+  }
+
+  /** The places of all of the stretches' members, in order. */
+  static int[] places(List<Stretch> stretches) {
+    int total = 0;
+    for (Stretch stretch : stretches) {
+      total += stretch.count();
+    }
+    int[] places = new int[total];
+    int next = 0;
+    for (Stretch stretch : stretches) {
+      for (int place = stretch.from; place < stretch.to; place++) {
+        places[next++] = place;
+      }
+    }
+    return places;
+  }
+
+  /** What is left of the stretches when their first members are taken away. */
+  static List<Stretch> without(List<Stretch> stretches, int taken) {
+    List<Stretch> left = new ArrayList<>();
+    int skip = taken;
+    for (Stretch stretch : stretches) {
+      if (skip < stretch.count()) {
+        left.add(new Stretch(stretch.shard, stretch.from + skip, stretch.to));
+      }
+      skip = Math.max(0, skip - stretch.count());
+    }
+    return left;
+  }
+}

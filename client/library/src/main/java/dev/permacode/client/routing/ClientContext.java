@@ -1,0 +1,39 @@
+package dev.permacode.client.routing;
+
+import dev.permacode.client.ClientOptions;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.Spool;
+import dev.permacode.core.env.Transport;
+import dev.permacode.core.protocol.CatalogClient;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Reply;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What all of a client's dictionaries share. */
+public record ClientContext(
+    Scheduler scheduler,
+    Transport transport,
+    Disk spill,
+    CatalogClient catalog,
+    ClientOptions options,
+    int fanOut) {
+
+  public <R extends Reply> R ask(CatalogRequest<R> request) {
+    return catalog.call(request, options.timeout());
+  }
+
+  /** The memory that a run may fill with what it keeps for later. */
+  public AtomicLong newSpoolBudget() {
+    return new AtomicLong(options.memoryBytes() / 4);
+  }
+
+  public Spool newSpool() {
+    return new Spool(scheduler, spill, newSpoolBudget());
+  }
+
+  public Deadline newDeadline() {
+    return new Deadline(scheduler, options.timeout());
+  }
+}

@@ -1,0 +1,43 @@
+package dev.permacode.client.routing;
+
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Strikes;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A third of the nodes that between them hold every shard. In a large cluster a small read has only
+ * a few keys for each node, and its cost is in the messages, so it asks just these.
+ */
+record CoveringNodes(Layout layout, BitSet nodes) {
+  /** Below this, reading from every replica would cost more page cache than it saves messages. */
+  private static final int FEWEST_NODES = 48;
+
+  private static final int MOST_KEYS_A_NODE = 32;
+
+  static boolean pays(Layout layout, List<? extends Router.Parcel> parcels) {
+    int nodes = layout.ring().length;
+    return nodes >= FEWEST_NODES
+        && parcels.stream().mapToLong(Router.Parcel::count).sum()
+            <= (long) MOST_KEYS_A_NODE * nodes;
+  }
+
+  /** A shard's holders are neighbours in the ring. Clients differ in {@code choice}. */
+  static CoveringNodes of(Layout layout, long choice) {
+    int step = layout.spec().replicas();
+    BitSet nodes = new BitSet();
+    for (int place = Math.floorMod(choice, step); place < layout.ring().length; place += step) {
+      nodes.set(layout.ring()[place]);
+    }
+    return new CoveringNodes(layout, nodes);
+  }
+
+  int serverOf(int shard, Strikes strikes) {
+    for (int holder : layout.holdersOf(shard)) {
+      if (nodes.get(holder) && strikes.of(holder) == 0) {
+        return holder;
+      }
+    }
+    return strikes.serverOf(layout, shard);
+  }
+}

@@ -1,0 +1,127 @@
+package dev.permacode.client.routing;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.Call;
+import dev.permacode.core.protocol.Member;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.protocol.Tree;
+import dev.permacode.core.wire.Codec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * Spares each of many writers a connection to each of many nodes. The nodes stand in a square. A
+ * writer has a row, and sends all that it has for a column to that column's node in its row, which
+ * merges it with what the row's other writers have. Only answers come back this way: what fails is
+ * for the {@link Router} to send directly, so no node gets a strike on a relay's word.
+ */
+public final class Grid {
+  /** With more than this for each node, sending the bytes twice costs more than the messages. */
+  private static final long MAX_WEIGHT_PER_NODE = 128 << 10;
+
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
+  private static final int LATE_FACTOR = 4;
+
+  private final ShardMap shardMap;
+  private final Scheduler scheduler;
+  private final int width;
+  private final int row;
+  private final Latencies latencies = new Latencies();
+  private final Set<Integer> failedRelays = ConcurrentHashMap.newKeySet();
+  private volatile boolean worthwhile;
+
+  /** For one of {@code writers} that send at about the same time. */
+  Grid(ShardMap shardMap, int writer, int writers) {
+    int nodes = shardMap.topology().members().size();
+    int fanOut = shardMap.context.fanOut();
+    this.shardMap = shardMap;
+    this.scheduler = shardMap.context.scheduler();
+    this.width = Tree.widthFor(nodes, 1);
+    this.row = writer % width;
+    this.worthwhile = writers >= fanOut && nodes > 2 * fanOut;
+  }
+
+  /** Whether to send work of this size through the grid. Once the answer is no, it stays no. */
+  public boolean takes(long weight) {
+    if (worthwhile && weight > MAX_WEIGHT_PER_NODE * width * width) {
+      worthwhile = false;
+    }
+    return worthwhile;
+  }
+
+  boolean isInUse() {
+    return worthwhile;
+  }
+
+  /** Joins the lists of the nodes of each column. */
+  public <T> List<List<T>> byColumn(Map<Integer, List<T>> byNode) {
+    Map<Integer, List<T>> columns = new TreeMap<>();
+    byNode.forEach(
+        (node, own) -> columns.computeIfAbsent(node / width, c -> new ArrayList<>()).addAll(own));
+    return List.copyOf(columns.values());
+  }
+
+  /**
+   * Takes requests through the relay of the first one's column, and returns the answers that it
+   * got, by node.
+   */
+  Map<Integer, Reply.Blocks> carry(List<NodeRequest.Stop> stops, Strikes strikes) {
+    List<byte[]> replies =
+        relayFor(stops.get(0).node(), strikes).map(relay -> ask(relay, stops)).orElse(List.of());
+    Map<Integer, Reply.Blocks> answers = new TreeMap<>();
+    for (int i = 0; i < replies.size(); i++) {
+      if (replies.get(i).length > 0
+          && Codec.decode(Reply.class, replies.get(i)) instanceof Reply.Blocks answer) {
+        answers.put(stops.get(i).node(), answer);
+      }
+    }
+    return answers;
+  }
+
+  /** The column's node in this row or, if that is in trouble, in the next. */
+  private Optional<Integer> relayFor(int node, Strikes strikes) {
+    List<Member> members = shardMap.topology().members();
+    int first = node - node % width;
+    int height = Math.min(width, members.size() - first);
+    return IntStream.range(row, row + height)
+        .mapToObj(place -> first + place % height)
+        .filter(id -> strikes.of(id) == 0 && !failedRelays.contains(id))
+        .filter(id -> !members.get(id).draining())
+        .findFirst();
+  }
+
+  private List<byte[]> ask(int relay, List<NodeRequest.Stop> stops) {
+    Call<Reply.Blocks> call = shardMap.call(relay, new NodeRequest.Bundle(stops));
+    latencies.started(relay, call);
+    boolean waiting = true;
+    while (waiting) {
+      waiting = !scheduler.await(call.future(), LOOK_EVERY) && !isLate(relay, call.age());
+    }
+    latencies.ended(relay, call, call.isDone());
+    try {
+      return call.result().blocks();
+    } catch (PermacodeException relayFailed) {
+      failedRelays.add(relay);
+      return List.of();
+    }
+  }
+
+  /** When every relay is slow the cluster is busy, and direct requests would only add to that. */
+  private boolean isLate(int relay, Duration age) {
+    Duration usual = latencies.usualWithout(relay).orElse(Duration.ZERO);
+    return age.compareTo(NodeRequest.Bundle.PATIENCE) > 0
+        || (age.compareTo(LEAST_PATIENCE) > 0
+            && age.compareTo(usual.multipliedBy(LATE_FACTOR)) > 0);
+  }
+}

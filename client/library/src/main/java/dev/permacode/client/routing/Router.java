@@ -1,0 +1,307 @@
+package dev.permacode.client.routing;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.Call;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Strikes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes work to the nodes that serve its shards, one request a node. Any complete replica gives the
+ * same answer, so a node that fails or lags gets a strike and the work goes to another.
+ */
+public final class Router {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(50);
+
+  /** A larger read is not worth making twice, on a replica that may not have it cached. */
+  private static final int MOST_KEYS_TO_DIVERT = 8192;
+
+  /** Failures that another replica may not have. */
+  private static final Set<Kind> LOCAL =
+      EnumSet.of(
+          Kind.UNAVAILABLE,
+          Kind.DAMAGED,
+          Kind.WRONG_NODE,
+          Kind.DISK_FULL,
+          Kind.HALTED,
+          Kind.TOO_NEW,
+          Kind.DENIED);
+
+  /** Failures that waiting does not cure. */
+  private static final Set<Kind> LASTING =
+      EnumSet.of(Kind.DISK_FULL, Kind.HALTED, Kind.TOO_NEW, Kind.DENIED);
+
+  /** Some strings or codes of one shard. */
+  public interface Parcel {
+    int shard();
+
+    int count();
+  }
+
+  /** Where a request went, and the strikes that the node had then. */
+  public record Route(int node, int strikes) {}
+
+  /** A request, with what to do about its answer. That returns the parcels to be sent again. */
+  public record Errand<P>(NodeRequest<Reply.Blocks> request, Receiver<P> receiver) {}
+
+  public interface Receiver<P> {
+    List<P> receive(List<byte[]> blocks, Route route);
+  }
+
+  public interface Errands<P> {
+    Errand<P> of(List<P> parcels);
+  }
+
+  private record Trip<P>(
+      List<P> parcels, Route route, Call<Reply.Blocks> call, Receiver<P> receiver) {}
+
+  public final Grid grid;
+
+  private final ShardMap shardMap;
+  private final Scheduler scheduler;
+  private final Patience patience;
+  private final Pauses pauses;
+  private final Deadline grudge;
+  private Strikes strikes = Strikes.NONE;
+  private boolean anyHolder;
+  private @Nullable CoveringNodes cover;
+
+  /** Strikes are forgotten when none has been given for {@code grudge}. */
+  Router(ShardMap shardMap, Duration grudge, Duration leastPatience) {
+    this(shardMap, grudge, leastPatience, new Grid(shardMap, 0, 1));
+  }
+
+  private Router(ShardMap shardMap, Duration grudge, Duration leastPatience, Grid grid) {
+    this.shardMap = shardMap;
+    this.scheduler = shardMap.context.scheduler();
+    this.patience = new Patience(shardMap, leastPatience);
+    this.pauses = new Pauses(scheduler);
+    this.grid = grid;
+    this.grudge = new Deadline(scheduler, grudge);
+  }
+
+  /** For lookups, which any holder can answer and which are cheap to ask again. */
+  public static Router forReads(ShardMap shardMap, Duration grudge) {
+    // In a large cluster some node is always late, and probing them all makes the others late too.
+    Duration scaled = Strikes.pauseAllowed(shardMap.topology().members().size()).dividedBy(3);
+    Router router = new Router(shardMap, grudge, Collections.max(List.of(Patience.SHORT, scaled)));
+    router.anyHolder = true;
+    return router;
+  }
+
+  /** For work that is dear to send twice. It is slow to strike, and never forgets. */
+  public static Router forBulk(ShardMap shardMap) {
+    return forPart(shardMap, 0, 1);
+  }
+
+  /** The same, for one of several writers of a load. */
+  public static Router forPart(ShardMap shardMap, int part, int parts) {
+    Duration patience = Strikes.pauseAllowed(shardMap.topology().members().size());
+    return new Router(shardMap, Scheduler.FOREVER, patience, new Grid(shardMap, part, parts));
+  }
+
+  public synchronized Strikes strikes() {
+    if (strikes.nodes().length > 0 && grudge.passed()) {
+      strikes = Strikes.NONE;
+    }
+    return strikes;
+  }
+
+  public synchronized void merge(Strikes others) {
+    strikes = strikes.merge(others);
+    grudge.restart();
+  }
+
+  public <P extends Parcel> Map<Integer, List<P>> byServer(List<P> parcels, Strikes routing) {
+    IntUnaryOperator serverOf = servers(parcels, routing);
+    Map<Integer, List<P>> byNode = new TreeMap<>();
+    for (P parcel : parcels) {
+      byNode
+          .computeIfAbsent(serverOf.applyAsInt(parcel.shard()), n -> new ArrayList<>())
+          .add(parcel);
+    }
+    return byNode;
+  }
+
+  private IntUnaryOperator servers(List<? extends Parcel> parcels, Strikes routing) {
+    Layout layout = shardMap.layout();
+    if (!anyHolder || !CoveringNodes.pays(layout, parcels)) {
+      return shard -> routing.serverOf(layout, shard);
+    }
+    CoveringNodes few = coverOf(layout);
+    return shard -> few.serverOf(shard, routing);
+  }
+
+  private synchronized CoveringNodes coverOf(Layout layout) {
+    if (cover == null || cover.layout().epoch() != layout.epoch()) {
+      cover = CoveringNodes.of(layout, scheduler.randomLong());
+    }
+    return cover;
+  }
+
+  /** Returns when every parcel has been answered; throws if the timeout passes with no answer. */
+  public <P extends Parcel> void deliver(List<P> parcels, Errands<P> errands) {
+    List<P> left = grid.isInUse() ? tryGrid(parcels, errands) : parcels;
+    Deadline deadline = shardMap.context.newDeadline();
+    Map<Integer, String> trouble = new TreeMap<>();
+    for (int failedRounds = 0; !left.isEmpty(); ) {
+      Strikes routing = strikes();
+      boolean mayDivert = mayDivert(left, routing);
+      List<Trip<P>> trips = send(left, errands, routing);
+      left = new ArrayList<>();
+      PermacodeException failure = null;
+      try {
+        if (mayDivert) {
+          divertFromPause(trips, errands);
+        }
+        for (Trip<P> trip : trips) {
+          Reply.Blocks answer;
+          try {
+            answer = await(trip, deadline);
+          } catch (PermacodeException e) {
+            failure = strike(trip.route(), e);
+            trouble.put(trip.route().node(), e.getMessage());
+            left.addAll(trip.parcels());
+            continue;
+          }
+          patience.latencies.ended(trip.route().node(), trip.call(), true);
+          left.addAll(trip.receiver().receive(answer.blocks(), trip.route()));
+          deadline.restart();
+        }
+      } finally {
+        trips.forEach(this::end);
+      }
+      if (failure != null) {
+        boolean triedAll = ++failedRounds >= shardMap.spec.replicas();
+        boolean lasting = LASTING.contains(failure.kind());
+        if (deadline.passed() || (triedAll && lasting)) {
+          throw giveUp(left.get(0).shard(), trouble, lasting ? failure.kind() : Kind.UNAVAILABLE);
+        } else if (triedAll) {
+          scheduler.sleep(LOOK_EVERY.multipliedBy(Math.min(failedRounds - 1, 6)));
+        }
+      }
+    }
+  }
+
+  /** Returns the parcels that are still to be sent. */
+  private <P extends Parcel> List<P> tryGrid(List<P> parcels, Errands<P> errands) {
+    Strikes routing = strikes();
+    Map<Integer, List<P>> byNode = byServer(parcels, routing);
+    Map<Integer, Receiver<P>> receivers = new TreeMap<>();
+    List<NodeRequest.Stop> stops = new ArrayList<>();
+    byNode.forEach(
+        (node, load) -> {
+          Errand<P> errand = errands.of(load);
+          receivers.put(node, errand.receiver());
+          if (errand.request() instanceof NodeRequest.Shuffled request) {
+            stops.add(new NodeRequest.Stop(node, request));
+          }
+        });
+    Map<Integer, Reply.Blocks> answers = stops.isEmpty() ? Map.of() : grid.carry(stops, routing);
+    receivers.forEach(
+        (node, receiver) -> {
+          Reply.Blocks answer = answers.get(node);
+          if (answer != null) {
+            byNode.put(node, receiver.receive(answer.blocks(), new Route(node, routing.of(node))));
+          }
+        });
+    return byNode.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** In a large cluster some node is always late, and asking twice made the others late too. */
+  private boolean mayDivert(List<? extends Parcel> parcels, Strikes routing) {
+    return anyHolder
+        && shardMap.spec.replicas() > 1
+        && routing.nodes().length == 0
+        && !CoveringNodes.pays(shardMap.layout(), parcels)
+        && parcels.stream().mapToLong(Parcel::count).sum() <= MOST_KEYS_TO_DIVERT;
+  }
+
+  private <P extends Parcel> void divertFromPause(List<Trip<P>> trips, Errands<P> errands) {
+    Map<Integer, Call<?>> calls = new TreeMap<>();
+    trips.forEach(trip -> calls.put(trip.route().node(), trip.call()));
+    int paused = pauses.await(calls).orElse(-1);
+    for (Trip<P> trip : List.copyOf(trips)) {
+      if (trip.route().node() == paused) {
+        end(trip);
+        trips.remove(trip);
+        trips.addAll(send(trip.parcels(), errands, Strikes.NONE.with(paused, 1)));
+      }
+    }
+  }
+
+  private <P extends Parcel> List<Trip<P>> send(
+      List<P> parcels, Errands<P> errands, Strikes routing) {
+    List<Trip<P>> trips = new ArrayList<>();
+    byServer(parcels, routing)
+        .forEach(
+            (node, load) -> {
+              Errand<P> errand = errands.of(load);
+              Call<Reply.Blocks> call = shardMap.call(node, errand.request());
+              patience.latencies.started(node, call);
+              trips.add(
+                  new Trip<>(load, new Route(node, routing.of(node)), call, errand.receiver()));
+            });
+    return trips;
+  }
+
+  private void end(Trip<?> trip) {
+    trip.call().cancel();
+    patience.latencies.ended(trip.route().node(), trip.call(), false);
+  }
+
+  private <P extends Parcel> Reply.Blocks await(Trip<P> trip, Deadline deadline) {
+    boolean waiting = true;
+    while (waiting && !scheduler.await(trip.call().future(), LOOK_EVERY)) {
+      waiting =
+          !deadline.passed()
+              && strikes().of(trip.route().node()) <= trip.route().strikes()
+              && !patience.isOut(trip.call(), trip.route(), trip.parcels().get(0).shard());
+    }
+    return trip.call().result();
+  }
+
+  private PermacodeException strike(Route route, PermacodeException failure) {
+    if (!LOCAL.contains(failure.kind())) {
+      throw failure;
+    }
+    merge(Strikes.NONE.with(route.node(), route.strikes() + 1));
+    shardMap.refreshSoon();
+    return failure;
+  }
+
+  private PermacodeException giveUp(int shard, Map<Integer, String> trouble, Kind kind) {
+    String reasons =
+        Arrays.stream(shardMap.layout().holdersOf(shard))
+            .filter(trouble::containsKey)
+            .mapToObj(
+                node ->
+                    "At " + shardMap.topology().member(node).address() + ": " + trouble.get(node))
+            .collect(Collectors.joining(" "));
+    return new PermacodeException(
+        kind,
+        "No replica of shard "
+            + shard
+            + " of '"
+            + shardMap.spec.name()
+            + "' has answered. "
+            + reasons
+            + (kind == Kind.UNAVAILABLE ? " Bring a node back, or allow more time." : ""));
+  }
+}

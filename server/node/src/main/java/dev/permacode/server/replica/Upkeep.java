@@ -1,0 +1,192 @@
+package dev.permacode.server.replica;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.Signal;
+import dev.permacode.core.protocol.Progress;
+import dev.permacode.storage.Compaction;
+import dev.permacode.storage.Scrub;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A node's background work: it joins, follows the catalog, repairs, merges and checks. */
+final class Upkeep implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Upkeep.class.getName());
+  private static final Duration TICK = Duration.ofMillis(500);
+  private static final Duration RETRY = Duration.ofMillis(200);
+  private static final Duration SECOND = Duration.ofSeconds(1);
+  private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(15);
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(20);
+  private static final long TRICKLE_BYTES_PER_SECOND = 16 << 20;
+  private static final long SCRUB_BYTES_PER_SECOND = 200 << 20;
+
+  private final Machine machine;
+  private final Scheduler scheduler;
+  private final Membership membership;
+  private final Replicas replicas;
+  private final Signal pulsed;
+  private final Chore keepingUp;
+  private final Chore repairing;
+  private final Chore compacting;
+  private final Chore scrubbing;
+  private final Chore checking;
+  private final Chore recording;
+  private final Deadline nextScrub;
+  private final Deadline nextCheck;
+  private volatile @Nullable Pulse lastPulse;
+  private volatile boolean closed;
+
+  private record Pulse(long revision, List<Progress> progress, long atNanos) {}
+
+  Upkeep(Machine machine, Replicas replicas, Duration scrubEvery) {
+    this.machine = machine;
+    this.scheduler = machine.scheduler();
+    this.membership = machine.membership();
+    this.replicas = replicas;
+    this.pulsed = new Signal(scheduler);
+    this.keepingUp = new Chore(scheduler, RETRY, this::keepUp);
+    this.repairing = new Chore(scheduler, RETRY, () -> forEach(replicas.allOpen(), this::repair));
+    this.compacting =
+        new Chore(scheduler, SECOND, () -> forEach(replicas.allOpen(), this::compact));
+    this.scrubbing = new Chore(scheduler, SECOND, () -> forEach(replicas.allOpen(), this::scrub));
+    this.checking = new Chore(scheduler, SECOND, this::checkFiles);
+    this.recording = new Chore(scheduler, SECOND, this::record);
+    this.nextScrub = new Deadline(scheduler, scrubEvery);
+    this.nextCheck = new Deadline(scheduler, SECOND);
+  }
+
+  /** Runs until it is closed. */
+  void run() {
+    while (!closed) {
+      CompletableFuture<Boolean> pulse = pulsed.next();
+      keepingUp.runHere();
+      if (replicas.allOpen().stream().anyMatch(Replica::needsRepair)
+          || !repairing.trouble().isEmpty()) {
+        repairing.start();
+      }
+      compacting.start();
+      if (nextScrub.passed()) {
+        nextScrub.restart();
+        scrubbing.start();
+      }
+      if (nextCheck.passed()) {
+        nextCheck.restart();
+        checking.start();
+        recording.start();
+      } else if (machine.witness().hasNews()) {
+        recording.start();
+      }
+      if (membership.hasJoined()) {
+        scheduler.await(pulse, TICK);
+      }
+    }
+  }
+
+  /** Doesn't wait for the work that the leader's news calls for. */
+  void notePulse(long revision, List<Progress> progress) {
+    lastPulse = new Pulse(revision, progress, scheduler.nanoTime());
+    pulsed.raise();
+  }
+
+  boolean hearsFromLeader() {
+    Pulse pulse = lastPulse;
+    return pulse != null && scheduler.since(pulse.atNanos()).compareTo(OUT_OF_TOUCH) <= 0;
+  }
+
+  /** Why some of the work last failed; empty if none did. */
+  String trouble() {
+    return Stream.of(keepingUp, repairing, compacting, checking, recording)
+        .map(Chore::trouble)
+        .filter(why -> !why.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  private void keepUp() {
+    if (!membership.hasJoined()) {
+      membership.join();
+      LOG.log(Level.INFO, "Joined the cluster.");
+    } else if (membership.mayBeDisplaced()) {
+      membership.join();
+    }
+    Pulse pulse = lastPulse;
+    if (pulse != null) {
+      machine.throttle().note(pulse.progress());
+      membership.catchUpWith(pulse.revision());
+      forEach(pulse.progress(), progress -> replicas.of(progress.dictionary()).keepUp(progress));
+    }
+  }
+
+  /** One item's trouble doesn't stop the work on the others. */
+  private <T> void forEach(Iterable<T> items, Consumer<T> work) {
+    PermacodeException failure = null;
+    for (T item : items) {
+      try {
+        if (!closed) {
+          work.accept(item);
+        }
+      } catch (PermacodeException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void repair(Replica replica) {
+    if (replica.needsRepair()) {
+      Repair.run(replica.shards);
+    }
+  }
+
+  private void compact(Replica replica) {
+    boolean merged = true;
+    while (merged && !closed) {
+      merged = Compaction.step(scheduler, machine.disk(), replica.shards.holdings, this::giveWay);
+    }
+  }
+
+  /** Holds a thread to a trickle for as long as a load is being served. */
+  private void giveWay(long bytes) {
+    Deadline wait =
+        new Deadline(scheduler, SECOND.multipliedBy(bytes).dividedBy(TRICKLE_BYTES_PER_SECOND));
+    while (!closed && wait.left().compareTo(LOOK_AGAIN) > 0 && replicas.isServingALoad()) {
+      scheduler.sleep(LOOK_AGAIN);
+    }
+  }
+
+  private void scrub(Replica replica) {
+    Scrub.pages(
+            replica.shards.holdings,
+            bytes -> scheduler.sleep(SECOND.multipliedBy(bytes).dividedBy(SCRUB_BYTES_PER_SECOND)))
+        .forEach(problem -> LOG.log(Level.WARNING, problem));
+  }
+
+  private void checkFiles() {
+    for (Replica replica : replicas.allOpen()) {
+      Scrub.files(machine.disk(), replica.shards.holdings)
+          .forEach(problem -> LOG.log(Level.WARNING, problem));
+    }
+    membership.keepIdentity();
+  }
+
+  /** A new version is written down at once, but a stream of them only once a second. */
+  private void record() {
+    if (machine.witness().save()) {
+      scheduler.sleep(SECOND);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    pulsed.raise();
+  }
+}

@@ -38,7 +38,7 @@ public final class Contribution implements AutoCloseable {
 
   private void follow(LoadState.Open load) {
     attempt = load.attempt();
-    router.merge(load.strikes());
+    router.choice.merge(load.strikes());
     shardMap.catchUpWith(load.revision());
   }
 
@@ -65,7 +65,7 @@ public final class Contribution implements AutoCloseable {
     Deadline deadline = shardMap.context.newDeadline();
     while (true) {
       long revision = shardMap.topology().revision();
-      Strikes strikes = router.strikes();
+      Strikes strikes = router.choice.strikes();
       Layout layout = shardMap.layout();
       if (!run.resendAstray(attempt, strikes, layout)) {
         return Receipt.of(

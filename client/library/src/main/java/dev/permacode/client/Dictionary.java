@@ -10,7 +10,6 @@ import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Version;
-import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,16 +119,11 @@ public final class Dictionary {
       stream.add(values);
       stream.end();
       LoadResult result = load.commit();
-      long[] codes = new long[values.count()];
-      int filled = 0;
       try {
-        for (Codes next; (next = stream.nextCodes()) != null; filled += next.count()) {
-          System.arraycopy(next.array(), 0, codes, filled, next.count());
-        }
-      } catch (PermacodeException failure) {
+        return new Loaded(result, stream.nextCodes(values.count()));
+      } catch (RuntimeException | Error failure) {
         throw load.unfinished(failure);
       }
-      return new Loaded(result, new Codes(codes));
     }
   }
 

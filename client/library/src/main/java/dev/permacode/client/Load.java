@@ -80,7 +80,7 @@ public final class Load implements AutoCloseable {
     long revision = shardMap.topology().revision();
     Head base = participation.base;
     LoadState open =
-        new LoadState.Open(participation.attempt(), base, router.strikes(), revision, 0, "");
+        new LoadState.Open(participation.attempt(), base, router.choice.strikes(), revision, 0, "");
     return Ticket.of(
         shardMap.spec, participation.committed().map(LoadState.class::cast).orElse(open));
   }
@@ -105,16 +105,20 @@ public final class Load implements AutoCloseable {
       waves.sendLastWave(!committedBefore);
       awaitCommit(committedBefore ? Crew.NONE : crew);
       endPhase("commit");
-    } catch (PermacodeException failure) {
+    } catch (RuntimeException | Error failure) {
+      // A crew is the caller's code and may throw anything, before the commit or after it.
       withdrawn = true;
-      throw participation.withdraw() ? failure : unfinished(failure);
+      if (participation.withdraw()) {
+        throw failure;
+      }
+      throw unfinished(failure);
     }
     LoadState.Committed committed = participation.committed().orElseThrow();
     Version version = committed.version();
     boolean complete;
     try {
       complete = run.fetchCodes(committed);
-    } catch (PermacodeException failure) {
+    } catch (RuntimeException | Error failure) {
       throw unfinished(failure);
     }
     if (!complete) {
@@ -134,12 +138,14 @@ public final class Load implements AutoCloseable {
         waves.nulls(),
         version.added(),
         version.size(),
-        Arrays.stream(router.strikes().counts()).sum(),
-        Collections.unmodifiableMap(phases));
+        Arrays.stream(router.choice.strikes().counts()).sum(),
+        Collections.unmodifiableMap(phases),
+        new Mark(shardMap.spec.identity(), version.version(), version.size(), List.of()));
   }
 
   private void awaitCommit(Crew crew) {
-    deliverAstray(crew, participation.attempt(), router.strikes().routing(shardMap.layout()));
+    deliverAstray(
+        crew, participation.attempt(), router.choice.strikes().routing(shardMap.layout()));
     endPhase("join");
     Deadline deadline = shardMap.context.newDeadline();
     long steps = 0;
@@ -157,7 +163,7 @@ public final class Load implements AutoCloseable {
         deadline.restart();
       }
       long attempt = participation.attempt();
-      Strikes strikes = router.strikes();
+      Strikes strikes = router.choice.strikes();
       Layout layout = shardMap.layout();
       long startNanos = scheduler.nanoTime();
       boolean resent = run.resendAstray(attempt, strikes, layout);
@@ -182,7 +188,7 @@ public final class Load implements AutoCloseable {
   private boolean enlist(Crew crew) {
     List<Receipt.Facts> receipts = crew.receipts().stream().map(Receipt::facts).toList();
     for (Receipt.Facts receipt : receipts) {
-      router.merge(receipt.strikes());
+      router.choice.merge(receipt.strikes());
       shardMap.catchUpWith(receipt.revision());
     }
     return participation.nameCrew(receipts.stream().mapToLong(Receipt.Facts::run).toArray());
@@ -198,7 +204,8 @@ public final class Load implements AutoCloseable {
     return !astray.isEmpty();
   }
 
-  PermacodeException unfinished(PermacodeException cause) {
+  PermacodeException unfinished(Throwable cause) {
+    String reason = cause instanceof PermacodeException ? cause.getMessage() : cause + ".";
     String outcome =
         participation
             .committed()
@@ -206,7 +213,7 @@ public final class Load implements AutoCloseable {
             .orElse("The load may have committed");
     return new PermacodeException(
         Kind.OUTCOME_UNKNOWN,
-        cause.getMessage() + " " + outcome + ": run it again with the id '" + id() + "'.",
+        reason + " " + outcome + ": run it again with the id '" + id() + "'.",
         cause);
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
  * @param size the highest code in the version
  * @param strikes how often a node failed or lagged, so that its work went to another
  * @param phases where this writer's time went, in order
+ * @param mark what to keep with the load's codes
  */
 public record LoadResult(
     String loadId,
@@ -19,10 +20,11 @@ public record LoadResult(
     long added,
     long size,
     int strikes,
-    Map<String, Duration> phases) {
+    Map<String, Duration> phases,
+    Mark mark) {
 
   /** For a writer whose rows were read by its {@link Crew}. */
   public LoadResult withRows(long allRows, long allNulls) {
-    return new LoadResult(loadId, version, allRows, allNulls, added, size, strikes, phases);
+    return new LoadResult(loadId, version, allRows, allNulls, added, size, strikes, phases, mark);
   }
 }

@@ -87,11 +87,15 @@ public final class RowStream {
     return rows;
   }
 
-  /**
-   * After the commit: the codes of the next rows, or null when all have been read. The next call
-   * may overwrite them.
-   */
+  /** After the commit: the codes of the next rows, or null when all have been read. */
   public @Nullable Codes nextCodes() {
+    Codes codes = borrowNextCodes();
+    lastCodes = new long[0];
+    return codes;
+  }
+
+  /** Like {@link #nextCodes()}, but the next call overwrites the codes, which spares an array. */
+  public @Nullable Codes borrowNextCodes() {
     return readAtMost(CODES_PER_BATCH);
   }
 

@@ -6,6 +6,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import java.util.List;
 import java.util.Optional;
 
 /** One version of a dictionary: all of it, and nothing later. Thread-safe. */
@@ -27,6 +28,20 @@ public final class Snapshot {
   /** The highest code. Every code from {@link #firstCode} to it is in use. */
   public long size() {
     return head.size();
+  }
+
+  /** What to keep with this version's codes, so that they are never mixed with others. */
+  public Mark mark() {
+    return new Mark(shardMap.spec.identity(), version(), size(), List.of());
+  }
+
+  /**
+   * Fails with {@code INVALID} unless codes with that mark mean what they do here.
+   *
+   * @param holder what has the codes, such as a file, for the message
+   */
+  public void checkMark(Mark mark, String holder) {
+    mark.merge(holder, mark(), toString());
   }
 
   /** 1, unless a test asked otherwise. */

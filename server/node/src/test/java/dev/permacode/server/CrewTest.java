@@ -2,6 +2,7 @@ package dev.permacode.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.permacode.client.Contribution;
 import dev.permacode.client.Crew;
@@ -12,14 +13,18 @@ import dev.permacode.client.LoadResult;
 import dev.permacode.client.Receipt;
 import dev.permacode.client.RowStream;
 import dev.permacode.client.Ticket;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,6 +137,48 @@ class CrewTest {
       assertThat(survivor.contribution().fetchCodes(load.ticket())).isTrue();
       assertCodes(survivor.stream(), ids(0, 500));
       assertThat(users.latest().find(ids(0, 700)).gaps()).isZero();
+    }
+  }
+
+  /** The writer's own heartbeat can bring about the commit while the crew is being asked. */
+  @Test
+  void aCrewThatThrowsIsACertainFailureOnlyIfNothingWasCommitted() {
+    for (int call = 1; call <= 3; call++) {
+      int failAt = call;
+      long before = users.latest().version();
+      try (Load load = users.begin(LoadOptions.defaults())) {
+        fill(load.newStream(), ids(100 * call, 100 * call + 10));
+        AtomicInteger calls = new AtomicInteger();
+        Crew crew =
+            new Members() {
+              @Override
+              public List<Receipt> receipts() {
+                if (calls.incrementAndGet() < failAt) {
+                  return List.of();
+                }
+                LocalNodes.await(() -> failAt == 1 || users.latest().version() > before);
+                throw new IllegalStateException("The job was cancelled");
+              }
+            };
+        Throwable failure = catchThrowable(() -> load.commit(crew));
+        assertThat(failure).hasMessageContaining("The job was cancelled");
+        assertThat(
+                failure instanceof PermacodeException e
+                    && e.kind() == PermacodeException.Kind.OUTCOME_UNKNOWN)
+            .isEqualTo(failAt > 1)
+            .isEqualTo(users.latest().version() > before);
+      }
+    }
+  }
+
+  @Test
+  void batchesOfCodesCanBeKept() {
+    try (Load load = users.begin(LoadOptions.defaults())) {
+      RowStream stream = fill(load.newStream(), ids(0, 24_000));
+      load.commit();
+      List<Codes> kept = Stream.generate(stream::nextCodes).takeWhile(Objects::nonNull).toList();
+      assertThat(kept.stream().flatMapToLong(codes -> Arrays.stream(codes.array())).toArray())
+          .isEqualTo(users.latest().encode(ids(0, 24_000)).array());
     }
   }
 

@@ -86,7 +86,7 @@ public final class Participation {
       committed = outcome;
       stopped.complete(true);
     } else if (state instanceof LoadState.Open open) {
-      router.merge(open.strikes());
+      router.choice.merge(open.strikes());
       shardMap.catchUpWith(open.revision());
     }
     return state;
@@ -164,7 +164,7 @@ public final class Participation {
         crew,
         ++sequence,
         deliveredElsewhere ? Phase.SENDING : phase,
-        router.strikes(),
+        router.choice.strikes(),
         routing,
         hold);
   }

@@ -5,7 +5,6 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Call;
-import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Strikes;
@@ -18,9 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes work to the nodes that serve its shards, one request a node. Any complete replica gives the
@@ -72,37 +69,31 @@ public final class Router {
       List<P> parcels, Route route, Call<Reply.Blocks> call, Receiver<P> receiver) {}
 
   public final Grid grid;
+  public final ServerChoice choice;
 
   private final ShardMap shardMap;
   private final Scheduler scheduler;
   private final Patience patience;
   private final Pauses pauses;
-  private final Deadline grudge;
-  private Strikes strikes = Strikes.NONE;
-  private boolean anyHolder;
-  private @Nullable CoveringNodes cover;
 
-  /** Strikes are forgotten when none has been given for {@code grudge}. */
-  Router(ShardMap shardMap, Duration grudge, Duration leastPatience) {
-    this(shardMap, grudge, leastPatience, new Grid(shardMap, 0, 1));
-  }
-
-  private Router(ShardMap shardMap, Duration grudge, Duration leastPatience, Grid grid) {
+  private Router(ShardMap shardMap, ServerChoice choice, Duration leastPatience, Grid grid) {
     this.shardMap = shardMap;
     this.scheduler = shardMap.context.scheduler();
+    this.choice = choice;
     this.patience = new Patience(shardMap, leastPatience);
     this.pauses = new Pauses(scheduler);
     this.grid = grid;
-    this.grudge = new Deadline(scheduler, grudge);
   }
 
   /** For lookups, which any holder can answer and which are cheap to ask again. */
   public static Router forReads(ShardMap shardMap, Duration grudge) {
     // In a large cluster some node is always late, and probing them all makes the others late too.
     Duration scaled = Strikes.pauseAllowed(shardMap.topology().members().size()).dividedBy(3);
-    Router router = new Router(shardMap, grudge, Collections.max(List.of(Patience.SHORT, scaled)));
-    router.anyHolder = true;
-    return router;
+    return new Router(
+        shardMap,
+        new ServerChoice(shardMap, grudge, true),
+        Collections.max(List.of(Patience.SHORT, scaled)),
+        new Grid(shardMap, 0, 1));
   }
 
   /** For work that is dear to send twice. It is slow to strike, and never forgets. */
@@ -113,46 +104,11 @@ public final class Router {
   /** The same, for one of several writers of a load. */
   public static Router forPart(ShardMap shardMap, int part, int parts) {
     Duration patience = Strikes.pauseAllowed(shardMap.topology().members().size());
-    return new Router(shardMap, Scheduler.FOREVER, patience, new Grid(shardMap, part, parts));
-  }
-
-  public synchronized Strikes strikes() {
-    if (strikes.nodes().length > 0 && grudge.passed()) {
-      strikes = Strikes.NONE;
-    }
-    return strikes;
-  }
-
-  public synchronized void merge(Strikes others) {
-    strikes = strikes.merge(others);
-    grudge.restart();
-  }
-
-  public <P extends Parcel> Map<Integer, List<P>> byServer(List<P> parcels, Strikes routing) {
-    IntUnaryOperator serverOf = servers(parcels, routing);
-    Map<Integer, List<P>> byNode = new TreeMap<>();
-    for (P parcel : parcels) {
-      byNode
-          .computeIfAbsent(serverOf.applyAsInt(parcel.shard()), n -> new ArrayList<>())
-          .add(parcel);
-    }
-    return byNode;
-  }
-
-  private IntUnaryOperator servers(List<? extends Parcel> parcels, Strikes routing) {
-    Layout layout = shardMap.layout();
-    if (!anyHolder || !CoveringNodes.pays(layout, parcels)) {
-      return shard -> routing.serverOf(layout, shard);
-    }
-    CoveringNodes few = coverOf(layout);
-    return shard -> few.serverOf(shard, routing);
-  }
-
-  private synchronized CoveringNodes coverOf(Layout layout) {
-    if (cover == null || cover.layout().epoch() != layout.epoch()) {
-      cover = CoveringNodes.of(layout, scheduler.randomLong());
-    }
-    return cover;
+    return new Router(
+        shardMap,
+        new ServerChoice(shardMap, Scheduler.FOREVER, false),
+        patience,
+        new Grid(shardMap, part, parts));
   }
 
   /** Returns when every parcel has been answered; throws if the timeout passes with no answer. */
@@ -161,7 +117,7 @@ public final class Router {
     Deadline deadline = shardMap.context.newDeadline();
     Map<Integer, String> trouble = new TreeMap<>();
     for (int failedRounds = 0; !left.isEmpty(); ) {
-      Strikes routing = strikes();
+      Strikes routing = choice.strikes();
       boolean mayDivert = mayDivert(left, routing);
       List<Trip<P>> trips = send(left, errands, routing);
       left = new ArrayList<>();
@@ -201,8 +157,8 @@ public final class Router {
 
   /** Returns the parcels that are still to be sent. */
   private <P extends Parcel> List<P> tryGrid(List<P> parcels, Errands<P> errands) {
-    Strikes routing = strikes();
-    Map<Integer, List<P>> byNode = byServer(parcels, routing);
+    Strikes routing = choice.strikes();
+    Map<Integer, List<P>> byNode = choice.byServer(parcels, routing);
     Map<Integer, Receiver<P>> receivers = new TreeMap<>();
     List<NodeRequest.Stop> stops = new ArrayList<>();
     byNode.forEach(
@@ -226,7 +182,7 @@ public final class Router {
 
   /** In a large cluster some node is always late, and asking twice made the others late too. */
   private boolean mayDivert(List<? extends Parcel> parcels, Strikes routing) {
-    return anyHolder
+    return choice.anyHolder
         && shardMap.spec.replicas() > 1
         && routing.nodes().length == 0
         && !CoveringNodes.pays(shardMap.layout(), parcels)
@@ -249,7 +205,8 @@ public final class Router {
   private <P extends Parcel> List<Trip<P>> send(
       List<P> parcels, Errands<P> errands, Strikes routing) {
     List<Trip<P>> trips = new ArrayList<>();
-    byServer(parcels, routing)
+    choice
+        .byServer(parcels, routing)
         .forEach(
             (node, load) -> {
               Errand<P> errand = errands.of(load);
@@ -271,7 +228,7 @@ public final class Router {
     while (waiting && !scheduler.await(trip.call().future(), LOOK_EVERY)) {
       waiting =
           !deadline.passed()
-              && strikes().of(trip.route().node()) <= trip.route().strikes()
+              && choice.strikes().of(trip.route().node()) <= trip.route().strikes()
               && !patience.isOut(trip.call(), trip.route(), trip.parcels().get(0).shard());
     }
     return trip.call().result();
@@ -281,7 +238,7 @@ public final class Router {
     if (!LOCAL.contains(failure.kind())) {
       throw failure;
     }
-    merge(Strikes.NONE.with(route.node(), route.strikes() + 1));
+    choice.merge(Strikes.NONE.with(route.node(), route.strikes() + 1));
     shardMap.refreshSoon();
     return failure;
   }

@@ -79,7 +79,7 @@ class LargeClusterTest implements Transport {
     int frozen = asked.iterator().next();
     silent = Set.of(frozen);
     read(router, 1);
-    assertThat(router.strikes().nodes()).containsExactly(frozen);
+    assertThat(router.choice.strikes().nodes()).containsExactly(frozen);
   }
 
   @Test
@@ -90,7 +90,7 @@ class LargeClusterTest implements Transport {
     read(router, 100);
 
     assertThat(asked).contains(7);
-    assertThat(router.strikes().nodes()).isEmpty();
+    assertThat(router.choice.strikes().nodes()).isEmpty();
   }
 
   @Test

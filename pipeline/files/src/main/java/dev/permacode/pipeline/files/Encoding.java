@@ -133,7 +133,7 @@ public final class Encoding {
 
     @Override
     public @Nullable Codes next() {
-      Codes codes = section.stream().nextCodes();
+      Codes codes = section.stream().borrowNextCodes();
       if (codes == null) {
         return null;
       }

@@ -1,0 +1,73 @@
+package dev.permacode.client.routing;
+
+import dev.permacode.client.routing.Router.Parcel;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Strikes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps count of nodes' strikes, and chooses by them which holder serves each shard. */
+public final class ServerChoice {
+  /** Whether the work is lookups, which need not go to the holder that a load would choose. */
+  final boolean anyHolder;
+
+  private final ShardMap shardMap;
+  private final Scheduler scheduler;
+  private final Deadline grudge;
+  private Strikes strikes = Strikes.NONE;
+  private @Nullable CoveringNodes cover;
+
+  /** Strikes are forgotten when none has been given for {@code grudge}. */
+  ServerChoice(ShardMap shardMap, Duration grudge, boolean anyHolder) {
+    this.shardMap = shardMap;
+    this.scheduler = shardMap.context.scheduler();
+    this.grudge = new Deadline(scheduler, grudge);
+    this.anyHolder = anyHolder;
+  }
+
+  public synchronized Strikes strikes() {
+    if (strikes.nodes().length > 0 && grudge.passed()) {
+      strikes = Strikes.NONE;
+    }
+    return strikes;
+  }
+
+  public synchronized void merge(Strikes others) {
+    strikes = strikes.merge(others);
+    grudge.restart();
+  }
+
+  public <P extends Parcel> Map<Integer, List<P>> byServer(List<P> parcels, Strikes routing) {
+    IntUnaryOperator serverOf = servers(parcels, routing);
+    Map<Integer, List<P>> byNode = new TreeMap<>();
+    for (P parcel : parcels) {
+      byNode
+          .computeIfAbsent(serverOf.applyAsInt(parcel.shard()), n -> new ArrayList<>())
+          .add(parcel);
+    }
+    return byNode;
+  }
+
+  private IntUnaryOperator servers(List<? extends Parcel> parcels, Strikes routing) {
+    Layout layout = shardMap.layout();
+    if (!anyHolder || !CoveringNodes.pays(layout, parcels)) {
+      return shard -> routing.serverOf(layout, shard);
+    }
+    CoveringNodes few = coverOf(layout);
+    return shard -> few.serverOf(shard, routing);
+  }
+
+  private synchronized CoveringNodes coverOf(Layout layout) {
+    if (cover == null || cover.layout().epoch() != layout.epoch()) {
+      cover = CoveringNodes.of(layout, scheduler.randomLong());
+    }
+    return cover;
+  }
+}

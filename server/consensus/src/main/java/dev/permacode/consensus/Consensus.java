@@ -48,6 +48,33 @@ public interface Consensus {
     return CompletableFuture.completedFuture(false);
   }
 
+  /**
+   * Whether the voters' surviving disks can't prove that they hold every committed command. Nothing
+   * is then elected, appended or cut until a missing disk returns, or {@link #acceptLoss} is
+   * called.
+   */
+  default boolean awaitsWordOnLoss() {
+    return false;
+  }
+
+  /**
+   * The operator's word to go on from the best log that survives. Once this completes, the command
+   * is applied after all of that log, before any later command and before any leader serves. It
+   * fails with {@code UNAVAILABLE} unless this node {@link #awaitsWordOnLoss}.
+   */
+  default CompletableFuture<Boolean> acceptLoss(byte[] command) {
+    return CompletableFuture.failedFuture(
+        PermacodeException.unavailable("The catalog is not waiting for a word on lost history."));
+  }
+
+  /**
+   * Blocks while it reads the catalog's files as a restart would: by name, and from the disk.
+   * Returns what was damaged, and sets about repairing it.
+   */
+  default Optional<String> checkFiles() {
+    return Optional.empty();
+  }
+
   /** While this voter cannot serve, a sentence that says whom it waits for and what to do. */
   Optional<String> waitingFor();
 }

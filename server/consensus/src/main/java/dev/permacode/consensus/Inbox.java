@@ -18,6 +18,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
 /** Hands other voters' Raft messages to Ratis, if the gate lets them by. */
 final class Inbox {
@@ -28,6 +29,7 @@ final class Inbox {
   private final Unfinished writing = new Unfinished();
 
   private volatile LogPosition installed = LogPosition.NONE;
+  private volatile @Nullable Exception failure;
   private long syncedTerm;
   private String transfer = "";
   private int nextChunk;
@@ -44,6 +46,9 @@ final class Inbox {
    * writing, Ratis acknowledges it at once.
    */
   byte[] answer(Envelope request) throws IOException {
+    if (failure != null) {
+      throw PermacodeException.unavailable("must open its log again");
+    }
     MessageLite reply =
         switch (request.topic()) {
           case VOTE -> vote(RequestVoteRequestProto.parseFrom(request.body()));
@@ -54,6 +59,24 @@ final class Inbox {
           case STATUS, ANSWER, REFUSAL -> throw new IOException("not a Raft request");
         };
     return reply.toByteArray();
+  }
+
+  /** Why Ratis may hold something that the disk does not. Nothing is answered after that. */
+  @Nullable Exception failure() {
+    return failure;
+  }
+
+  private void requireWritten(long term, long index) throws IOException {
+    try {
+      if (term > syncedTerm && LogCheck.storedTerm(folder) < term) {
+        throw new IOException("term " + term + " was not written");
+      } else if (index > division.getRaftLog().getFlushIndex()) {
+        throw new IOException("entry " + index + " was not written");
+      }
+    } catch (IOException unwritten) {
+      failure = unwritten;
+      throw unwritten;
+    }
   }
 
   /** The end of the last snapshot received. */
@@ -81,10 +104,15 @@ final class Inbox {
     // A new term must be durable before its entries are, or the log would look damaged.
     if (request.getLeaderTerm() > syncedTerm) {
       pulse(request);
+      requireWritten(request.getLeaderTerm(), RaftLog.INVALID_LOG_INDEX);
       CatalogFolder.sync(folder.log());
       syncedTerm = request.getLeaderTerm();
     }
-    return deliver(request);
+    AppendEntriesReplyProto reply = deliver(request);
+    if (reply.getResult() == AppendResult.SUCCESS) {
+      requireWritten(syncedTerm, reply.getMatchIndex());
+    }
+    return reply;
   }
 
   private AppendEntriesReplyProto pulse(AppendEntriesRequestProto request) throws IOException {

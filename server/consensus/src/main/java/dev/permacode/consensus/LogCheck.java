@@ -101,7 +101,7 @@ final class LogCheck {
     if (latestTerm > 0) {
       refillEmptiedTerm(latestTerm);
     }
-    long storedTerm = storedTerm();
+    long storedTerm = storedTerm(folder);
     if (latestTerm == 0 && storedTerm < 0) {
       // The first start was cut short, and Ratis will not finish a half-made folder.
       FileUtils.deleteFully(folder.raft());
@@ -208,7 +208,7 @@ final class LogCheck {
   }
 
   /** The term in {@code raft-meta}, or -1. A wrong term or vote is no worse than an old disk's. */
-  private long storedTerm() throws IOException {
+  static long storedTerm(CatalogFolder folder) throws IOException {
     Path file = folder.log().resolve("raft-meta");
     if (!Files.exists(file)) {
       return -1;

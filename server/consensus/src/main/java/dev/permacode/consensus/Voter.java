@@ -116,7 +116,7 @@ final class Voter implements AutoCloseable {
 
   /** Why the log must be opened afresh, if it must. */
   Optional<String> fault() {
-    Throwable failure = adapter.diskFailure();
+    Throwable failure = adapter.diskFailure() != null ? adapter.diskFailure() : inbox.failure();
     if (failure != null) {
       return Optional.of(Failures.reason(failure));
     }

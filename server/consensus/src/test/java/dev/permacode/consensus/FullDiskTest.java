@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,9 +39,13 @@ class FullDiskTest {
         obstacles.add(Files.createDirectory(draft));
       }
       cluster.cutOff(leader);
-      TestCluster.sleep(3000);
+      cluster.await(
+          "an election to fail for want of a written term",
+          () ->
+              Arrays.stream(cluster.others(leader))
+                  .anyMatch(
+                      node -> cluster.node(node).waitingFor().orElse("").contains("its log")));
       cluster.reconnect(leader);
-      TestCluster.sleep(3000);
       for (Path obstacle : obstacles) {
         Files.deleteIfExists(obstacle);
       }

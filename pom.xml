@@ -12,6 +12,7 @@
   <modules>
     <module>core</module>
     <module>protocol/messages</module>
+    <module>protocol/records</module>
     <module>protocol/authority</module>
     <module>protocol/net</module>
     <module>protocol/web</module>
@@ -62,6 +63,12 @@
             <artifactId>*</artifactId>
           </exclusion>
         </exclusions>
+      </dependency>
+      <!-- Earlier ones use sun.misc.Unsafe, and make Java 25 warn of it in every client program. -->
+      <dependency>
+        <groupId>com.google.protobuf</groupId>
+        <artifactId>protobuf-java</artifactId>
+        <version>4.36.2</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>

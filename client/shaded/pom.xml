@@ -41,6 +41,10 @@
               <pattern>com.dynatrace</pattern>
               <shadedPattern>dev.permacode.shaded.com.dynatrace</shadedPattern>
             </relocation>
+            <relocation>
+              <pattern>com.google.protobuf</pattern>
+              <shadedPattern>dev.permacode.shaded.com.google.protobuf</shadedPattern>
+            </relocation>
           </relocations>
           <filters>
             <filter>
@@ -51,6 +55,7 @@
                 <exclude>META-INF/native-image/**</exclude>
                 <exclude>META-INF/services/**</exclude>
                 <exclude>META-INF/versions/**</exclude>
+                <exclude>google/protobuf/**</exclude>
                 <exclude>module-info.class</exclude>
               </excludes>
             </filter>

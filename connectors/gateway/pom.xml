@@ -52,7 +52,6 @@
     <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
-      <version>4.33.4</version>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.permacode</groupId>
-      <artifactId>permacode-messages</artifactId>
+      <artifactId>permacode-records</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,39 +1,56 @@
 package dev.permacode.core;
 
+import dev.permacode.core.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** A failure whose message is a sentence for the user, and whose kind tells programs what to do. */
 public final class PermacodeException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  /** Sent between processes by position: add new kinds at the end. */
+  /** A new kind takes a skippable tag, so that an earlier client still shows its message. */
   public enum Kind {
     /** The request or its input is wrong, and would be refused again. */
+    @Tag(1)
     INVALID,
     /** No such dictionary, version or node. */
+    @Tag(2)
     NOT_FOUND,
     /** A dictionary of that name exists. */
+    @Tag(3)
     EXISTS,
     /** A string or code is not in the version that was asked. */
+    @Tag(4)
     MISSING,
     /** Something needed is down, behind or busy. Trying again may work. */
+    @Tag(5)
     UNAVAILABLE,
     /** Bytes on a disk or from the network failed their checks. */
+    @Tag(6)
     DAMAGED,
     /** A disk has no room. */
+    @Tag(7)
     DISK_FULL,
     /** The request reached a node of another cluster, or another node. */
+    @Tag(8)
     WRONG_NODE,
     /** The cluster found that its catalog lost history, and commits nothing more. */
+    @Tag(9)
     HALTED,
     /** The load may have committed. Running it again with the same id settles it. */
+    @Tag(10)
     OUTCOME_UNKNOWN,
-    /** A file comes from a later release, or a message from another one. */
+    /** A file or a message comes from a later release. */
+    @Tag(0)
     TOO_NEW,
     /** A bug. */
+    @Tag(11)
     INTERNAL,
     /** A credential is missing, out of date, another cluster's, or of too low a role. */
-    DENIED
+    @Tag(12)
+    DENIED,
+    /** A file or a peer comes from a release that this one no longer works with. */
+    @Tag(13)
+    TOO_OLD
   }
 
   private final Kind kind;
@@ -59,7 +76,7 @@ public final class PermacodeException extends RuntimeException {
   public static PermacodeException tooNew(String name, long format, int newestKnown) {
     return new PermacodeException(
         Kind.TOO_NEW,
-        "%s has format version %d, and this release reads only %d. Use a later release."
+        "%s has format version %d, and this release reads only up to %d. Use a later release."
             .formatted(name, format, newestKnown));
   }
 

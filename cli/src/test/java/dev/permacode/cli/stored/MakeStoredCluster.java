@@ -16,7 +16,8 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.storage.Frame;
+import dev.permacode.records.Frame;
+import dev.permacode.records.PackDirectory;
 import dev.permacode.storage.SlabHeader;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
@@ -40,11 +41,6 @@ final class MakeStoredCluster extends Workbench {
   private static final int GIVEN_UP_BEFORE_RESTART = 1_850;
 
   private static final String ALL_BUT_PROCESS_FILES = "(?!address$)(?!.*(lock|\\.log|\\.pid)$).*";
-
-  /** As in a pack file, whose own records are not public. */
-  record Directory(long dictionary, int shards, List<Entry> entries) {}
-
-  record Entry(SlabHeader header, long[] extents) {}
 
   private final Map<String, List<String>> rowsByLoad = new HashMap<>();
 
@@ -230,9 +226,9 @@ final class MakeStoredCluster extends Workbench {
     for (Path pack : filesNamed(data, of.identity() + ".*")) {
       String name = pack.getFileName().toString();
       try (Disk.File file = new LocalDisk(data).open(name)) {
-        Frame.read(Directory.class, file, name)
+        Frame.read(PackDirectory.class, file, name)
             .entries()
-            .forEach(entry -> slabs.add(entry.header()));
+            .forEach(entry -> slabs.add(SlabHeader.of(entry.header())));
       }
     }
     return slabs;

@@ -2,14 +2,20 @@ package dev.permacode.client;
 
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.Tag;
 import java.io.Serializable;
 
 /** Names a {@link Contribution} to the load's writer, and says where its strings are. */
-public record Receipt(byte[] bytes) implements Serializable {
+public record Receipt(@Tag(1) byte[] bytes) implements Serializable {
   static final long NOT_DELIVERED = -1;
 
   /** Every piece of the run is in this attempt, at the node that this routing names. */
-  record Facts(long run, long attempt, long routing, Strikes strikes, long revision) {}
+  record Facts(
+      @Tag(1) long run,
+      @Tag(2) long attempt,
+      @Tag(3) long routing,
+      @Tag(4) Strikes strikes,
+      @Tag(5) long revision) {}
 
   static Receipt of(Facts facts) {
     return new Receipt(Codec.encode(Facts.class, facts));

@@ -4,11 +4,12 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.Tag;
 import java.io.Serializable;
 
 /** How a load stands, as its writer tells its {@link Crew}. It holds no secret. */
 public record Ticket(byte[] bytes) implements Serializable {
-  private record Facts(String dictionary, LoadState state) {}
+  private record Facts(@Tag(1) String dictionary, @Tag(2) LoadState state) {}
 
   static Ticket of(DictionarySpec spec, LoadState state) {
     return new Ticket(Codec.encode(Facts.class, new Facts(spec.identity(), state)));

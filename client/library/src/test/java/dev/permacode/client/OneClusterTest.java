@@ -13,6 +13,7 @@ import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.FormatLevel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -31,7 +32,9 @@ class OneClusterTest {
       Layout layout = new Layout(spec, 1, new int[] {0}, List.of());
       List<Member> members = List.of(new Member(0, NODE, "", false));
       reply.complete(
-          Codec.encode(Reply.class, new Topology(answering, 1, members, List.of(layout))));
+          Codec.encode(
+              Reply.class,
+              new Topology(answering, 1, members, List.of(layout), FormatLevel.newest())));
     }
   }
 

@@ -23,6 +23,7 @@ import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.FormatLevel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -63,7 +64,8 @@ class OutcomeTest {
   private synchronized Reply answer(Request<?> request) {
     if (request instanceof CatalogRequest.Describe) {
       Layout layout = new Layout(SPEC, 1, new int[] {0}, List.of());
-      return new Topology(1, 1, List.of(new Member(0, NODE, "", false)), List.of(layout));
+      return new Topology(
+          1, 1, List.of(new Member(0, NODE, "", false)), List.of(layout), FormatLevel.newest());
     } else if (request instanceof CatalogRequest.Begin) {
       return next(toBegin);
     } else if (request instanceof CatalogRequest.Report report) {

@@ -6,6 +6,7 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.wire.Tag;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,14 +18,19 @@ import org.jspecify.annotations.Nullable;
 /** What the tasks of a {@link SparkCrew} do on executors. None of them waits for another. */
 record Duties(Target target, String crew, boolean wantCodes) implements Serializable {
   /** A partition has been read, by this task attempt, into that pool. */
-  record Share(String place, String pool, long attempt, Receipt receipt, Tally tally) {}
+  record Share(
+      @Tag(1) String place,
+      @Tag(2) String pool,
+      @Tag(3) long attempt,
+      @Tag(4) Receipt receipt,
+      @Tag(5) Tally tally) {}
 
-  record Delivery(String pool, Receipt receipt) {}
+  record Delivery(@Tag(1) String pool, @Tag(2) Receipt receipt) {}
 
-  record Failure(PermacodeException.Kind kind, String message) {}
+  record Failure(@Tag(1) PermacodeException.Kind kind, @Tag(2) String message) {}
 
   /** A pool that was asked for and is not listed is lost. A failure would only happen again. */
-  record Deliveries(List<Delivery> made, List<Failure> failures) {
+  record Deliveries(@Tag(1) List<Delivery> made, @Tag(2) List<Failure> failures) {
     static final Deliveries NONE = new Deliveries(List.of(), List.of());
   }
 

@@ -1,7 +1,9 @@
 package dev.permacode.spark;
 
+import dev.permacode.core.wire.Tag;
+
 /** How many rows there were, how many were null, and how many were not in the version. */
-record Tally(long rows, long nulls, long misses) {
+record Tally(@Tag(1) long rows, @Tag(2) long nulls, @Tag(3) long misses) {
   static final Tally ZERO = new Tally(0, 0, 0);
 
   Tally plus(Tally other) {

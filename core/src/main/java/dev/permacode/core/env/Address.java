@@ -1,13 +1,14 @@
 package dev.permacode.core.env;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Where a node listens. */
-public record Address(String host, int port) {
+public record Address(@Tag(1) String host, @Tag(2) int port) {
   private static final Pattern FORM = Pattern.compile("(?:\\[(.+)]|([^:\\s]+)):([0-9]{1,5})");
 
   /** Reads {@code HOST:PORT}, with an IPv6 host in brackets. */

@@ -2,21 +2,52 @@ package dev.permacode.core.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.util.Arrays;
 
-/** The codecs of everything that is not a record. */
+/** Numbers, strings and arrays. A long is a fixed64, since most are ids or digests. */
 final class BasicCodecs {
-  private static final int MAX_LIST_LENGTH = 1 << 20;
-
   private BasicCodecs() {}
 
-  static final class OfChoice extends Codec {
-    private final List<?> choices;
+  static ValueCodec of(Class<?> type) {
+    return switch (type.getSimpleName()) {
+      case "boolean" -> new OfBoolean();
+      case "int", "Integer" -> new OfInt();
+      case "long", "Long" -> new OfLong();
+      case "String" -> new OfString();
+      case "byte[]" -> new OfBytes();
+      case "int[]" -> new OfInts();
+      case "long[]" -> new OfLongs();
+      default -> throw new IllegalArgumentException("No codec for " + type);
+    };
+  }
 
-    OfChoice(List<?> choices) {
-      this.choices = choices;
+  private abstract static class Scalar extends ValueCodec {
+    private final int wireType;
+    private final Object zero;
+
+    Scalar(int wireType, Object zero) {
+      this.wireType = wireType;
+      this.zero = zero;
+    }
+
+    @Override
+    int wireType() {
+      return wireType;
+    }
+
+    @Override
+    Object zero() {
+      return zero;
+    }
+  }
+
+  private static final class OfBoolean extends Scalar {
+    OfBoolean() {
+      super(WireFormat.WIRETYPE_VARINT, false);
     }
 
     @Override
@@ -25,176 +56,151 @@ final class BasicCodecs {
     }
 
     @Override
-    void write(Object value, ByteWriter out) {
-      out.writeCount(choices.indexOf(value));
+    void write(Object value, Sink out) throws IOException {
+      out.coded.writeBoolNoTag((Boolean) value);
     }
 
     @Override
-    Object read(ByteReader in) {
-      return choices.get(in.readCount(choices.size() - 1));
+    Object read(CodedInputStream in) throws IOException {
+      return in.readBool();
     }
   }
 
-  static final class OfInt extends Codec {
+  private static final class OfInt extends Scalar {
+    OfInt() {
+      super(WireFormat.WIRETYPE_VARINT, 0);
+    }
+
     @Override
     int size(Object value) {
-      return ByteWriter.countBytes((Integer) value);
+      return CodedOutputStream.computeUInt32SizeNoTag((Integer) value);
     }
 
     @Override
-    void write(Object value, ByteWriter out) {
-      out.writeCount((Integer) value);
+    void write(Object value, Sink out) throws IOException {
+      out.coded.writeUInt32NoTag((Integer) value);
     }
 
     @Override
-    Object read(ByteReader in) {
-      return in.readVarint();
+    Object read(CodedInputStream in) throws IOException {
+      return in.readUInt32();
     }
   }
 
-  static final class OfLong extends Codec {
+  private static final class OfLong extends Scalar {
+    OfLong() {
+      super(WireFormat.WIRETYPE_FIXED64, 0L);
+    }
+
     @Override
     int size(Object value) {
       return Long.BYTES;
     }
 
     @Override
-    void write(Object value, ByteWriter out) {
-      out.writeLong((Long) value);
+    void write(Object value, Sink out) throws IOException {
+      out.coded.writeFixed64NoTag((Long) value);
     }
 
     @Override
-    Object read(ByteReader in) {
-      return in.readLong();
-    }
-  }
-
-  static class OfBytes extends Codec {
-    @Override
-    int size(Object value) {
-      int length = ((byte[]) value).length;
-      return ByteWriter.countBytes(length) + length;
-    }
-
-    @Override
-    void write(Object value, ByteWriter out) {
-      byte[] bytes = (byte[]) value;
-      out.writeCount(bytes.length);
-      out.writeUnchanging(bytes);
-    }
-
-    @Override
-    Object read(ByteReader in) {
-      return in.readBytes(in.readCount(in.remaining()));
+    Object read(CodedInputStream in) throws IOException {
+      return in.readFixed64();
     }
   }
 
-  static final class OfString extends OfBytes {
+  private static final class OfString extends ValueCodec.Delimited {
     @Override
-    int size(Object value) {
-      return super.size(((String) value).getBytes(UTF_8));
+    int bodySize(Object value) {
+      return ((String) value).getBytes(UTF_8).length;
     }
 
     @Override
-    void write(Object value, ByteWriter out) {
-      super.write(((String) value).getBytes(UTF_8), out);
+    void writeBody(Object value, Sink out) throws IOException {
+      out.coded.writeRawBytes(((String) value).getBytes(UTF_8));
     }
 
     @Override
-    Object read(ByteReader in) {
-      return new String((byte[]) super.read(in), UTF_8);
+    Object readBody(CodedInputStream in) throws IOException {
+      return new String(in.readRawBytes(in.getBytesUntilLimit()), UTF_8);
     }
   }
 
-  static final class OfInts extends Codec {
+  private static final class OfBytes extends ValueCodec.Delimited {
     @Override
-    int size(Object value) {
-      int[] values = (int[]) value;
-      int size = ByteWriter.countBytes(values.length);
-      for (int element : values) {
-        size += ByteWriter.countBytes(element);
+    int bodySize(Object value) {
+      return ((byte[]) value).length;
+    }
+
+    @Override
+    void writeBody(Object value, Sink out) throws IOException {
+      out.writeBulk((byte[]) value);
+    }
+
+    @Override
+    Object readBody(CodedInputStream in) throws IOException {
+      return in.readRawBytes(in.getBytesUntilLimit());
+    }
+  }
+
+  private static final class OfInts extends ValueCodec.Delimited {
+    @Override
+    int bodySize(Object value) {
+      int size = 0;
+      for (int element : (int[]) value) {
+        size += CodedOutputStream.computeUInt32SizeNoTag(element);
       }
       return size;
     }
 
     @Override
-    void write(Object value, ByteWriter out) {
-      int[] values = (int[]) value;
-      out.writeCount(values.length);
-      for (int element : values) {
-        out.writeCount(element);
+    boolean isZero(Object value) {
+      return ((int[]) value).length == 0;
+    }
+
+    @Override
+    void writeBody(Object value, Sink out) throws IOException {
+      for (int element : (int[]) value) {
+        out.coded.writeUInt32NoTag(element);
       }
     }
 
     @Override
-    Object read(ByteReader in) {
-      int[] values = new int[in.readCount(Math.min(in.remaining(), MAX_LIST_LENGTH))];
-      for (int i = 0; i < values.length; i++) {
-        values[i] = in.readVarint();
+    Object readBody(CodedInputStream in) throws IOException {
+      int[] values = new int[Math.min(in.getBytesUntilLimit(), MAX_ELEMENTS)];
+      int count = 0;
+      for (; !in.isAtEnd(); count++) {
+        if (count == values.length) {
+          throw ByteReader.malformed();
+        }
+        values[count] = in.readUInt32();
       }
-      return values;
+      return count == values.length ? values : Arrays.copyOf(values, count);
     }
   }
 
-  static final class OfLongs extends Codec {
+  private static final class OfLongs extends ValueCodec.Delimited {
     @Override
-    int size(Object value) {
-      int length = ((long[]) value).length;
-      return ByteWriter.countBytes(length) + Long.BYTES * length;
+    int bodySize(Object value) {
+      return Long.BYTES * ((long[]) value).length;
     }
 
     @Override
-    void write(Object value, ByteWriter out) {
-      long[] values = (long[]) value;
-      out.writeCount(values.length);
-      for (long element : values) {
-        out.writeLong(element);
+    void writeBody(Object value, Sink out) throws IOException {
+      for (long element : (long[]) value) {
+        out.coded.writeFixed64NoTag(element);
       }
     }
 
     @Override
-    Object read(ByteReader in) {
-      long[] values = new long[in.readCount(in.remaining() / Long.BYTES)];
+    Object readBody(CodedInputStream in) throws IOException {
+      long[] values = new long[in.getBytesUntilLimit() / Long.BYTES];
       for (int i = 0; i < values.length; i++) {
-        values[i] = in.readLong();
+        values[i] = in.readFixed64();
+      }
+      if (!in.isAtEnd()) {
+        throw ByteReader.malformed();
       }
       return values;
-    }
-  }
-
-  static final class OfList extends Codec {
-    private final Codec elements;
-
-    OfList(Codec elements) {
-      this.elements = elements;
-    }
-
-    @Override
-    int size(Object value) {
-      List<?> values = (List<?>) value;
-      int size = ByteWriter.countBytes(values.size());
-      for (Object element : values) {
-        size += elements.size(element);
-      }
-      return size;
-    }
-
-    @Override
-    void write(Object value, ByteWriter out) {
-      List<?> values = (List<?>) value;
-      out.writeCount(values.size());
-      for (Object element : values) {
-        elements.write(element, out);
-      }
-    }
-
-    @Override
-    Object read(ByteReader in) {
-      List<Object> values = new ArrayList<>();
-      for (int left = in.readCount(MAX_LIST_LENGTH); left > 0; left--) {
-        values.add(elements.read(in));
-      }
-      return Collections.unmodifiableList(values);
     }
   }
 }

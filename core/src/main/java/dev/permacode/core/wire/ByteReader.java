@@ -32,7 +32,7 @@ public final class ByteReader {
     return Bytes.getLong(bytes, advance(Long.BYTES));
   }
 
-  int readVarint() {
+  public int readVarint() {
     int value = 0;
     for (int shift = 0; shift < Integer.SIZE; shift += 7) {
       int next = readByte();
@@ -53,6 +53,30 @@ public final class ByteReader {
     return count;
   }
 
+  /** Reads a count, and as many varints. */
+  public int[] readVarints() {
+    int[] values = new int[readCount(remaining())];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = readVarint();
+    }
+    return values;
+  }
+
+  /** Reads a count, and as many longs. */
+  public long[] readLongs() {
+    long[] values = new long[readCount(remaining() / Long.BYTES)];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = readLong();
+    }
+    return values;
+  }
+
+  public void requireEnd() {
+    if (remaining() != 0) {
+      throw malformed();
+    }
+  }
+
   public byte[] readBytes(int length) {
     int at = advance(length);
     return Arrays.copyOfRange(bytes, at, at + length);
@@ -66,7 +90,7 @@ public final class ByteReader {
     return position - length;
   }
 
-  static PermacodeException malformed() {
+  public static PermacodeException malformed() {
     return PermacodeException.damaged("A message or record is malformed.");
   }
 }

@@ -72,8 +72,20 @@ public final class ByteWriter {
     writeByte(rest);
   }
 
-  static int countBytes(int value) {
-    return (Integer.SIZE - Integer.numberOfLeadingZeros(value | 1) + 6) / 7;
+  /** Writes a count, and as many varints. */
+  public void writeVarints(int[] values) {
+    writeCount(values.length);
+    for (int value : values) {
+      writeCount(value);
+    }
+  }
+
+  /** Writes a count, and as many longs. */
+  public void writeLongs(long[] values) {
+    writeCount(values.length);
+    for (long value : values) {
+      writeLong(value);
+    }
   }
 
   public void writeBytes(byte[] source, int offset, int length) {

@@ -1,32 +1,33 @@
 package dev.permacode.core.wire;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.PermacodeException.Kind;
+import java.io.IOException;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The codec of one record type, found by reflection. */
-final class RecordCodec extends Codec {
-  private final Field[] fields;
-  private final Codec[] codecs;
+/** A record is a field for each of its components. */
+final class RecordCodec extends MessageCodec {
+  private final Class<?> type;
+  private final FieldCodec[] fields;
+  private final Map<Integer, Integer> positionsByTag = new HashMap<>();
   private final Constructor<?> constructor;
 
   RecordCodec(Class<?> type) {
+    this.type = type;
     RecordComponent[] components = type.getRecordComponents();
     Class<?>[] types = new Class<?>[components.length];
-    fields = new Field[components.length];
-    codecs = new Codec[components.length];
+    fields = new FieldCodec[components.length];
     try {
       for (int i = 0; i < components.length; i++) {
         types[i] = components[i].getType();
-        codecs[i] = of(components[i].getGenericType());
-        fields[i] = type.getDeclaredField(components[i].getName());
-        fields[i].setAccessible(true);
+        fields[i] = new FieldCodec(type.getDeclaredField(components[i].getName()));
+        putOnce(positionsByTag, fields[i].tag, i, type);
       }
       constructor = type.getDeclaredConstructor(types);
       constructor.setAccessible(true);
@@ -36,33 +37,48 @@ final class RecordCodec extends Codec {
   }
 
   @Override
-  void preloadParts() {
-    for (Codec codec : codecs) {
-      codec.preloadParts();
-    }
-  }
-
-  @Override
-  int size(Object value) {
+  int bodySize(Object record) {
     int size = 0;
-    for (int i = 0; i < fields.length; i++) {
-      size += codecs[i].size(component(value, i));
+    for (FieldCodec field : fields) {
+      size += field.size(record);
     }
     return size;
   }
 
   @Override
-  void write(Object value, ByteWriter out) {
-    for (int i = 0; i < fields.length; i++) {
-      codecs[i].write(component(value, i), out);
+  void writeBody(Object record, Sink out) throws IOException {
+    for (FieldCodec field : fields) {
+      field.write(record, out);
     }
   }
 
   @Override
-  Object read(ByteReader in) {
-    Object[] components = new Object[fields.length];
+  boolean isZero(Object record) {
+    for (FieldCodec field : fields) {
+      if (!field.written(record).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  Object readBody(CodedInputStream in) throws IOException {
+    @Nullable Object[] components = new Object[fields.length];
+    for (int key = in.readTag(); key != 0; key = in.readTag()) {
+      int tag = WireFormat.getTagFieldNumber(key);
+      Integer position = positionsByTag.get(tag);
+      if (position != null) {
+        components[position] = fields[position].read(components[position], key, in);
+      } else {
+        skipField(key, in);
+        if (tag < Tag.SKIPPABLE) {
+          throw unknown("field", tag, type);
+        }
+      }
+    }
     for (int i = 0; i < fields.length; i++) {
-      components[i] = codecs[i].read(in);
+      components[i] = fields[i].finish(components[i]);
     }
     try {
       return constructor.newInstance(components);
@@ -73,59 +89,19 @@ final class RecordCodec extends Codec {
     }
   }
 
-  private Object component(Object value, int index) {
-    try {
-      return Objects.requireNonNull(fields[index].get(value));
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException(e);
+  @Override
+  int level(Object record) {
+    int level = FormatLevel.OLDEST;
+    for (FieldCodec field : fields) {
+      level = Math.max(level, field.level(record));
     }
+    return level;
   }
 
-  /** The codec of a sealed interface whose leaves are records. */
-  static final class OfSealed extends Codec {
-    private final Codec names = of(String.class);
-    private final Map<String, Class<?>> leaves = new HashMap<>();
-
-    OfSealed(Class<?> type) {
-      addLeaves(type);
-    }
-
-    private void addLeaves(Class<?> type) {
-      if (type.isRecord()) {
-        if (leaves.computeIfAbsent(type.getSimpleName(), name -> type) != type) {
-          throw new IllegalStateException("Two records are named " + type.getSimpleName());
-        }
-        return;
-      }
-      for (Class<?> permitted : type.getPermittedSubclasses()) {
-        addLeaves(permitted);
-      }
-    }
-
-    @Override
-    void preloadParts() {
-      leaves.values().forEach(Codec::of);
-    }
-
-    @Override
-    int size(Object value) {
-      return names.size(value.getClass().getSimpleName()) + of(value.getClass()).size(value);
-    }
-
-    @Override
-    void write(Object value, ByteWriter out) {
-      names.write(value.getClass().getSimpleName(), out);
-      of(value.getClass()).write(value, out);
-    }
-
-    @Override
-    Object read(ByteReader in) {
-      Class<?> leaf = leaves.get((String) names.read(in));
-      if (leaf == null) {
-        throw new PermacodeException(
-            Kind.TOO_NEW, "A message or record is of a kind that this release doesn't know.");
-      }
-      return of(leaf).read(in);
+  @Override
+  void preload() {
+    for (FieldCodec field : fields) {
+      field.codec.preload();
     }
   }
 }

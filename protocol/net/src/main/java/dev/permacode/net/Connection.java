@@ -121,8 +121,13 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
       }
       channel.config().setAutoRead(unread.isEmpty());
     } catch (RuntimeException failure) {
-      close(String.valueOf(failure.getMessage()));
+      unreadable(failure);
     }
+  }
+
+  /** Ends the connection over what the peer sent. */
+  void unreadable(RuntimeException failure) {
+    close(String.valueOf(failure.getMessage()));
   }
 
   private void write() {

@@ -15,7 +15,9 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 record Frame(Header header, List<byte[]> parts) {
-  static final byte[] PREAMBLE = {'P', 'R', 'M', 'C', 'O', 'D', 'E', 1};
+  /** The version rises only if releases can't overlap. Messages change by their tags. */
+  static final byte[] PREAMBLE = {'P', 'R', 'M', 'C', 'O', 'D', 'E', 2};
+
   static final byte[] EMPTY = {};
 
   /** Longer bodies keep off the connection that carries heartbeats, votes and lookups. */

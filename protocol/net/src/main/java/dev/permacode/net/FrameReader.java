@@ -1,6 +1,7 @@
 package dev.permacode.net;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -67,13 +68,24 @@ final class FrameReader {
 
   private void checkPreamble(ByteBuf input) {
     for (; preambleBytesSeen < Frame.PREAMBLE.length && input.isReadable(); preambleBytesSeen++) {
-      if (input.readByte() != Frame.PREAMBLE[preambleBytesSeen]) {
-        throw PermacodeException.damaged(
-            preambleBytesSeen == Frame.PREAMBLE.length - 1
-                ? "it runs a release of Permacode with another network protocol"
-                : "what listens there is not a Permacode node");
+      byte got = input.readByte();
+      byte wanted = Frame.PREAMBLE[preambleBytesSeen];
+      if (got != wanted) {
+        throw preambleBytesSeen == Frame.PREAMBLE.length - 1
+            ? otherRelease(got < wanted)
+            : PermacodeException.damaged("what listens there is not a Permacode node");
       }
     }
+  }
+
+  private static PermacodeException otherRelease(boolean earlier) {
+    return earlier
+        ? new PermacodeException(
+            Kind.TOO_OLD,
+            "It runs Permacode 0.1.0, which can't talk to this release. Stop every node, and start them on this release.")
+        : new PermacodeException(
+            Kind.TOO_NEW,
+            "It runs a later release of Permacode, which can't talk to this one. Use a later release.");
   }
 
   private boolean fill(byte[] target, ByteBuf input) {

@@ -101,6 +101,16 @@ final class Outgoing extends Connection {
   }
 
   @Override
+  void unreadable(RuntimeException failure) {
+    if (failure instanceof PermacodeException e
+        && (e.kind() == PermacodeException.Kind.TOO_OLD
+            || e.kind() == PermacodeException.Kind.TOO_NEW)) {
+      end(e.kind(), "Cannot use " + peer + ". " + e.getMessage());
+    }
+    super.unreadable(failure);
+  }
+
+  @Override
   public boolean admit(Frame.Header header) {
     return true;
   }

@@ -30,7 +30,7 @@ public record WebResponse(int status, String contentType, byte[] body) {
       case NOT_FOUND -> 404;
       case EXISTS -> 409;
       case MISSING -> 422;
-      case DAMAGED, TOO_NEW, INTERNAL -> 500;
+      case DAMAGED, TOO_NEW, TOO_OLD, INTERNAL -> 500;
       case UNAVAILABLE, WRONG_NODE, HALTED -> 503;
       case OUTCOME_UNKNOWN -> 504;
       case DISK_FULL -> 507;

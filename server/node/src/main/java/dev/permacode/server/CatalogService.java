@@ -11,6 +11,8 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.catalog.Facts;
 import dev.permacode.server.leader.Leader;
@@ -92,7 +94,16 @@ final class CatalogService implements AutoCloseable {
           "The catalog at %s belongs to another cluster. If the cluster was made anew, restart this client or gateway. Otherwise check the addresses, and that the voters have their own folders."
               .formatted(options.address()));
     }
+    holdBack(office.get(), envelope);
     return lead(office.get(), request);
+  }
+
+  /** Refuses a request above the cluster's format level, once that is known not to be stale. */
+  private void holdBack(Leader office, Envelope envelope) {
+    if (Codec.levelOf(Envelope.class, envelope) > catalog.topology().level()) {
+      office.barrier();
+      FormatLevel.requireAllowed(Envelope.class, envelope, catalog.topology().level());
+    }
   }
 
   private Optional<Reply> localFact(CatalogRequest<?> request) {

@@ -149,11 +149,13 @@ class BadRequestTest {
   void listsThatDoNotPairUpAreRefused() {
     NodeRequest.Decode real = sample(NodeRequest.Decode.class);
     byte[] message =
-        addressed(new NodeRequest.Decode(real.dictionary(), real.at(), new int[1], new long[] {1}))
+        addressed(
+                new NodeRequest.Decode(
+                    real.dictionary(), real.at(), new int[] {128}, new long[] {1}))
             .encode();
-    // One shard, and now two codes.
-    message[message.length - Long.BYTES - 1] = 2;
-    assertRefused(List.of(Arrays.copyOf(message, message.length + Long.BYTES)), Kind.DAMAGED);
+    // The shard's two bytes become two shards, for one code.
+    message[message.length - Long.BYTES - 4] = 0;
+    assertRefused(List.of(message), Kind.DAMAGED);
   }
 
   /** A few bytes can stand for a whole block of equal strings. */

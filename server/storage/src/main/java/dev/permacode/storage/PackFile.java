@@ -3,6 +3,8 @@ package dev.permacode.storage;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.records.Frame;
+import dev.permacode.records.PackDirectory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,11 +14,6 @@ import java.util.List;
  */
 public final class PackFile {
   public static final String SUFFIX = ".pack";
-
-  /** The shard count is that of the slabs' shard numbers and fingerprints. */
-  record Directory(long dictionary, int shards, List<Entry> entries) {}
-
-  record Entry(SlabHeader header, long[] extents) {}
 
   private final Disk disk;
   private final String name;
@@ -34,11 +31,13 @@ public final class PackFile {
   static PackFile open(Disk disk, String name, DictionarySpec spec) {
     PackFile pack = new PackFile(disk, name, disk.open(name));
     try {
-      Directory directory = pack.readDirectory();
+      PackDirectory directory = pack.readDirectory();
       if (directory.dictionary() != spec.id() || directory.shards() != spec.shards()) {
         throw PermacodeException.damaged(name + " belongs to another dictionary.");
       }
-      directory.entries().forEach(entry -> pack.add(entry.header(), entry.extents()));
+      directory
+          .entries()
+          .forEach(entry -> pack.add(SlabHeader.of(entry.header()), entry.extents()));
       return pack;
     } catch (PermacodeException e) {
       pack.close();
@@ -46,8 +45,8 @@ public final class PackFile {
     }
   }
 
-  Directory readDirectory() {
-    return Frame.read(Directory.class, file, name);
+  PackDirectory readDirectory() {
+    return Frame.read(PackDirectory.class, file, name);
   }
 
   String name() {

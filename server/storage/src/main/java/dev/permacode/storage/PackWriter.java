@@ -4,6 +4,8 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.records.Frame;
+import dev.permacode.records.PackDirectory;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -92,13 +94,12 @@ public final class PackWriter implements AutoCloseable {
     if (writing == null || writing.pack().slabs().isEmpty()) {
       return Optional.empty();
     }
-    List<PackFile.Entry> entries =
+    List<PackDirectory.Entry> entries =
         writing.pack().slabs().stream()
-            .map(slab -> new PackFile.Entry(slab.header(), slab.extents()))
+            .map(slab -> new PackDirectory.Entry(slab.header().stored(), slab.extents()))
             .toList();
     byte[] directory =
-        Frame.encode(
-            PackFile.Directory.class, new PackFile.Directory(spec.id(), spec.shards(), entries));
+        Frame.encode(PackDirectory.class, new PackDirectory(spec.id(), spec.shards(), entries));
     append(directory, directory.length);
     writing.file().sync();
     writing.pack().readThrough(disk.open(name + UNFINISHED));

@@ -2,6 +2,7 @@ package dev.permacode.storage;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.records.Frame;
 import java.util.Optional;
 import java.util.function.Supplier;
 

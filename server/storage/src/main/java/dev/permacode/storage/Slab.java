@@ -3,7 +3,6 @@ package dev.permacode.storage;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.wire.ByteReader;
-import dev.permacode.core.wire.Codec;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
@@ -77,8 +76,7 @@ public final class Slab {
       window.moveTo(this);
       int length = (int) (header.length() - header.contentsOffset());
       int start = window.show(header.contentsOffset(), length);
-      Contents contents =
-          Codec.decode(Contents.class, new ByteReader(window.bytes(), start, start + length));
+      Contents contents = Contents.read(new ByteReader(window.bytes(), start, start + length));
       cached = new Opened(contents, new AtomicReferenceArray<>(contents.blockOffsets().length));
       opened = new SoftReference<>(cached);
     }

@@ -4,7 +4,6 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.core.wire.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -105,14 +104,13 @@ final class SlabWriter {
     flushEntries();
     long contentsOffset = length;
     write(
-        Codec.encode(
-            Contents.class,
-            new Contents(
+        new Contents(
                 blockOrdinals.build().toArray(),
                 blockOffsets.build().toArray(),
                 blockLengths.build().toArray(),
                 index,
-                spans)));
+                spans)
+            .encode());
     SlabHeader header = new SlabHeader(shard, written, salt, length, contentsOffset, origin);
     write(new byte[(int) (-length & (Pages.DATA_BYTES - 1))]);
     int pagesLeft = (int) (header.pages() % Pages.PER_EXTENT);

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.core.wire.Tag;
+import dev.permacode.records.Frame;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +82,7 @@ class RestartTest {
     byte[] bytes = replica.disk.bytesOf(files.getLast());
     int end = bytes.length;
     int frame = end - 16 - Bytes.getInt(bytes, end - 16);
-    Bytes.setInt(bytes, end - 12, Frame.FORMAT_VERSION + 1);
+    Bytes.setInt(bytes, end - 12, FormatLevel.newest() + 1);
     Bytes.setInt(bytes, end - 4, Bytes.checksum(bytes, frame, end - 4 - frame));
     replica.disk.put(files.getLast(), bytes);
 
@@ -94,14 +97,15 @@ class RestartTest {
   @Test
   void aDamagedLengthCostsLittleMemoryAndALongRecordIsStillRead() {
     MemoryDisk disk = new MemoryDisk();
+    record Large(@Tag(1) byte[] bytes) {}
     byte[] record = new byte[20 << 20];
-    disk.put("record", Frame.encode(byte[].class, record));
-    assertThat(Frame.read(byte[].class, disk.open("record"), "record").length)
+    disk.put("record", Frame.encode(Large.class, new Large(record)));
+    assertThat(Frame.read(Large.class, disk.open("record"), "record").bytes().length)
         .isEqualTo(record.length);
 
     disk.flip("record", 8L * (disk.bytesOf("record").length - 16) + 2);
     disk.longestRead = 0;
-    assertThatThrownBy(() -> Frame.read(byte[].class, disk.open("record"), "record"))
+    assertThatThrownBy(() -> Frame.read(Large.class, disk.open("record"), "record"))
         .hasMessageContaining("damaged");
     assertThat(disk.longestRead).isLessThanOrEqualTo(1 << 20);
   }

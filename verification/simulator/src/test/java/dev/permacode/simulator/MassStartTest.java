@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
-import dev.permacode.server.catalog.Command;
+import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;

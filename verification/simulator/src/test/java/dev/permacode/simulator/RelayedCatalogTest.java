@@ -13,6 +13,7 @@ import dev.permacode.core.protocol.RelayedCatalog;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
@@ -25,7 +26,12 @@ import org.junit.jupiter.api.Test;
 class RelayedCatalogTest implements Transport {
   private static final Address VOTER = new Address("voter", 1);
   private static final Topology TOPOLOGY =
-      new Topology(1, 1, List.of(new Member(0, new Address("relay", 1), "", false)), List.of());
+      new Topology(
+          1,
+          1,
+          List.of(new Member(0, new Address("relay", 1), "", false)),
+          List.of(),
+          FormatLevel.newest());
   private static final Reply FROM_VOTER = new Reply.Revised(1);
   private static final Reply FROM_RELAY = new Reply.Revised(2);
   private static final Duration NEVER = Duration.ofHours(1);

@@ -38,11 +38,12 @@ public final class Router {
           Kind.DISK_FULL,
           Kind.HALTED,
           Kind.TOO_NEW,
+          Kind.TOO_OLD,
           Kind.DENIED);
 
   /** Failures that waiting does not cure. */
   private static final Set<Kind> LASTING =
-      EnumSet.of(Kind.DISK_FULL, Kind.HALTED, Kind.TOO_NEW, Kind.DENIED);
+      EnumSet.of(Kind.DISK_FULL, Kind.HALTED, Kind.TOO_NEW, Kind.TOO_OLD, Kind.DENIED);
 
   /** Some strings or codes of one shard. */
   public interface Parcel {

@@ -24,6 +24,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.FormatLevel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -139,7 +140,11 @@ class LargeClusterTest implements Transport {
             .mapToObj(id -> new Member(id, new Address("node", 1 + id), "", false))
             .toList();
     return new Topology(
-        1, revision, members, List.of(new Layout(SPEC, revision, holders, List.of(), RING)));
+        1,
+        revision,
+        members,
+        List.of(new Layout(SPEC, revision, holders, List.of(), RING)),
+        FormatLevel.newest());
   }
 
   private ShardMap shardMap() {

@@ -18,6 +18,7 @@ import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.testkit.InlineScheduler;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,7 +51,7 @@ class PatienceTest extends InlineScheduler implements Transport {
         new ShardMap(
             new ClientContext(
                 this, this, new LocalDisk(folder), catalog, ClientOptions.defaults(), Tree.FAN_OUT),
-            new Topology(1, 1, members, List.of(layout)));
+            new Topology(1, 1, members, List.of(layout), FormatLevel.newest()));
     Patience patience = new Patience(shardMap, Strikes.pauseAllowed(3));
     Call<?> call = shardMap.call(0, new NodeRequest.Encode(1, SPEC.emptyHead(), List.of()));
     patience.latencies.started(0, call);

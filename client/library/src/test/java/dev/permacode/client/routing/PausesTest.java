@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.testkit.InlineScheduler;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +28,8 @@ class PausesTest extends InlineScheduler {
           IntStream.range(0, 3)
               .mapToObj(id -> new Member(id, new Address("node", 1 + id), "", false))
               .toList(),
-          List.of());
+          List.of(),
+          FormatLevel.newest());
 
   private final Pauses pauses = new Pauses(this);
   private final TreeMap<Long, CompletableFuture<byte[]>> answers = new TreeMap<>();

@@ -35,7 +35,7 @@ final class Statuses {
       case DENIED -> Status.PERMISSION_DENIED;
       case UNAVAILABLE, WRONG_NODE, DISK_FULL, HALTED -> Status.UNAVAILABLE;
       case OUTCOME_UNKNOWN -> Status.UNKNOWN;
-      case DAMAGED, TOO_NEW, INTERNAL -> Status.INTERNAL;
+      case DAMAGED, TOO_NEW, TOO_OLD, INTERNAL -> Status.INTERNAL;
     };
   }
 

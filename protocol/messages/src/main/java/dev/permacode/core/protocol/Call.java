@@ -5,6 +5,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.FormatLevel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,6 +33,7 @@ public final class Call<R extends Reply> {
       int node,
       NodeRequest<R> request) {
     Envelope envelope = new Envelope(topology.cluster(), node, topology.revision(), request);
+    FormatLevel.requireAllowed(Envelope.class, envelope, topology.level());
     return new Call<>(scheduler, transport, topology.member(node).address(), envelope);
   }
 

@@ -236,7 +236,7 @@ public final class CatalogClient {
         reason = why.getMessage();
         reasonToldBy = null;
       }
-      if (why.kind() == Kind.DENIED || why.kind() == Kind.TOO_NEW) {
+      if (why.kind() == Kind.DENIED || why.kind() == Kind.TOO_NEW || why.kind() == Kind.TOO_OLD) {
         denial = why;
       }
     }

@@ -1,6 +1,7 @@
 package dev.permacode.core.protocol;
 
 import dev.permacode.core.env.Address;
+import dev.permacode.core.wire.Tag;
 import java.time.Duration;
 import java.util.List;
 
@@ -17,40 +18,58 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
     return Duration.ZERO;
   }
 
-  record Create(DictionarySpec spec) implements CatalogRequest<Topology> {}
+  @Tag(1)
+  record Create(@Tag(1) DictionarySpec spec) implements CatalogRequest<Topology> {}
 
   /** The members and one dictionary: at least at this revision, or else the leader's. */
-  record Describe(String name, long revision) implements CatalogRequest<Topology> {}
+  @Tag(2)
+  record Describe(@Tag(1) String name, @Tag(2) long revision) implements CatalogRequest<Topology> {}
 
   /** The revision of the leader's topology, so that one that has not changed is not fetched. */
+  @Tag(3)
   record Revision() implements CatalogRequest<Reply.Revised> {}
 
   /** A linearizable read of the newest version (R11). */
-  record Latest(long dictionary) implements CatalogRequest<Reply.Versions> {}
+  @Tag(4)
+  record Latest(@Tag(1) long dictionary) implements CatalogRequest<Reply.Versions> {}
 
   /** Versions {@code from} to {@code to}, or as many of the first as fit in a reply. */
-  record ListVersions(long dictionary, long from, long to)
+  @Tag(5)
+  record ListVersions(@Tag(1) long dictionary, @Tag(2) long from, @Tag(3) long to)
       implements CatalogRequest<Reply.Versions> {}
 
   /** The versions that hold these codes, which rise; or as many of the first as fit. */
-  record Locate(long dictionary, long[] codes) implements CatalogRequest<Reply.Located> {}
+  @Tag(6)
+  record Locate(@Tag(1) long dictionary, @Tag(2) long[] codes)
+      implements CatalogRequest<Reply.Located> {}
 
   /** What these versions added to these shards, both rising; or as many of the first as fit. */
-  record History(long dictionary, long[] versions, int[] shards)
+  @Tag(7)
+  record History(@Tag(1) long dictionary, @Tag(2) long[] versions, @Tag(3) int[] shards)
       implements CatalogRequest<Reply.Changes> {}
 
   /** Opens an attempt at a load, or joins its open one. */
-  record Begin(long dictionary, String loadId, int parts) implements CatalogRequest<LoadState> {}
+  @Tag(8)
+  record Begin(@Tag(1) long dictionary, @Tag(2) String loadId, @Tag(3) int parts)
+      implements CatalogRequest<LoadState> {}
 
   /** One run of one part of an attempt. */
-  record Writer(long dictionary, String loadId, long attempt, int part, long run) {}
+  record Writer(
+      @Tag(1) long dictionary,
+      @Tag(2) String loadId,
+      @Tag(3) long attempt,
+      @Tag(4) int part,
+      @Tag(5) long run) {}
 
   /** How far a writer has got. */
   enum Phase {
+    @Tag(0)
     READING,
     /** All of the input is read, so the run may be committed. */
+    @Tag(1)
     SENDING,
     /** Every piece is at the node that the report's routing names. */
+    @Tag(2)
     DELIVERED
   }
 
@@ -59,14 +78,15 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
    *
    * @param crew other runs that belong to the writer's, and are committed with it or not at all
    */
+  @Tag(9)
   record Report(
-      Writer writer,
-      long[] crew,
-      long sequence,
-      Phase phase,
-      Strikes strikes,
-      long routing,
-      boolean hold)
+      @Tag(1) Writer writer,
+      @Tag(2) long[] crew,
+      @Tag(3) long sequence,
+      @Tag(4) Phase phase,
+      @Tag(5) Strikes strikes,
+      @Tag(6) long routing,
+      @Tag(7) boolean hold)
       implements CatalogRequest<LoadState> {
     @Override
     public Duration heldFor() {
@@ -75,7 +95,9 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
   }
 
   /** Reports about one attempt, from a relay. With {@code hold} the answer waits for news. */
-  record Reports(List<Report> reports, boolean hold) implements CatalogRequest<LoadState> {
+  @Tag(10)
+  record Reports(@Tag(1) List<Report> reports, @Tag(2) boolean hold)
+      implements CatalogRequest<LoadState> {
     public Reports {
       if (reports.stream().map(report -> report.writer().attempt()).distinct().count() != 1) {
         throw new IllegalArgumentException("Reports go together only if their attempt is one.");
@@ -89,22 +111,30 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
   }
 
   /** A large load takes a place in line before it sends anything, and asks how far back it is. */
-  record Queue(Writer writer) implements CatalogRequest<Reply.Line> {}
+  @Tag(11)
+  record Queue(@Tag(1) Writer writer) implements CatalogRequest<Reply.Line> {}
 
   /** A writer gives up. {@code Stopped} answers that no run of its part is about to commit. */
-  record Withdraw(Writer writer, Phase phase) implements CatalogRequest<LoadState> {}
+  @Tag(12)
+  record Withdraw(@Tag(1) Writer writer, @Tag(2) Phase phase)
+      implements CatalogRequest<LoadState> {}
 
   /** An answer that need not be fresh may be a second old, and costs the leader little. */
-  record Status(boolean fresh) implements CatalogRequest<ClusterStatus> {}
+  @Tag(13)
+  record Status(@Tag(1) boolean fresh) implements CatalogRequest<ClusterStatus> {}
 
-  record Drain(Address node) implements CatalogRequest<Reply.Done> {}
+  @Tag(14)
+  record Drain(@Tag(1) Address node) implements CatalogRequest<Reply.Done> {}
 
   /** A node starts. With an empty folder its id is {@link Envelope#ANY_NODE}. */
-  record Join(int node, Address address, String rack) implements CatalogRequest<Reply.Joined> {
+  @Tag(15)
+  record Join(@Tag(1) int node, @Tag(2) Address address, @Tag(3) String rack)
+      implements CatalogRequest<Reply.Joined> {
     /** For a folder that has strings but has lost its id. As a new node it would delete them. */
     public static final int FORGOTTEN_NODE = -2;
   }
 
   /** The whole topology: at least at this revision, or else the leader's. */
-  record DescribeAll(long revision) implements CatalogRequest<Topology> {}
+  @Tag(16)
+  record DescribeAll(@Tag(1) long revision) implements CatalogRequest<Topology> {}
 }

@@ -1,5 +1,6 @@
 package dev.permacode.core.protocol;
 
+import dev.permacode.core.wire.Tag;
 import java.util.List;
 import java.util.Locale;
 
@@ -10,15 +11,16 @@ import java.util.Locale;
  * @param ready whether loads can commit in every dictionary
  * @param problems sentences that say what is wrong and what to do
  */
+@Tag(20)
 public record ClusterStatus(
-    String cluster,
-    String leader,
-    boolean ready,
-    List<String> problems,
-    List<NodeStatus> nodes,
-    List<DictionaryStatus> dictionaries,
-    List<LoadStatus> loads,
-    LoadHistory history)
+    @Tag(1) String cluster,
+    @Tag(2) String leader,
+    @Tag(3) boolean ready,
+    @Tag(4) List<String> problems,
+    @Tag(5) List<NodeStatus> nodes,
+    @Tag(6) List<DictionaryStatus> dictionaries,
+    @Tag(7) List<LoadStatus> loads,
+    @Tag(8) LoadHistory history)
     implements Reply {
 
   public static ClusterStatus withoutLeader(String why) {
@@ -35,18 +37,18 @@ public record ClusterStatus(
    * @param trouble what it says is wrong with it; empty if nothing is
    */
   public record NodeStatus(
-      int id,
-      String address,
-      String rack,
-      boolean up,
-      boolean voter,
-      boolean draining,
-      int replicas,
-      int replicasBehind,
-      int serving,
-      long bytes,
-      long silentSeconds,
-      String trouble) {}
+      @Tag(1) int id,
+      @Tag(2) String address,
+      @Tag(3) String rack,
+      @Tag(4) boolean up,
+      @Tag(5) boolean voter,
+      @Tag(6) boolean draining,
+      @Tag(7) int replicas,
+      @Tag(8) int replicasBehind,
+      @Tag(9) int serving,
+      @Tag(10) long bytes,
+      @Tag(11) long silentSeconds,
+      @Tag(12) String trouble) {}
 
   /**
    * Shards are measured in strings. A degraded shard lacks a replica but has a majority.
@@ -54,28 +56,32 @@ public record ClusterStatus(
    * @param recentSizes the size at each of the last versions, the oldest first
    */
   public record DictionaryStatus(
-      String name,
-      String identity,
-      int shards,
-      int replicas,
-      long version,
-      long size,
-      long smallestShard,
-      long meanShard,
-      long largestShard,
-      int shardsDegraded,
-      int shardsWithoutMajority,
-      int replicasMoving,
-      int replicasMoved,
-      int replicasToMove,
-      long[] recentSizes) {}
+      @Tag(1) String name,
+      @Tag(2) String identity,
+      @Tag(3) int shards,
+      @Tag(4) int replicas,
+      @Tag(5) long version,
+      @Tag(6) long size,
+      @Tag(7) long smallestShard,
+      @Tag(8) long meanShard,
+      @Tag(9) long largestShard,
+      @Tag(10) int shardsDegraded,
+      @Tag(11) int shardsWithoutMajority,
+      @Tag(12) int replicasMoving,
+      @Tag(13) int replicasMoved,
+      @Tag(14) int replicasToMove,
+      @Tag(15) long[] recentSizes) {}
 
   /** Where a load is, as its coordinator sees it. Writers fetch their codes after the last. */
   public enum Phase {
+    @Tag(0)
     READING,
+    @Tag(1)
     STAGING,
     /** For its turn to commit. */
+    @Tag(2)
     WAITING,
+    @Tag(3)
     COMMITTING;
 
     @Override
@@ -86,7 +92,10 @@ public record ClusterStatus(
 
   /** The time spent in each phase. */
   public record Phases(
-      long readingMillis, long stagingMillis, long waitingMillis, long committingMillis) {
+      @Tag(1) long readingMillis,
+      @Tag(2) long stagingMillis,
+      @Tag(3) long waitingMillis,
+      @Tag(4) long committingMillis) {
     public static final Phases NONE = new Phases(0, 0, 0, 0);
 
     public long millis(Phase phase) {
@@ -112,17 +121,22 @@ public record ClusterStatus(
   }
 
   public record LoadStatus(
-      String dictionary, String loadId, int parts, Phase phase, String waitingFor, Phases phases) {}
+      @Tag(1) String dictionary,
+      @Tag(2) String loadId,
+      @Tag(3) int parts,
+      @Tag(4) Phase phase,
+      @Tag(5) String waitingFor,
+      @Tag(6) Phases phases) {}
 
   /** An aborted load has version 0. */
   public record EndedLoad(
-      String dictionary,
-      String loadId,
-      int parts,
-      long version,
-      long added,
-      long secondsAgo,
-      Phases phases) {}
+      @Tag(1) String dictionary,
+      @Tag(2) String loadId,
+      @Tag(3) int parts,
+      @Tag(4) long version,
+      @Tag(5) long added,
+      @Tag(6) long secondsAgo,
+      @Tag(7) Phases phases) {}
 
   /**
    * The loads that have ended under this leader.
@@ -130,5 +144,9 @@ public record ClusterStatus(
    * @param phases summed over those that committed
    * @param recent the last few, the newest first
    */
-  public record LoadHistory(long committed, long aborted, Phases phases, List<EndedLoad> recent) {}
+  public record LoadHistory(
+      @Tag(1) long committed,
+      @Tag(2) long aborted,
+      @Tag(3) Phases phases,
+      @Tag(4) List<EndedLoad> recent) {}
 }

@@ -2,11 +2,18 @@ package dev.permacode.core.protocol;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.wire.Tag;
 import java.util.regex.Pattern;
 
 /** What is fixed when a dictionary is created. */
 public record DictionarySpec(
-    long id, String name, long seed, int shards, int replicas, int hashBits, long firstCode) {
+    @Tag(1) long id,
+    @Tag(2) String name,
+    @Tag(3) long seed,
+    @Tag(4) int shards,
+    @Tag(5) int replicas,
+    @Tag(6) int hashBits,
+    @Tag(7) long firstCode) {
   public static final int MAX_SHARDS = 65_536;
   public static final int MAX_REPLICAS = 7;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");

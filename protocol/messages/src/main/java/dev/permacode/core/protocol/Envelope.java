@@ -1,8 +1,7 @@
 package dev.permacode.core.protocol;
 
-import dev.permacode.core.PermacodeException;
-import dev.permacode.core.wire.ByteReader;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.Tag;
 import java.util.List;
 
 /**
@@ -10,12 +9,10 @@ import java.util.List;
  *
  * @param revision the sender's topology, which the receiver must catch up with first
  */
-public record Envelope(long cluster, int node, long revision, Request<?> request) {
+public record Envelope(
+    @Tag(1) long cluster, @Tag(2) int node, @Tag(3) long revision, @Tag(4) Request<?> request) {
   /** The first byte of every message of this protocol. Others share the port. */
   public static final byte SERVICE = 0;
-
-  /** The second byte. It rises whenever a request or a reply changes. */
-  public static final byte PROTOCOL = 2;
 
   /** For a first contact, before the cluster's id is known. */
   public static final long ANY_CLUSTER = 0;
@@ -23,20 +20,14 @@ public record Envelope(long cluster, int node, long revision, Request<?> request
   public static final int ANY_NODE = -1;
 
   public byte[] encode() {
-    return Codec.encode(new byte[] {SERVICE, PROTOCOL}, Envelope.class, this);
+    return Codec.encode(new byte[] {SERVICE}, Envelope.class, this);
   }
 
   List<byte[]> encodeInParts() {
-    return Codec.encodeInParts(new byte[] {SERVICE, PROTOCOL}, Envelope.class, this);
+    return Codec.encodeInParts(new byte[] {SERVICE}, Envelope.class, this);
   }
 
   public static Envelope decode(byte[] message) {
-    if (message.length > 1 && message[1] != PROTOCOL) {
-      throw new PermacodeException(
-          PermacodeException.Kind.TOO_NEW,
-          "It runs another release of Permacode: its protocol is %d, and the caller's is %d. Run the same release on every node and client."
-              .formatted(PROTOCOL, message[1]));
-    }
-    return Codec.decode(Envelope.class, new ByteReader(message, 2, message.length));
+    return Codec.decode(Envelope.class, message, 1, message.length);
   }
 }

@@ -1,5 +1,6 @@
 package dev.permacode.core.protocol;
 
+import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,14 +13,19 @@ import java.util.stream.IntStream;
  * @param moves replicas that are being copied; they count for nothing until they become holders
  * @param ring the order of nodes that placement aims at, in which only neighbours share shards
  */
-public record Layout(DictionarySpec spec, long epoch, int[] holders, List<Move> moves, int[] ring) {
+public record Layout(
+    @Tag(1) DictionarySpec spec,
+    @Tag(2) long epoch,
+    @Tag(3) int[] holders,
+    @Tag(4) List<Move> moves,
+    @Tag(5) int[] ring) {
   /** A layout whose ring is yet to be chosen. */
   public Layout(DictionarySpec spec, long epoch, int[] holders, List<Move> moves) {
     this(spec, epoch, holders, moves, new int[0]);
   }
 
   /** Node {@code to} is to replace node {@code from} as a holder of the shard. */
-  public record Move(int shard, int from, int to) {}
+  public record Move(@Tag(1) int shard, @Tag(2) int from, @Tag(3) int to) {}
 
   public int[] holdersOf(int shard) {
     return Arrays.copyOfRange(holders, shard * spec.replicas(), (shard + 1) * spec.replicas());

@@ -1,5 +1,6 @@
 package dev.permacode.core.protocol;
 
+import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
 
 /** Where a load stands. */
@@ -10,17 +11,26 @@ public sealed interface LoadState extends Reply {
    * @param head the version that new runs check their strings against
    * @param steps changes whenever the load, or one that it waits for, gets further
    */
+  @Tag(21)
   record Open(
-      long attempt, Head head, Strikes strikes, long revision, long steps, String waitingFor)
+      @Tag(1) long attempt,
+      @Tag(2) Head head,
+      @Tag(3) Strikes strikes,
+      @Tag(4) long revision,
+      @Tag(5) long steps,
+      @Tag(6) String waitingFor)
       implements LoadState {}
 
   /** The load is committed, with the strings of these runs of this attempt. */
-  record Committed(Version version, long attempt, long[] runs) implements LoadState {
+  @Tag(22)
+  record Committed(@Tag(1) Version version, @Tag(2) long attempt, @Tag(3) long[] runs)
+      implements LoadState {
     public boolean includes(long run) {
       return Arrays.stream(runs).anyMatch(id -> id == run);
     }
   }
 
   /** The attempt will not commit, and the load has not. */
+  @Tag(23)
   record Stopped() implements LoadState {}
 }

@@ -1,9 +1,11 @@
 package dev.permacode.core.protocol;
 
 import dev.permacode.core.env.Address;
+import dev.permacode.core.wire.Tag;
 
 /** A node of the cluster. Its id is its place in the list of members, and is never reused. */
-public record Member(int id, Address address, String rack, boolean draining) {
+public record Member(
+    @Tag(1) int id, @Tag(2) Address address, @Tag(3) String rack, @Tag(4) boolean draining) {
   @Override
   public String toString() {
     return "node " + address;

@@ -1,6 +1,7 @@
 package dev.permacode.core.protocol;
 
 import dev.permacode.core.env.Address;
+import dev.permacode.core.wire.Tag;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -15,16 +16,18 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
   /** A request that every writer of a load makes of every node. */
   sealed interface Shuffled extends Scoped<Reply.Blocks> {}
 
-  record Stop(int node, Shuffled request) {}
+  record Stop(@Tag(1) int node, @Tag(2) Shuffled request) {}
 
   /** Has a relay pass requests on. Each block is a node's encoded reply, or empty for none. */
-  record Bundle(List<Stop> stops) implements NodeRequest<Reply.Blocks> {
+  @Tag(101)
+  record Bundle(@Tag(1) List<Stop> stops) implements NodeRequest<Reply.Blocks> {
     /** The longest that a writer waits for the relay. */
     public static final Duration PATIENCE = Duration.ofSeconds(15);
   }
 
   /** Several writers' requests for one node. Each block is an encoded reply. */
-  record Merged(List<Shuffled> requests) implements NodeRequest<Reply.Blocks> {}
+  @Tag(102)
+  record Merged(@Tag(1) List<Shuffled> requests) implements NodeRequest<Reply.Blocks> {}
 
   /** A request that the leader makes of many nodes alike, and so may send through a relay. */
   sealed interface Broadcast<R extends Reply> extends NodeRequest<R> {}
@@ -35,16 +38,30 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
    * @param number counts the run's pieces for this shard, from 0
    * @param last set on the piece with the highest number, which proves how many there are (R5)
    */
-  record Piece(int shard, int number, boolean last, byte[] strings) {}
+  record Piece(
+      @Tag(1) int shard, @Tag(2) int number, @Tag(3) boolean last, @Tag(4) byte[] strings) {}
 
   /** The anti-join: answers each piece with its codes at {@code base}, and keeps the misses. */
-  record Offer(long dictionary, long attempt, long run, Head base, List<Piece> pieces)
+  @Tag(103)
+  record Offer(
+      @Tag(1) long dictionary,
+      @Tag(2) long attempt,
+      @Tag(3) long run,
+      @Tag(4) Head base,
+      @Tag(5) List<Piece> pieces)
       implements Shuffled {}
 
   /**
    * For each piece, the committed codes of its misses, or an empty block if this node can't tell.
    */
-  record Resolve(long dictionary, long attempt, long run, Head at, int[] shards, int[] numbers)
+  @Tag(104)
+  record Resolve(
+      @Tag(1) long dictionary,
+      @Tag(2) long attempt,
+      @Tag(3) long run,
+      @Tag(4) Head at,
+      @Tag(5) int[] shards,
+      @Tag(6) int[] numbers)
       implements Shuffled {
     public Resolve {
       require(shards.length == numbers.length);
@@ -52,10 +69,14 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
   }
 
   /** Answers each block of strings with a block of codes. */
-  record Encode(long dictionary, Head at, List<byte[]> blocks) implements Scoped<Reply.Blocks> {}
+  @Tag(105)
+  record Encode(@Tag(1) long dictionary, @Tag(2) Head at, @Tag(3) List<byte[]> blocks)
+      implements Scoped<Reply.Blocks> {}
 
   /** Answers with blocks of strings: for all of the codes, or for as many of the first as fit. */
-  record Decode(long dictionary, Head at, int[] shards, long[] codes)
+  @Tag(106)
+  record Decode(
+      @Tag(1) long dictionary, @Tag(2) Head at, @Tag(3) int[] shards, @Tag(4) long[] codes)
       implements Scoped<Reply.Blocks> {
     public Decode {
       require(shards.length == codes.length);
@@ -68,7 +89,13 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
    *
    * @param delivered whether a piece that has not arrived is lost
    */
-  record Stage(long dictionary, long attempt, long[] runs, Strikes strikes, boolean delivered)
+  @Tag(107)
+  record Stage(
+      @Tag(1) long dictionary,
+      @Tag(2) long attempt,
+      @Tag(3) long[] runs,
+      @Tag(4) Strikes strikes,
+      @Tag(5) boolean delivered)
       implements Scoped<Reply.Staged>, Broadcast<Reply.Staged> {
     public Stage {
       require(runs.length > 0);
@@ -76,7 +103,13 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
   }
 
   /** Asks for staged segments, each from the given extent on. The answer waits a moment for one. */
-  record Copy(long dictionary, StagingId staging, int[] shards, int[] extents, int maxBytes)
+  @Tag(108)
+  record Copy(
+      @Tag(1) long dictionary,
+      @Tag(2) StagingId staging,
+      @Tag(3) int[] shards,
+      @Tag(4) int[] extents,
+      @Tag(5) int maxBytes)
       implements Scoped<Reply.Extents> {
     public Copy {
       require(shards.length == extents.length && Arrays.stream(extents).allMatch(n -> n >= 0));
@@ -84,11 +117,19 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
   }
 
   /** Drops from the staged segments what versions up to the parent have added. */
-  record Rebase(long dictionary, StagingId staging, long rebase, long epoch, Head parent)
+  @Tag(109)
+  record Rebase(
+      @Tag(1) long dictionary,
+      @Tag(2) StagingId staging,
+      @Tag(3) long rebase,
+      @Tag(4) long epoch,
+      @Tag(5) Head parent)
       implements Scoped<Reply.Rebased>, Broadcast<Reply.Rebased> {}
 
   /** For repair: the strings of ranges of codes, as far as this node's files can be read. */
-  record Salvage(long dictionary, int shard, long[] firstCodes, int[] counts)
+  @Tag(110)
+  record Salvage(
+      @Tag(1) long dictionary, @Tag(2) int shard, @Tag(3) long[] firstCodes, @Tag(4) int[] counts)
       implements Scoped<Reply.Blocks> {
     public Salvage {
       require(firstCodes.length == counts.length);
@@ -96,30 +137,38 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
   }
 
   /** Asks which of the shards this node holds, whole, through the version (R9). */
-  record Prove(long dictionary, Head at, int[] shards) implements Scoped<Reply.Proved> {}
+  @Tag(111)
+  record Prove(@Tag(1) long dictionary, @Tag(2) Head at, @Tag(3) int[] shards)
+      implements Scoped<Reply.Proved> {}
 
   /** Rereads one replica, and checks it against the catalog's digest. */
-  record Verify(long dictionary, Head at, int shard) implements Scoped<Reply.Verified> {}
+  @Tag(112)
+  record Verify(@Tag(1) long dictionary, @Tag(2) Head at, @Tag(3) int shard)
+      implements Scoped<Reply.Verified> {}
 
   /** From a client that is waiting for an answer: is the node there, and how fast does it work? */
+  @Tag(113)
   record Probe() implements NodeRequest<Reply.Vitals> {}
 
   /** The leader's heartbeat. */
-  record Pulse(List<Address> voters, List<Progress> progress, Tree tree)
+  @Tag(114)
+  record Pulse(@Tag(1) List<Address> voters, @Tag(2) List<Progress> progress, @Tag(3) Tree tree)
       implements Broadcast<Reply.Health> {}
 
   /** A node that a relay is to ask, unless it has that question open already. */
-  record Addressee(long question, int node, Address address) {}
+  record Addressee(@Tag(1) long question, @Tag(2) int node, @Tag(3) Address address) {}
 
   /** Has a relay ask other nodes. It replies with the answers that it has after a moment. */
-  record Distribute(Broadcast<?> request, List<Addressee> addressees)
+  @Tag(115)
+  record Distribute(@Tag(1) Broadcast<?> request, @Tag(2) List<Addressee> addressees)
       implements NodeRequest<Reply.Gathered> {
     /** The longest that the relay waits for a first answer. Short, so that its death shows soon. */
     public static final Duration HOLD = Duration.ofMillis(200);
   }
 
   /** Has a relay ask the catalog. */
-  record Forward<R extends Reply>(CatalogRequest<R> request) implements NodeRequest<R> {}
+  @Tag(116)
+  record Forward<R extends Reply>(@Tag(1) CatalogRequest<R> request) implements NodeRequest<R> {}
 
   private static void require(boolean wellFormed) {
     if (!wellFormed) {

@@ -1,9 +1,14 @@
 package dev.permacode.core.protocol;
 
+import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
 
 /** A dictionary's head and open attempts at one moment of the catalog. */
-public record Progress(long dictionary, Head head, long lastAttempt, long[] openAttempts) {
+public record Progress(
+    @Tag(1) long dictionary,
+    @Tag(2) Head head,
+    @Tag(3) long lastAttempt,
+    @Tag(4) long[] openAttempts) {
   /** Whether the attempt has a recorded outcome: aborted, or committed at or before the head. */
   public boolean isClosed(long attempt) {
     return attempt <= lastAttempt && Arrays.stream(openAttempts).noneMatch(id -> id == attempt);

@@ -2,6 +2,7 @@ package dev.permacode.core.protocol;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
 import java.util.List;
 
@@ -29,31 +30,41 @@ public sealed interface Reply
         Reply.Revised,
         Reply.Health {
 
-  record Failure(PermacodeException.Kind kind, String message) implements Reply {}
+  @Tag(1)
+  record Failure(@Tag(1) PermacodeException.Kind kind, @Tag(2) String message) implements Reply {}
 
   /** This node can't answer for the catalog. The leader, if it is known, comes first. */
-  record Elsewhere(List<Address> voters, String reason) implements Reply {}
+  @Tag(2)
+  record Elsewhere(@Tag(1) List<Address> voters, @Tag(2) String reason) implements Reply {}
 
+  @Tag(3)
   record Done() implements Reply {}
 
-  record Revised(long revision) implements Reply {}
+  @Tag(4)
+  record Revised(@Tag(1) long revision) implements Reply {}
 
-  record Versions(List<Version> versions) implements Reply {}
+  @Tag(5)
+  record Versions(@Tag(1) List<Version> versions) implements Reply {}
 
   /** How one version's codes, from {@code firstCode} on, are spread over shards. */
-  record Spread(long firstCode, int[] shards, int[] counts) {}
+  record Spread(@Tag(1) long firstCode, @Tag(2) int[] shards, @Tag(3) int[] counts) {}
 
-  record Located(List<Spread> versions) implements Reply {}
+  @Tag(6)
+  record Located(@Tag(1) List<Spread> versions) implements Reply {}
 
   /** The large loads that came first and are still open, and a head that precedes the asker. */
-  record Line(int ahead, Head head) implements Reply {}
+  @Tag(7)
+  record Line(@Tag(1) int ahead, @Tag(2) Head head) implements Reply {}
 
-  record Changes(List<Change> changes) implements Reply {}
+  @Tag(8)
+  record Changes(@Tag(1) List<Change> changes) implements Reply {}
 
-  record Joined(int node, Topology topology) implements Reply {}
+  @Tag(9)
+  record Joined(@Tag(1) int node, @Tag(2) Topology topology) implements Reply {}
 
   /** Packed strings or packed codes. */
-  record Blocks(List<byte[]> blocks) implements Reply {}
+  @Tag(10)
+  record Blocks(@Tag(1) List<byte[]> blocks) implements Reply {}
 
   /**
    * How staging stands on a node.
@@ -63,32 +74,41 @@ public sealed interface Reply
    * @param failed the shards that it gave up on: it could not build them, or could not copy them
    * @param toBuild how many of the {@code serving} shards that it must build itself are left
    */
+  @Tag(11)
   record Staged(
-      boolean complete,
-      int[] durable,
-      int[] failed,
-      int serving,
-      int toBuild,
-      boolean diskFull,
-      String trouble)
+      @Tag(1) boolean complete,
+      @Tag(2) int[] durable,
+      @Tag(3) int[] failed,
+      @Tag(4) int serving,
+      @Tag(5) int toBuild,
+      @Tag(6) boolean diskFull,
+      @Tag(7) String trouble)
       implements Reply {}
 
   /** Part of a staged segment as it is on disk, with its header. An empty segment has no pages. */
-  record Extent(byte[] header, int number, byte[] pages) {}
+  record Extent(@Tag(1) byte[] header, @Tag(2) int number, @Tag(3) byte[] pages) {}
 
   /** {@code withheld} says that another extent is ready, but would pass the request's limit. */
-  record Extents(List<Extent> extents, boolean withheld) implements Reply {}
+  @Tag(12)
+  record Extents(@Tag(1) List<Extent> extents, @Tag(2) boolean withheld) implements Reply {}
 
   /** Says that a final segment of this content is durable on the node (R7). */
-  record Acknowledgement(int shard, int count, long digest) {}
+  record Acknowledgement(@Tag(1) int shard, @Tag(2) int count, @Tag(3) long digest) {}
 
-  record Rebased(int node, long rebase, long parentDigest, List<Acknowledgement> shards)
+  @Tag(13)
+  record Rebased(
+      @Tag(1) int node,
+      @Tag(2) long rebase,
+      @Tag(3) long parentDigest,
+      @Tag(4) List<Acknowledgement> shards)
       implements Reply {}
 
-  record Proved(int[] shards) implements Reply {}
+  @Tag(14)
+  record Proved(@Tag(1) int[] shards) implements Reply {}
 
   /** The problem is empty if there is none. */
-  record Verified(long strings, String problem) implements Reply {}
+  @Tag(15)
+  record Verified(@Tag(1) long strings, @Tag(2) String problem) implements Reply {}
 
   /**
    * How a node's lookups are going.
@@ -96,27 +116,30 @@ public sealed interface Reply
    * @param working whether any is under way
    * @param nanosPerKib the core time that they have lately taken for their size, or 0 if unknown
    */
-  record Vitals(boolean working, long nanosPerKib) implements Reply {}
+  @Tag(16)
+  record Vitals(@Tag(1) boolean working, @Tag(2) long nanosPerKib) implements Reply {}
 
   /** A node's own reply, encoded; empty if the relay could not reach the node. */
-  record Answer(long question, byte[] reply) {}
+  record Answer(@Tag(1) long question, @Tag(2) byte[] reply) {}
 
-  record Gathered(List<Answer> answers) implements Reply {}
+  @Tag(17)
+  record Gathered(@Tag(1) List<Answer> answers) implements Reply {}
 
   /** The newest version of a dictionary that a node has ever seen committed. */
-  record Witnessed(long dictionary, Head head) {}
+  record Witnessed(@Tag(1) long dictionary, @Tag(2) Head head) {}
 
   /** The shards that a node should hold but is still repairing. */
-  record Behind(long dictionary, int[] shards) {}
+  record Behind(@Tag(1) long dictionary, @Tag(2) int[] shards) {}
 
   /** A node is {@code ready} from when it has first caught up until it begins to stop. */
+  @Tag(18)
   record Health(
-      long revision,
-      long bytes,
-      List<Behind> behind,
-      List<Witnessed> witnessed,
-      String trouble,
-      boolean ready)
+      @Tag(1) long revision,
+      @Tag(2) long bytes,
+      @Tag(3) List<Behind> behind,
+      @Tag(4) List<Witnessed> witnessed,
+      @Tag(5) String trouble,
+      @Tag(6) boolean ready)
       implements Reply {
     public boolean isBehind(long dictionary, int shard) {
       return behind.stream()

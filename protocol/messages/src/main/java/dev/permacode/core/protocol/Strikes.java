@@ -1,6 +1,7 @@
 package dev.permacode.core.protocol;
 
 import dev.permacode.core.Digests;
+import dev.permacode.core.wire.Tag;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -11,7 +12,7 @@ import java.util.TreeMap;
  * its holder with the fewest strikes. Writers and the coordinator each add strikes when they see
  * fit, and agree again by merging. Safety never depends on their agreeing.
  */
-public record Strikes(int[] nodes, int[] counts) {
+public record Strikes(@Tag(1) int[] nodes, @Tag(2) int[] counts) {
   public static final Strikes NONE = new Strikes(new int[0], new int[0]);
 
   private static final Duration PER_DOUBLING_OF_NODES = Duration.ofMillis(330);

@@ -2,10 +2,22 @@ package dev.permacode.core.protocol;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.core.wire.Tag;
 import java.util.List;
 
-/** The members, and all or some dictionaries. The revision rises whenever either changes. */
-public record Topology(long cluster, long revision, List<Member> members, List<Layout> layouts)
+/**
+ * The members, and all or some dictionaries. The revision rises whenever anything here changes.
+ *
+ * @param level the {@link FormatLevel} whose records and requests the cluster may use
+ */
+@Tag(19)
+public record Topology(
+    @Tag(1) long cluster,
+    @Tag(2) long revision,
+    @Tag(3) List<Member> members,
+    @Tag(4) List<Layout> layouts,
+    @Tag(5) int level)
     implements Reply {
 
   public Member member(int id) {

@@ -1,5 +1,6 @@
 package dev.permacode.core.protocol;
 
+import dev.permacode.core.wire.Tag;
 import java.util.OptionalInt;
 
 /**
@@ -9,7 +10,7 @@ import java.util.OptionalInt;
  * @param width the ids in a group
  * @param relays each group's relay; none in a cluster that is small enough to do without
  */
-public record Tree(int width, int[] relays) {
+public record Tree(@Tag(1) int width, @Tag(2) int[] relays) {
   /**
    * Up to this many nodes, or writers of one load, talk to the leader directly. The fault check
    * lowers it, so that its few nodes use relays.

@@ -13,7 +13,13 @@ import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Topology;
-import dev.permacode.storage.Frame;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Attempt;
+import dev.permacode.records.CatalogSnapshot;
+import dev.permacode.records.Command;
+import dev.permacode.records.Frame;
+import dev.permacode.records.StoredTopology;
+import dev.permacode.records.VersionRecord;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -34,10 +40,6 @@ import java.util.stream.LongStream;
 public final class Catalog implements StateMachine, AutoCloseable {
   private static final byte[] NO_RESULT = new byte[0];
 
-  /** All but the version records, which follow it in a snapshot, dictionary by dictionary. */
-  private record Saved(
-      Topology topology, long[] heads, long lastAttempt, List<Attempt> attempts, String halted) {}
-
   private final Supplier<Spool> newSpool;
   private final Map<Long, VersionLog> logs = new LinkedHashMap<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
@@ -45,7 +47,8 @@ public final class Catalog implements StateMachine, AutoCloseable {
   private long lastAttempt;
   private volatile boolean damaged;
   private volatile String halted = "";
-  private volatile Topology topology = new Topology(Envelope.ANY_CLUSTER, 0, List.of(), List.of());
+  private volatile Topology topology =
+      new Topology(Envelope.ANY_CLUSTER, 0, List.of(), List.of(), FormatLevel.newest());
 
   public Catalog(Supplier<Spool> newSpool) {
     this.newSpool = newSpool;
@@ -53,13 +56,13 @@ public final class Catalog implements StateMachine, AutoCloseable {
   }
 
   public static byte[] encode(Command command) {
-    return Frame.encode(Command.class, command);
+    return Frame.encode(Command.class, command, FormatLevel.newest());
   }
 
   @Override
   public synchronized byte[] apply(byte[] command) {
     switch (Frame.decode(Command.class, command, "The catalog's log")) {
-      case Command.Found found -> found(found.cluster());
+      case Command.Found found -> found(found);
       case Command.Admit admit -> admit(admit);
       case Command.Drain drain -> drain(topology.member(drain.node()));
       case Command.Create create -> create(create.layout());
@@ -72,9 +75,10 @@ public final class Catalog implements StateMachine, AutoCloseable {
     return NO_RESULT;
   }
 
-  private void found(long cluster) {
+  private void found(Command.Found found) {
     if (topology.cluster() == Envelope.ANY_CLUSTER) {
-      topology = new Topology(cluster, 1, List.of(), List.of());
+      FormatLevel.requireKnown("The catalog", found.level());
+      topology = new Topology(found.cluster(), 1, List.of(), List.of(), found.level());
     }
   }
 
@@ -144,7 +148,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
     log.append(
         new VersionRecord(
             VersionRecord.Kind.LOAD,
-            commit.parent(),
+            commit.storedParent(),
             attempt.loadId(),
             attempt.id(),
             commit.runs(),
@@ -176,7 +180,8 @@ public final class Catalog implements StateMachine, AutoCloseable {
             topology.cluster(),
             topology.revision() + 1,
             List.copyOf(members),
-            List.copyOf(layouts));
+            List.copyOf(layouts),
+            topology.level());
   }
 
   public Topology topology() {
@@ -289,34 +294,37 @@ public final class Catalog implements StateMachine, AutoCloseable {
   @Override
   public void snapshot(OutputStream stream) throws IOException {
     // No lock is held throughout: nothing is applied meanwhile, and readers need not wait.
-    Saved saved = saved();
+    CatalogSnapshot saved = saved();
+    int level = saved.topology().level();
     DataOutputStream out = new DataOutputStream(stream);
-    writeFrame(out, Frame.encode(Saved.class, saved));
+    writeFrame(out, Frame.encode(CatalogSnapshot.class, saved, level));
     for (int i = 0; i < saved.heads().length; i++) {
       for (long version = 1; version <= saved.heads()[i]; version++) {
         long wanted = version;
         long dictionary = saved.topology().layouts().get(i).spec().id();
         writeFrame(
-            out, Frame.encode(VersionRecord.class, read(dictionary, log -> log.read(wanted))));
+            out,
+            Frame.encode(VersionRecord.class, read(dictionary, log -> log.read(wanted)), level));
       }
     }
     out.flush();
   }
 
-  private synchronized Saved saved() {
+  private synchronized CatalogSnapshot saved() {
     long[] heads =
         topology.layouts().stream().mapToLong(each -> head(each.spec().id()).version()).toArray();
-    return new Saved(topology, heads, lastAttempt, attempts(), halted);
+    return new CatalogSnapshot(StoredTopology.of(topology), heads, lastAttempt, attempts(), halted);
   }
 
   @Override
   public synchronized void restore(InputStream stream) throws IOException {
     DataInputStream in = new DataInputStream(stream);
-    Saved saved = readFrame(in, Saved.class);
+    CatalogSnapshot saved = readFrame(in, CatalogSnapshot.class);
+    FormatLevel.requireKnown("The catalog's snapshot", saved.topology().level());
     spool.close();
     spool = newSpool.get();
     damaged = false;
-    topology = saved.topology();
+    topology = saved.topology().toTopology();
     lastAttempt = saved.lastAttempt();
     halted = saved.halted();
     attempts.clear();

@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.records.VersionRecord;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,7 +37,8 @@ public final class Facts {
     Topology all = catalog.topology();
     for (Layout layout : all.layouts()) {
       if (layout.spec().name().equals(name)) {
-        return new Topology(all.cluster(), all.revision(), all.members(), List.of(layout));
+        return new Topology(
+            all.cluster(), all.revision(), all.members(), List.of(layout), all.level());
       }
     }
     throw new PermacodeException(

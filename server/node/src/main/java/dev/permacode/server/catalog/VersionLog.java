@@ -6,6 +6,7 @@ import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.records.VersionRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -11,7 +11,7 @@ import dev.permacode.core.protocol.ClusterStatus.Phase;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Strikes;
-import dev.permacode.server.catalog.Attempt;
+import dev.permacode.records.Attempt;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

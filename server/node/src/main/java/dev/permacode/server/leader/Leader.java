@@ -16,9 +16,10 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Command;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.server.catalog.Catalog;
-import dev.permacode.server.catalog.Command;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
@@ -142,7 +143,7 @@ public final class Leader {
 
   private void foundIfNew() {
     if (catalog.topology().cluster() == Envelope.ANY_CLUSTER) {
-      office.propose(new Command.Found(office.scheduler.randomLong() | 1));
+      office.propose(new Command.Found(office.scheduler.randomLong() | 1, FormatLevel.newest()));
     }
   }
 

@@ -9,8 +9,9 @@ import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
-import dev.permacode.server.catalog.Command;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,7 @@ final class Office {
   }
 
   CompletableFuture<byte[]> submit(Command command) {
+    FormatLevel.requireAllowed(Command.class, command, catalog.topology().level());
     return consensus.submit(Catalog.encode(command));
   }
 

@@ -9,7 +9,7 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Tree;
-import dev.permacode.server.catalog.Command;
+import dev.permacode.records.Command;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;

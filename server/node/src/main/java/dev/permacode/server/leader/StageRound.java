@@ -7,7 +7,7 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Topology;
-import dev.permacode.server.catalog.Attempt;
+import dev.permacode.records.Attempt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -17,6 +17,8 @@ import dev.permacode.core.protocol.RelayedCatalog;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Tree;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.NodeIdentity;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.RecordFile;
@@ -34,20 +36,17 @@ public final class Membership {
   /** When the leader falls silent, a large cluster's nodes must not all join again at once. */
   private static final Duration SPREAD_PER_MEMBER = Duration.ofMillis(50);
 
-  /** Pins the folder to one cluster, so that wiping every voter can't pass for the old cluster. */
-  private record Identity(long cluster, int node) {}
-
   private final NodeOptions options;
   private final Scheduler scheduler;
   private final Transport transport;
-  private final RecordFile<Identity> file;
+  private final RecordFile<NodeIdentity> file;
   private final CatalogClient catalog;
   private final RelayedCatalog relayed;
   private final Permits refreshing;
   private final CatalogClient.Search<Reply.Joined> firstJoin;
   private final Duration ownSpread;
   private volatile long heardAtNanos;
-  private volatile Identity identity;
+  private volatile NodeIdentity identity;
   private volatile Tree tree = Tree.NONE;
   private volatile @Nullable Topology topology;
 
@@ -55,28 +54,35 @@ public final class Membership {
     this.options = options;
     this.scheduler = scheduler;
     this.transport = transport;
-    this.file = new RecordFile<>(disk, "identity", Identity.class);
+    this.file = new RecordFile<>(disk, "identity", NodeIdentity.class);
     this.catalog = new CatalogClient(scheduler, transport, options.seeds());
     this.relayed = new RelayedCatalog(scheduler, transport, catalog);
     this.refreshing = new Permits(scheduler, 1);
     this.ownSpread = scheduler.randomUpTo(SPREAD_PER_MEMBER);
     // Without its identity a node takes that of its address, and deletes what isn't placed there.
     this.identity = file.readOrFail().orElse(unknown(disk));
+    FormatLevel.requireKnown("identity", identity.level());
     catalog.pin(identity.cluster());
     this.firstJoin = catalog.search(joinRequest());
   }
 
-  private static Identity unknown(Disk disk) {
+  private static NodeIdentity unknown(Disk disk) {
     boolean hasStrings = disk.list().stream().anyMatch(name -> name.endsWith(PackFile.SUFFIX));
-    return new Identity(
-        Envelope.ANY_CLUSTER, hasStrings ? CatalogRequest.Join.FORGOTTEN_NODE : Envelope.ANY_NODE);
+    return new NodeIdentity(
+        Envelope.ANY_CLUSTER,
+        hasStrings ? CatalogRequest.Join.FORGOTTEN_NODE : Envelope.ANY_NODE,
+        FormatLevel.OLDEST);
   }
 
   /** Every start goes through the leader, so that the node never acts on an old placement. */
   void join() {
     heardAtNanos = scheduler.nanoTime();
     Reply.Joined joined = hasJoined() ? ask(joinRequest()) : firstJoin.await(CATALOG_TIMEOUT);
-    Identity given = new Identity(joined.topology().cluster(), joined.node());
+    FormatLevel.requireKnown("The cluster", joined.topology().level());
+    // An identity in format 1 is replaced before all else, so that release 0.1.0 refuses the
+    // folder.
+    int level = Math.max(identity.level(), FormatLevel.OLDEST);
+    NodeIdentity given = new NodeIdentity(joined.topology().cluster(), joined.node(), level);
     if (!given.equals(identity)) {
       file.write(given);
       identity = given;
@@ -106,10 +112,16 @@ public final class Membership {
     return scheduler.since(heardAtNanos).compareTo(wait) > 0;
   }
 
-  /** A running node is the only one that can put its identity back if the file is damaged. */
+  /**
+   * Puts the identity back if its file is damaged, which only a running node can. It also notes a
+   * raised format level there, so that an earlier release won't start on the folder.
+   */
   void keepIdentity() {
-    if (hasJoined() && file.read().isEmpty()) {
-      file.write(identity);
+    if (hasJoined() && (topology().level() > identity.level() || file.read().isEmpty())) {
+      int level = Math.max(identity.level(), topology().level());
+      NodeIdentity current = new NodeIdentity(identity.cluster(), identity.node(), level);
+      file.write(current);
+      identity = current;
     }
   }
 

@@ -8,7 +8,7 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.wire.Codec;
-import dev.permacode.storage.SlabHeader;
+import dev.permacode.records.StoredSlab;
 import dev.permacode.storage.StagedSegment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -142,7 +142,7 @@ final class OpenLoad implements AutoCloseable {
       if (segment == null) {
         continue;
       }
-      byte[] header = Codec.encode(SlabHeader.class, segment.header());
+      byte[] header = Codec.encode(StoredSlab.class, segment.header().stored());
       if (segment.slab().isEmpty()) {
         extents.add(new Reply.Extent(header, 0, new byte[0]));
       }

@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.records.StoredSlab;
 import dev.permacode.server.replica.Copying.Catch;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.PackWriter;
@@ -267,7 +268,7 @@ final class StagingPass {
       Reply.Extent extent,
       Map<Integer, List<Long>> copied,
       Map<Integer, SlabHeader> headers) {
-    SlabHeader header = Codec.decode(SlabHeader.class, extent.header());
+    SlabHeader header = SlabHeader.of(Codec.decode(StoredSlab.class, extent.header()));
     List<Long> positions = copied.get(header.shard());
     if (positions == null
         || positions.size() != extent.number()

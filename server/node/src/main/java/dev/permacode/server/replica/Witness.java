@@ -3,6 +3,7 @@ package dev.permacode.server.replica;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply.Witnessed;
+import dev.permacode.records.WitnessRecord;
 import dev.permacode.storage.RecordFile;
 import java.util.List;
 import java.util.Map;
@@ -14,15 +15,14 @@ import java.util.TreeMap;
  * a version goes back in time, this is what keeps its codes from being issued again.
  */
 final class Witness {
-  private record Saved(List<Witnessed> versions) {}
 
-  private final RecordFile<Saved> file;
+  private final RecordFile<WitnessRecord> file;
   private final Map<Long, Witnessed> seen = new TreeMap<>();
   private volatile List<Witnessed> saved;
 
   Witness(Disk disk) {
-    this.file = new RecordFile<>(disk, "witness", Saved.class);
-    this.saved = file.read().map(Saved::versions).orElse(List.of());
+    this.file = new RecordFile<>(disk, "witness", WitnessRecord.class);
+    this.saved = file.read().map(WitnessRecord::toWitnessed).orElse(List.of());
     saved.forEach(version -> seen.put(version.dictionary(), version));
   }
 
@@ -48,7 +48,7 @@ final class Witness {
   boolean save() {
     List<Witnessed> now = all();
     if (!now.equals(saved) || (!now.isEmpty() && file.read().isEmpty())) {
-      file.write(new Saved(now));
+      file.write(WitnessRecord.of(now));
       saved = now;
       return true;
     }

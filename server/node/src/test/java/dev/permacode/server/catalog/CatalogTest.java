@@ -17,6 +17,9 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Attempt;
+import dev.permacode.records.Command;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -54,7 +57,7 @@ class CatalogTest {
   @BeforeEach
   void found() {
     catalog = newCatalog();
-    apply(new Command.Found(5));
+    apply(new Command.Found(5, FormatLevel.newest()));
     apply(new Command.Admit(-1, address(0), ""));
     apply(new Command.Admit(-1, address(1), ""));
     apply(new Command.Create(layout(USERS, 1, 0, List.of())));
@@ -225,7 +228,7 @@ class CatalogTest {
         .filteredOn(member -> member.address().equals(address(1)))
         .extracting(Member::id)
         .containsExactly(0);
-    assertChangesNothing(new Command.Found(6));
+    assertChangesNothing(new Command.Found(6, FormatLevel.newest()));
     assertChangesNothing(new Command.Create(layout(USERS, 1, 1, List.of())));
   }
 

@@ -7,6 +7,7 @@ import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.records.Command;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

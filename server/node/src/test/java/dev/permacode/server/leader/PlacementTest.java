@@ -15,9 +15,10 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Command;
 import dev.permacode.server.SoloConsensus;
 import dev.permacode.server.catalog.Catalog;
-import dev.permacode.server.catalog.Command;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -55,7 +56,7 @@ class PlacementTest {
     office = new Office(scheduler, (_, request) -> prove(request), catalog, log, 1, Tree.FAN_OUT);
     pulses = new Pulses(office);
     mover = new Mover(office, pulses, new Loads(office, pulses), Scheduler.FOREVER);
-    office.propose(new Command.Found(1));
+    office.propose(new Command.Found(1, FormatLevel.newest()));
   }
 
   private CompletableFuture<byte[]> prove(byte[] request) {

@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.records.NodeIdentity;
 import dev.permacode.simulator.cluster.Truth;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
@@ -23,7 +24,6 @@ import java.util.stream.IntStream;
 
 /** What a node would find if it started on a disk image, with no other node to copy from. */
 final class Autopsy {
-  private record Identity(long cluster, int node) {}
 
   private final Truth truth;
   private final SimProcess examiner;
@@ -40,7 +40,10 @@ final class Autopsy {
     copy.restore(image);
     disk = copy.mount(examiner);
     member =
-        new RecordFile<>(disk, "identity", Identity.class).read().map(Identity::node).orElse(-1);
+        new RecordFile<>(disk, "identity", NodeIdentity.class)
+            .read()
+            .map(NodeIdentity::node)
+            .orElse(-1);
     DictionarySpec spec = truth.layout().spec();
     holdings = new Holdings(examiner, disk, spec, IntStream.range(0, spec.shards()).toArray());
     hasMerged = !holdings.unconfirmed().isEmpty();

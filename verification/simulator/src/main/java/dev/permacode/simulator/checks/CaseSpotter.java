@@ -8,7 +8,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.strings.PackedBlock;
-import dev.permacode.server.catalog.Command;
+import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Coverage;

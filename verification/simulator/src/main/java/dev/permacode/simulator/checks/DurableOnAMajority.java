@@ -2,7 +2,7 @@ package dev.permacode.simulator.checks;
 
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Topology;
-import dev.permacode.server.catalog.Command;
+import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.SimProcess;

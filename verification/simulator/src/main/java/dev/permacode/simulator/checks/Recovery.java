@@ -47,7 +47,7 @@ public final class Recovery extends Check {
     if (reply instanceof Reply.Failure failure && !cluster.truth.isFrozen()) {
       boolean alarming =
           switch (failure.kind()) {
-            case INTERNAL, HALTED, TOO_NEW -> true;
+            case INTERNAL, HALTED, TOO_NEW, TOO_OLD -> true;
             case INVALID -> request instanceof NodeRequest;
             default -> false;
           };

@@ -6,7 +6,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
-import dev.permacode.server.catalog.Command;
+import dev.permacode.records.Command;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -2,7 +2,7 @@ package dev.permacode.simulator.cluster;
 
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
-import dev.permacode.server.catalog.Command;
+import dev.permacode.records.Command;
 import dev.permacode.simulator.world.SimProcess;
 
 /** Sees everything that happens in a cluster, at the moment that it happens. */

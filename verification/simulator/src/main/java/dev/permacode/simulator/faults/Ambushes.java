@@ -2,7 +2,7 @@ package dev.permacode.simulator.faults;
 
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
-import dev.permacode.server.catalog.Command;
+import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Observer;

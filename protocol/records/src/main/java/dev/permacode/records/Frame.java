@@ -1,20 +1,21 @@
-package dev.permacode.storage;
+package dev.permacode.records;
 
 import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Disk;
-import dev.permacode.core.wire.ByteReader;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.FormatLevel;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
  * How everything stored ends: a record, its length (u32), the format version (u32), the magic
  * "PRMC", and a CRC32C (u32) of all four. The checksum comes before the version, so that damage is
- * never taken for a later release.
+ * never taken for a later release. The version is the lowest {@link FormatLevel} that can read the
+ * record.
  */
 public final class Frame {
-  static final int FORMAT_VERSION = 1;
   private static final int MAGIC = 0x434D5250;
   private static final int TRAILER = 4 * Integer.BYTES;
   private static final int MAX_RECORD_BYTES = 1 << 28;
@@ -24,12 +25,19 @@ public final class Frame {
 
   private Frame() {}
 
+  /** For a record that any cluster may store. */
   public static <T> byte[] encode(Class<T> type, T record) {
+    return encode(type, record, FormatLevel.OLDEST);
+  }
+
+  /** Refuses a record that a cluster at this level may not store yet. */
+  public static <T> byte[] encode(Class<T> type, T record, int level) {
+    FormatLevel.requireAllowed(type, record, level);
     byte[] payload = Codec.encode(type, record);
     int end = payload.length;
     byte[] frame = Arrays.copyOf(payload, end + TRAILER);
     Bytes.setInt(frame, end, payload.length);
-    Bytes.setInt(frame, end + 4, FORMAT_VERSION);
+    Bytes.setInt(frame, end + 4, Codec.levelOf(type, record));
     Bytes.setInt(frame, end + 8, MAGIC);
     Bytes.setInt(frame, end + 12, Bytes.checksum(frame, 0, end + 12));
     return frame;
@@ -43,10 +51,17 @@ public final class Frame {
       throw damaged(name);
     }
     int version = Bytes.getInt(frame, end + 4);
-    if (version != FORMAT_VERSION) {
-      throw PermacodeException.tooNew(name, version, FORMAT_VERSION);
+    FormatLevel.requireKnown(name, version);
+    if (version < 1) {
+      throw new PermacodeException(
+          Kind.TOO_OLD,
+          "%s has format version %d, and this release reads from 1 on.".formatted(name, version));
     }
-    return Codec.decode(type, new ByteReader(frame, 0, end));
+    try {
+      return version == 1 ? Format1.read(type, frame, end) : Codec.decode(type, frame, 0, end);
+    } catch (PermacodeException e) {
+      throw new PermacodeException(e.kind(), name + " can't be read. " + e.getMessage(), e);
+    }
   }
 
   /** Reads the frame at the end of a file. */

@@ -1,4 +1,4 @@
-package dev.permacode.server.catalog;
+package dev.permacode.records;
 
 import dev.permacode.core.Digests;
 import dev.permacode.core.protocol.Change;
@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.core.wire.Tag;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,23 +20,23 @@ import java.util.List;
  * @param shardDigests each listed shard's digest once it holds its new segment
  */
 public record VersionRecord(
-    Kind kind,
-    Head parent,
-    String loadId,
-    long attempt,
-    long[] runs,
-    long rebase,
-    long epoch,
-    int[] shards,
-    int[] counts,
-    long[] shardDigests) {
+    @Tag(1) Kind kind,
+    @Tag(2) StoredHead parent,
+    @Tag(3) String loadId,
+    @Tag(4) long attempt,
+    @Tag(5) long[] runs,
+    @Tag(6) long rebase,
+    @Tag(7) long epoch,
+    @Tag(8) int[] shards,
+    @Tag(9) int[] counts,
+    @Tag(10) long[] shardDigests) {
 
-  /** Stored by position: add new kinds at the end. */
   public enum Kind {
+    @Tag(0)
     LOAD
   }
 
-  Version version() {
+  public Version version() {
     long added = 0;
     long digest = Digests.fold(parent.digest(), attempt, rebase);
     for (int i = 0; i < shards.length; i++) {
@@ -45,16 +46,16 @@ public record VersionRecord(
     return new Version(parent.version() + 1, loadId, added, parent.size() + added, digest);
   }
 
-  LoadState.Committed committed() {
+  public LoadState.Committed committed() {
     return new LoadState.Committed(version(), attempt, runs);
   }
 
-  Reply.Spread spread() {
+  public Reply.Spread spread() {
     return new Reply.Spread(parent.size() + 1, shards, counts);
   }
 
   /** The prefix sum, for some shards in rising order. */
-  Change change(Head head, int[] wanted) {
+  public Change change(Head head, int[] wanted) {
     List<Change.Segment> segments = new ArrayList<>();
     long firstCode = parent.size() + 1;
     for (int i = 0; i < shards.length; firstCode += counts[i++]) {

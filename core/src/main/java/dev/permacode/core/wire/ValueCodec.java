@@ -1,0 +1,135 @@
+package dev.permacode.core.wire;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import java.io.IOException;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The encoding of one type's values, as they follow a field's number. */
+abstract class ValueCodec {
+  /** Bounds the memory that a few bytes can stand for. */
+  static final int MAX_ELEMENTS = 1 << 20;
+
+  private static final Map<Class<?>, ValueCodec> BY_TYPE = new ConcurrentHashMap<>();
+
+  abstract int wireType();
+
+  /** The exact size, so that megabytes of strings are copied once. */
+  abstract int size(Object value);
+
+  abstract void write(Object value, Sink out) throws IOException;
+
+  abstract Object read(CodedInputStream in) throws IOException;
+
+  /** What a field holds when it was not written. */
+  abstract Object zero();
+
+  boolean isZero(Object value) {
+    return value.equals(zero());
+  }
+
+  int level(Object value) {
+    return FormatLevel.OLDEST;
+  }
+
+  void preload() {}
+
+  static ValueCodec forType(Type type) {
+    Class<?> raw =
+        (Class<?>) (type instanceof ParameterizedType generic ? generic.getRawType() : type);
+    ValueCodec codec = BY_TYPE.get(raw);
+    if (codec == null) {
+      codec = create(raw);
+      BY_TYPE.put(raw, codec);
+    }
+    return codec;
+  }
+
+  private static ValueCodec create(Class<?> type) {
+    if (type.isRecord()) {
+      return new RecordCodec(type);
+    } else if (type.isEnum()) {
+      return new EnumCodec(type);
+    } else if (type.isSealed()) {
+      return new SealedCodec(type);
+    }
+    return BasicCodecs.of(type);
+  }
+
+  static Tag tagOf(AnnotatedElement element) {
+    Tag tag = element.getAnnotation(Tag.class);
+    if (tag == null) {
+      throw new IllegalStateException(element + " needs a @Tag.");
+    }
+    return tag;
+  }
+
+  static <V> void putOnce(Map<Integer, V> byTag, int tag, V value, Class<?> owner) {
+    if (byTag.put(tag, value) != null) {
+      throw new IllegalStateException(owner.getName() + " uses tag " + tag + " twice.");
+    }
+  }
+
+  static PermacodeException unknown(String part, int tag, Class<?> owner) {
+    return new PermacodeException(
+        Kind.TOO_NEW,
+        "This release doesn't know %s %d of %s, which comes from a later one. Use a later release."
+            .formatted(part, tag, owner.getSimpleName()));
+  }
+
+  /** A value whose bytes follow their length. Without any, it is zero. */
+  abstract static class Delimited extends ValueCodec {
+    abstract int bodySize(Object value);
+
+    abstract void writeBody(Object value, Sink out) throws IOException;
+
+    /** Reads up to the input's limit. */
+    abstract Object readBody(CodedInputStream in) throws IOException;
+
+    @Override
+    final int wireType() {
+      return WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    }
+
+    @Override
+    final int size(Object value) {
+      int size = bodySize(value);
+      return CodedOutputStream.computeUInt32SizeNoTag(size) + size;
+    }
+
+    @Override
+    final void write(Object value, Sink out) throws IOException {
+      out.coded.writeUInt32NoTag(bodySize(value));
+      writeBody(value, out);
+    }
+
+    @Override
+    final Object read(CodedInputStream in) throws IOException {
+      int outer = in.pushLimit(in.readRawVarint32());
+      Object value = readBody(in);
+      in.popLimit(outer);
+      return value;
+    }
+
+    @Override
+    final Object zero() {
+      try {
+        return readBody(CodedInputStream.newInstance(new byte[0]));
+      } catch (IOException needsBytes) {
+        throw ByteReader.malformed();
+      }
+    }
+
+    @Override
+    boolean isZero(Object value) {
+      return bodySize(value) == 0;
+    }
+  }
+}

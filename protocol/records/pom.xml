@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.permacode</groupId>
+    <artifactId>permacode</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>permacode-records</artifactId>
+  <description>What nodes store, in every format that they have ever stored it in.</description>
+  <dependencies>
+    <!-- To convert from and to. No record holds a message's type. -->
+    <dependency>
+      <groupId>dev.permacode</groupId>
+      <artifactId>permacode-messages</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

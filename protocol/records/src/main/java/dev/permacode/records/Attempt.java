@@ -1,0 +1,7 @@
+package dev.permacode.records;
+
+import dev.permacode.core.wire.Tag;
+
+/** An open attempt at a load. Its id is unique in the cluster, and ids only rise. */
+public record Attempt(
+    @Tag(1) long id, @Tag(2) long dictionary, @Tag(3) String loadId, @Tag(4) int parts) {}

@@ -1,0 +1,17 @@
+package dev.permacode.records;
+
+import dev.permacode.core.wire.Tag;
+import java.util.List;
+
+/**
+ * The start of a snapshot of the catalog. Its {@link VersionRecord}s follow, dictionary by
+ * dictionary.
+ *
+ * @param heads the newest version of each of the topology's dictionaries
+ */
+public record CatalogSnapshot(
+    @Tag(1) StoredTopology topology,
+    @Tag(2) long[] heads,
+    @Tag(3) long lastAttempt,
+    @Tag(4) List<Attempt> attempts,
+    @Tag(5) String halted) {}

@@ -1,0 +1,111 @@
+package dev.permacode.records;
+
+import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.core.wire.Tag;
+
+/**
+ * A change to the catalog. Each does nothing unless its conditions hold when it is applied, so the
+ * proposer learns the outcome by looking at the state afterwards.
+ */
+public sealed interface Command {
+  /** Names the cluster, once, and gives it its first format level. */
+  @Tag(1)
+  record Found(@Tag(1) long cluster, @Tag(2) int level) implements Command {
+    /** Format 1 has no level. */
+    public Found {
+      level = Math.max(level, FormatLevel.OLDEST);
+    }
+  }
+
+  /** A node without an id takes that of the member at its address, or else a new one. */
+  @Tag(2)
+  record Admit(@Tag(1) int node, @Tag(2) StoredAddress storedAddress, @Tag(3) String rack)
+      implements Command {
+    public Admit(int node, Address address, String rack) {
+      this(node, StoredAddress.of(address), rack);
+    }
+
+    public Address address() {
+      return storedAddress.toAddress();
+    }
+  }
+
+  @Tag(3)
+  record Drain(@Tag(1) int node) implements Command {}
+
+  @Tag(4)
+  record Create(@Tag(1) StoredLayout storedLayout) implements Command {
+    public Create(Layout layout) {
+      this(StoredLayout.of(layout));
+    }
+
+    public Layout layout() {
+      return storedLayout.toLayout();
+    }
+  }
+
+  /** Opens an attempt, unless the load has one or is committed. */
+  @Tag(5)
+  record Begin(@Tag(1) long dictionary, @Tag(2) String loadId, @Tag(3) int parts)
+      implements Command {}
+
+  @Tag(6)
+  record Abort(@Tag(1) long attempt) implements Command {}
+
+  /** The one commit point (R1). The shards rise, and each has a count above zero. */
+  @Tag(7)
+  record Commit(
+      @Tag(1) long attempt,
+      @Tag(2) StoredHead storedParent,
+      @Tag(3) long epoch,
+      @Tag(4) long[] runs,
+      @Tag(5) long rebase,
+      @Tag(6) int[] shards,
+      @Tag(7) int[] counts,
+      @Tag(8) long[] segmentDigests)
+      implements Command {
+    public Commit(
+        long attempt,
+        Head parent,
+        long epoch,
+        long[] runs,
+        long rebase,
+        int[] shards,
+        int[] counts,
+        long[] segmentDigests) {
+      this(attempt, StoredHead.of(parent), epoch, runs, rebase, shards, counts, segmentDigests);
+    }
+
+    public Head parent() {
+      return storedParent.toHead();
+    }
+  }
+
+  /**
+   * Changes a layout, if the topology is still at this revision: a node drops its copy when a move
+   * is called off. New holders must have proved the head, which must not have moved (R9).
+   */
+  @Tag(8)
+  record Place(
+      @Tag(1) long revision, @Tag(2) StoredHead storedProved, @Tag(3) StoredLayout storedLayout)
+      implements Command {
+    public Place(long revision, Head proved, Layout layout) {
+      this(revision, StoredHead.of(proved), StoredLayout.of(layout));
+    }
+
+    public Head proved() {
+      return storedProved.toHead();
+    }
+
+    public Layout layout() {
+      return storedLayout.toLayout();
+    }
+  }
+
+  /** Stops all commits for good. */
+  @Tag(9)
+  record Halt(@Tag(1) String reason) implements Command {}
+}

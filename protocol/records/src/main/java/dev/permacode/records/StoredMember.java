@@ -1,0 +1,17 @@
+package dev.permacode.records;
+
+import dev.permacode.core.protocol.Member;
+import dev.permacode.core.wire.Tag;
+
+/** A {@link Member} on disk. */
+public record StoredMember(
+    @Tag(1) int id, @Tag(2) StoredAddress address, @Tag(3) String rack, @Tag(4) boolean draining) {
+  public static StoredMember of(Member member) {
+    return new StoredMember(
+        member.id(), StoredAddress.of(member.address()), member.rack(), member.draining());
+  }
+
+  public Member toMember() {
+    return new Member(id, address.toAddress(), rack, draining);
+  }
+}

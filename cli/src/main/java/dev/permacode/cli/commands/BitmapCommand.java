@@ -68,7 +68,7 @@ final class BitmapCommand extends CountingCommand {
       Job job = Job.bitmap(origin, FileCommand.request(paths, column, by, format));
       try (Output out = output.open(job, names, List.of(), printer)) {
         List<Supplier<byte[]>> files = grouping.build(format);
-        out.write(origin.version(), (file, stream) -> stream.write(files.get(file).get()));
+        out.write(origin.version(), (file, to) -> to.out().write(files.get(file).get()));
       }
       report = new Report(grouping.rows(), grouping.nulls(), names.size());
     }

@@ -13,10 +13,10 @@ import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.files.CodeColumn;
 import dev.permacode.pipeline.files.Column;
 import dev.permacode.pipeline.files.Decoding;
+import dev.permacode.pipeline.files.EntriesOfCodes;
 import dev.permacode.pipeline.files.InputFile;
 import dev.permacode.pipeline.files.Inputs;
 import dev.permacode.pipeline.files.Job;
-import dev.permacode.pipeline.files.Lookahead;
 import dev.permacode.pipeline.files.Output;
 import dev.permacode.pipeline.files.Provenance;
 import dev.permacode.pipeline.support.Progress;
@@ -132,7 +132,9 @@ final class DecodeCommand extends FileCommand {
           snapshot.version(),
           (file, stream) -> {
             LongStream codes = membersOf(files.get(file).source(), snapshot);
-            Formats.export(ending, stream, new Lookahead(snapshot, codes, files.size(), rows));
+            try (var entries = new EntriesOfCodes(snapshot, codes, stream.cores(), rows)) {
+              Formats.export(ending, stream, entries);
+            }
           });
     }
   }

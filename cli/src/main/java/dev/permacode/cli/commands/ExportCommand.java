@@ -7,8 +7,8 @@ import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import dev.permacode.formats.Formats;
 import dev.permacode.pipeline.files.CodeColumn;
+import dev.permacode.pipeline.files.EntriesOfCodes;
 import dev.permacode.pipeline.files.Job;
-import dev.permacode.pipeline.files.Lookahead;
 import dev.permacode.pipeline.files.Output;
 import dev.permacode.pipeline.support.Progress;
 import java.io.IOException;
@@ -71,10 +71,10 @@ final class ExportCommand extends DictionaryCommand {
           (file, stream) -> {
             long first = snapshot.firstCode() + file * rowsPerFile;
             long end = Math.min(first + rowsPerFile, snapshot.size() + 1);
-            Formats.export(
-                names.get(file),
-                stream,
-                new Lookahead(snapshot, LongStream.range(first, end), files, done));
+            try (var entries =
+                new EntriesOfCodes(snapshot, LongStream.range(first, end), stream.cores(), done)) {
+              Formats.export(names.get(file), stream, entries);
+            }
           });
     }
     printer.print(

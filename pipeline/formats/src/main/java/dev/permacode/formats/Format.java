@@ -1,7 +1,6 @@
 package dev.permacode.formats;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One kind of file. {@link Formats} chooses among them. */
@@ -14,6 +13,6 @@ public interface Format {
     return true;
   }
 
-  /** Writes a table with the columns {@code value} and {@code code}. Leaves {@code out} open. */
-  void export(OutputStream out, Batches<Entries> entries) throws IOException;
+  /** Writes a table with the columns {@code value} and {@code code}. */
+  void export(Destination to, Batches<Entries> entries) throws IOException;
 }

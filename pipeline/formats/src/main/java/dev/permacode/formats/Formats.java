@@ -5,7 +5,6 @@ import dev.permacode.formats.parquet.ParquetFormat;
 import dev.permacode.formats.parquet.ParquetPreload;
 import dev.permacode.formats.text.TextFormat;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -45,10 +44,10 @@ public final class Formats {
     return of(fileName).hasColumns();
   }
 
-  /** Writes a table with the columns {@code value} and {@code code}. Leaves {@code out} open. */
-  public static void export(String fileName, OutputStream out, Batches<Entries> entries)
+  /** Writes a table with the columns {@code value} and {@code code}. */
+  public static void export(String fileName, Destination to, Batches<Entries> entries)
       throws IOException {
-    of(fileName).export(out, entries);
+    of(fileName).export(to, entries);
   }
 
   private static Format of(String fileName) {

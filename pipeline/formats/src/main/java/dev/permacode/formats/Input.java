@@ -3,7 +3,6 @@ package dev.permacode.formats;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -50,16 +49,15 @@ public interface Input {
   void checkWritable(NewColumn column, Layout layout);
 
   /**
-   * Writes the file again, in the same format and row order, with a column of codes. Leaves {@code
-   * out} open.
+   * Writes the file again, in the same format and row order, with a column of codes.
    *
    * @param codes gives each section's codes, in batches of any size. It is called once a section,
    *     from any thread, and several sections may be under way at once. What it returns is closed.
    */
-  void writeCodes(OutputStream out, Layout layout, IntFunction<Batches<Codes>> codes)
+  void writeCodes(Destination to, Layout layout, IntFunction<Batches<Codes>> codes)
       throws IOException;
 
   /** Like {@link #writeCodes}, with a column of values. They may come from {@link #readCodes}. */
-  void writeValues(OutputStream out, Layout layout, IntFunction<Batches<Strings>> values)
+  void writeValues(Destination to, Layout layout, IntFunction<Batches<Strings>> values)
       throws IOException;
 }

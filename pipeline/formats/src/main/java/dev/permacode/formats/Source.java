@@ -1,36 +1,43 @@
 package dev.permacode.formats;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.store.LocalFile;
+import dev.permacode.formats.store.Location;
 import java.io.IOException;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 import java.util.Objects;
 
 /** An input file as it was when first seen, and the errors that name it. */
 public final class Source {
-  private final Path path;
+  /** The bytes from {@code start} until just before {@code end}. */
+  public record Range(long start, long end) {}
+
+  private final Location location;
   private final String name;
-  private final BasicFileAttributes firstSeen;
+  private final Location.Status firstSeen;
+  private final Blocks blocks;
 
   public Source(Path path) {
-    this(path, path.toString());
+    this(new LocalFile(path), path.toString());
   }
 
-  /** A file whose format and messages go by another name, such as a copy of standard input. */
-  public Source(Path path, String name) {
-    this.path = path;
+  /** Its format and its messages go by the name, which need not be the location's. */
+  public Source(Location location, String name) {
+    this.location = location;
     this.name = name;
-    firstSeen = attributes();
-    if (!firstSeen.isRegularFile()) {
+    firstSeen = status();
+    if (firstSeen.kind() != Location.Kind.FILE) {
       throw invalid("it is not a regular file. To read from a pipe, use - for standard input.");
     }
+    blocks = new Blocks(this, firstSeen.sizeBytes());
   }
 
-  public Path path() {
-    return path;
+  public Location location() {
+    return location;
   }
 
   public String name() {
@@ -38,15 +45,35 @@ public final class Source {
   }
 
   public long sizeBytes() {
-    return firstSeen.size();
+    return firstSeen.sizeBytes();
   }
 
-  /** Fails if the file was written to or replaced. Call it after reading. */
+  /** A read fails with {@link #changed} if it meets other bytes than any read before it did. */
+  public SeekableByteChannel open() {
+    try {
+      return blocks.checking(location.open());
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
+  }
+
+  /** Stands for the file's content, whatever its name. It costs no read of what has been read. */
+  public long fingerprint() {
+    return fingerprint(List.of(new Range(0, sizeBytes())));
+  }
+
+  /** The same, for some of the file and a little around it. */
+  public long fingerprint(List<Range> ranges) {
+    try {
+      return blocks.fingerprint(ranges);
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
+  }
+
+  /** Fails if the file was written to or replaced, even where it was read only once. */
   public void checkUnchanged() {
-    BasicFileAttributes now = attributes();
-    if (now.size() != firstSeen.size()
-        || !now.lastModifiedTime().equals(firstSeen.lastModifiedTime())
-        || !Objects.equals(now.fileKey(), firstSeen.fileKey())) {
+    if (!status().equals(firstSeen)) {
       throw changed();
     }
   }
@@ -76,9 +103,13 @@ public final class Source {
         PermacodeException.Kind.INVALID, name + " can't be read: " + reason + ".", cause);
   }
 
-  private BasicFileAttributes attributes() {
+  private Location.Status status() {
     try {
-      return Files.readAttributes(path, BasicFileAttributes.class);
+      Location.Status status = location.status();
+      if (status == null) {
+        throw new NoSuchFileException(name);
+      }
+      return status;
     } catch (IOException e) {
       throw unreadable(e);
     }

@@ -99,9 +99,8 @@ public final class BulkCalls {
 
   private void decode(Request.Decode request, Exchange exchange) {
     Snapshot snapshot = dictionaries.at(request.pin());
-    try (Spool spool = new Spool(scheduler, spill, new AtomicLong(budget.keptBytes()));
-        Lanes work = new Lanes(scheduler, lanes)) {
-      CodeRows rows = new CodeRows(snapshot, request.binary(), work, exchange::send);
+    try (Spool spool = new Spool(scheduler, spill, new AtomicLong(budget.keptBytes()))) {
+      CodeRows rows = new CodeRows(snapshot, request.binary(), scheduler, lanes, exchange::send);
       rows.read(column(exchange), spool);
       exchange.send(
           ColumnWriter.valueSchema(request.binary(), dictionaries.report(request.pin(), snapshot)));

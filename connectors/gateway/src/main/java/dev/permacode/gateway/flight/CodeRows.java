@@ -1,6 +1,8 @@
 package dev.permacode.gateway.flight;
 
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.env.InOrder;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
@@ -14,8 +16,10 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one call's codes until they have all come, and then sends their values in order. */
 final class CodeRows {
@@ -23,39 +27,53 @@ final class CodeRows {
 
   private final Snapshot snapshot;
   private final boolean binary;
-  private final Lanes work;
+  private final Scheduler scheduler;
+  private final Semaphore lanes;
   private final Consumer<IpcMessage> send;
   private final List<Run> runs = new ArrayList<>();
+  private long rowsRead;
 
-  CodeRows(Snapshot snapshot, boolean binary, Lanes work, Consumer<IpcMessage> send) {
+  CodeRows(
+      Snapshot snapshot,
+      boolean binary,
+      Scheduler scheduler,
+      int lanes,
+      Consumer<IpcMessage> send) {
     this.snapshot = snapshot;
     this.binary = binary;
-    this.work = work;
+    this.scheduler = scheduler;
+    this.lanes = new Semaphore(lanes);
     this.send = send;
   }
 
   void read(ColumnReader column, Spool spool) {
-    long index = 0;
-    for (Codes next; (next = column.readCodes()) != null; index += next.count()) {
-      long firstIndex = index;
-      Codes codes = next;
-      work.start(
-          () -> {
-            Rules.checkKnown(firstIndex, codes, snapshot);
-            ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * codes.count());
-            bytes.asLongBuffer().put(codes.array());
-            Run run = new Run(firstIndex, spool.keep(bytes.array()));
-            return () -> runs.add(run);
-          });
+    try (InOrder<Run> kept = new InOrder<>(scheduler, lanes, () -> readRun(column, spool))) {
+      kept.forEach(runs::add);
     }
-    work.finish();
+  }
+
+  private @Nullable Supplier<Run> readRun(ColumnReader column, Spool spool) {
+    Codes codes = column.readCodes();
+    if (codes == null) {
+      return null;
+    }
+    long firstIndex = rowsRead;
+    rowsRead += codes.count();
+    return () -> {
+      Rules.checkKnown(firstIndex, codes, snapshot);
+      ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * codes.count());
+      bytes.asLongBuffer().put(codes.array());
+      return new Run(firstIndex, spool.keep(bytes.array()));
+    };
   }
 
   void sendValues() {
-    for (Run run : runs) {
-      work.start(() -> decode(run.firstIndex, ByteBuffer.wrap(run.codes.get()).asLongBuffer()));
+    InOrder.Tasks<Runnable> decodings =
+        InOrder.each(
+            runs, run -> decode(run.firstIndex, ByteBuffer.wrap(run.codes.get()).asLongBuffer()));
+    try (InOrder<Runnable> sendings = new InOrder<>(scheduler, lanes, decodings)) {
+      sendings.forEach(Runnable::run);
     }
-    work.finish();
   }
 
   /** Returns the step that sends the values. If they are too long, that takes half at a time. */

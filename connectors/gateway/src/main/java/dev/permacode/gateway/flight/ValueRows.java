@@ -1,6 +1,7 @@
 package dev.permacode.gateway.flight;
 
 import dev.permacode.client.RowStream;
+import dev.permacode.core.env.InOrder;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.strings.Codes;
@@ -11,8 +12,10 @@ import dev.permacode.gateway.arrow.IpcMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Deals one call's rows out to several streams of the client, and gathers their codes in order. */
 final class ValueRows {
@@ -21,7 +24,7 @@ final class ValueRows {
     void run(long firstIndex, Codes codes, BitSet nulls);
   }
 
-  private record Run(long firstIndex, int rows, Supplier<byte[]> nulls) {}
+  private record Run(RowStream stream, long firstIndex, int rows, Supplier<byte[]> nulls) {}
 
   private final Scheduler scheduler;
   private final int laneCount;
@@ -35,28 +38,33 @@ final class ValueRows {
     this.spool = spool;
   }
 
+  /** Run n goes to lane n modulo their count, which the run before has left by then. */
   void read(ColumnReader column, Supplier<RowStream> newStream) {
-    try (Lanes work = new Lanes(scheduler, laneCount)) {
-      for (long index = 0; ; ) {
-        int number = work.awaitNext();
-        if (number == lanes.size()) {
-          lanes.add(new Lane(newStream.get(), new Strings()));
-        }
-        Lane lane = lanes.get(number);
-        if (!column.readValues(lane.values)) {
-          break;
-        }
-        runs.add(new Run(index, lane.values.count(), spool.keep(nullsOf(lane.values))));
-        index += lane.values.count();
-        work.start(
-            () -> {
-              lane.stream.add(lane.values);
-              return Lanes.NOTHING_MORE;
-            });
-      }
-      work.finish();
+    try (InOrder<Lane> work = inLanes(() -> readRun(column, newStream))) {
+      work.forEach(_ -> {});
     }
     scheduler.parallel(lanes.size(), number -> lanes.get(number).stream.end());
+  }
+
+  private <T> InOrder<T> inLanes(InOrder.Tasks<T> tasks) {
+    return new InOrder<>(scheduler, new Semaphore(laneCount), tasks);
+  }
+
+  private @Nullable Supplier<Lane> readRun(ColumnReader column, Supplier<RowStream> newStream) {
+    int number = runs.size() % laneCount;
+    if (number == lanes.size()) {
+      lanes.add(new Lane(newStream.get(), new Strings()));
+    }
+    Lane lane = lanes.get(number);
+    if (!column.readValues(lane.values)) {
+      return null;
+    }
+    long index = runs.isEmpty() ? 0 : runs.getLast().firstIndex + runs.getLast().rows;
+    runs.add(new Run(lane.stream, index, lane.values.count(), spool.keep(nullsOf(lane.values))));
+    return () -> {
+      lane.stream.add(lane.values);
+      return lane;
+    };
   }
 
   private static byte[] nullsOf(Strings values) {
@@ -69,19 +77,15 @@ final class ValueRows {
   }
 
   void sendCodes(Check check, Consumer<IpcMessage> send) {
-    try (Lanes work = new Lanes(scheduler, laneCount)) {
-      for (Run run : runs) {
-        Lane lane = lanes.get(work.awaitNext());
-        work.start(
-            () -> {
-              Codes codes = lane.stream.nextCodes(run.rows);
-              check.run(run.firstIndex, codes, BitSet.valueOf(run.nulls.get()));
-              IpcMessage batch = ColumnWriter.batch(codes);
-              return () -> send.accept(batch);
-            });
-      }
-      work.finish();
+    try (InOrder<IpcMessage> batches = inLanes(InOrder.each(runs, run -> codesOf(run, check)))) {
+      batches.forEach(send);
     }
+  }
+
+  private static IpcMessage codesOf(Run run, Check check) {
+    Codes codes = run.stream.nextCodes(run.rows);
+    check.run(run.firstIndex, codes, BitSet.valueOf(run.nulls.get()));
+    return ColumnWriter.batch(codes);
   }
 
   private record Lane(RowStream stream, Strings values) {}

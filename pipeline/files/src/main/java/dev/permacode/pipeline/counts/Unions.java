@@ -33,8 +33,7 @@ public final class Unions {
   public static List<Named> countByName(List<Source> files)
       throws IOException, InterruptedException {
     Map<String, List<Source>> byStem =
-        files.stream()
-            .collect(groupingBy(file -> BitmapFormat.stem(file.path().getFileName().toString())));
+        files.stream().collect(groupingBy(file -> BitmapFormat.stem(file.location().name())));
     List<Map.Entry<String, List<Source>>> largestFirst = new ArrayList<>(byStem.entrySet());
     largestFirst.sort(Comparator.comparingLong(name -> -name.getValue().getFirst().sizeBytes()));
     return Parallel.map(

@@ -8,6 +8,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.formats.store.LocalFile;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.Signals;
 import dev.permacode.pipeline.support.UsageException;
@@ -159,7 +160,8 @@ public final class Inputs implements AutoCloseable {
       return new InputFile(name, new Source(path));
     }
     formatUsed = true;
-    return new InputFile(name + "." + format, new Source(path, path + " as ." + format));
+    return new InputFile(
+        name + "." + format, new Source(new LocalFile(path), path + " as ." + format));
   }
 
   private void addStandardInput(String stem, Path scratch)
@@ -177,7 +179,7 @@ public final class Inputs implements AutoCloseable {
     }
     // Ctrl-C also ends whatever feeds the pipe, and the cut input looks whole.
     Signals.refuseIfAskedToStop();
-    files.add(new InputFile(name, new Source(copyOfStandardInput.path(), name)));
+    files.add(new InputFile(name, new Source(new LocalFile(copyOfStandardInput.path()), name)));
   }
 
   /** Whether standard input starts like a table, JSON or binary data, and not a list of values. */
@@ -203,7 +205,7 @@ public final class Inputs implements AutoCloseable {
   Map<Path, Path> realPaths() throws IOException {
     Map<Path, Path> real = new LinkedHashMap<>();
     for (InputFile file : files) {
-      Path path = file.source().path();
+      Path path = ((LocalFile) file.source().location()).path();
       if (copyOfStandardInput == null || !path.equals(copyOfStandardInput.path())) {
         real.put(path, path.toRealPath());
       }

@@ -6,6 +6,9 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.formats.Destination;
+import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.support.Folders;
 import dev.permacode.pipeline.support.Json;
 import dev.permacode.pipeline.support.Parallel;
@@ -55,6 +58,8 @@ public final class OutputFolder implements Output {
   /** Found at the start and judged at the end, since a new one is without its lock for a moment. */
   private final List<Path> unstakedClaims;
 
+  private final SpareCores cores =
+      new SpareCores(new SystemScheduler(), Runtime.getRuntime().maxMemory());
   private boolean halfPublished;
 
   private OutputFolder(Path folder, Claim claim, boolean sync) throws IOException {
@@ -237,7 +242,7 @@ public final class OutputFolder implements Output {
     Path draft = claim.draftOf(folder, index);
     Files.createDirectories(Folders.parentOf(draft));
     try (OutputStream out = Files.newOutputStream(draft, CREATE_NEW)) {
-      contents.write(index, out);
+      contents.write(index, new Destination(out, cores, null));
     }
     syncIfAsked(draft);
   }

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.files;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Source;
+import dev.permacode.formats.store.LocalFile;
 import dev.permacode.pipeline.support.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -165,10 +166,10 @@ public final class Provenance {
   }
 
   private Optional<Listing> listingOf(Source source) throws IOException {
-    Listing listing = listings.get(realPaths.get(source.path()));
+    Listing listing = listings.get(realPaths.get(((LocalFile) source.location()).path()));
     if (listing == null && !listings.isEmpty()) {
       // Tools that keep versions of data put a link in a file's place.
-      Path path = source.path().toAbsolutePath();
+      Path path = ((LocalFile) source.location()).path().toAbsolutePath();
       listing = listings.get(Folders.parentOf(path).toRealPath().resolve(path.getFileName()));
     }
     return Optional.ofNullable(listing);

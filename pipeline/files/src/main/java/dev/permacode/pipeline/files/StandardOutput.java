@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.files;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.Destination;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.StandardOutputException;
 import java.io.FileDescriptor;
@@ -26,7 +27,7 @@ public final class StandardOutput implements Output {
       // Not System.out, which hides errors. On another thread, as a full pipe ignores interrupts.
       Parallel.forEach(
           files == 0 ? List.<Integer>of() : List.of(0),
-          file -> contents.write(file, new FileOutputStream(FileDescriptor.out)));
+          file -> contents.write(file, new Destination(new FileOutputStream(FileDescriptor.out))));
     } catch (IOException e) {
       throw new StandardOutputException(e);
     }

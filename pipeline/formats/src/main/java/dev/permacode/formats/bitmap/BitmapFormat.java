@@ -5,9 +5,10 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.permacode.formats.Source;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -113,9 +114,9 @@ public enum BitmapFormat {
     if (source.sizeBytes() > Bitmap.MOST_BYTES) {
       throw source.invalid("it has over 2 GB, which is more than a bitmap may have.");
     }
-    ByteBuffer in;
-    try {
-      in = ByteBuffer.wrap(Files.readAllBytes(source.path())).order(LITTLE_ENDIAN);
+    ByteBuffer in = ByteBuffer.allocate((int) source.sizeBytes()).order(LITTLE_ENDIAN);
+    try (InputStream file = Channels.newInputStream(source.open())) {
+      file.readNBytes(in.array(), 0, in.limit());
     } catch (IOException e) {
       throw source.unreadable(e);
     }

@@ -3,6 +3,7 @@ package dev.permacode.formats.parquet;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
+import dev.permacode.formats.Destination;
 import dev.permacode.formats.Entries;
 import dev.permacode.formats.Format;
 import dev.permacode.formats.Formats;
@@ -10,7 +11,6 @@ import dev.permacode.formats.Input;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Source;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +28,8 @@ public final class ParquetFormat implements Format {
   }
 
   @Override
-  public void export(OutputStream out, Batches<Entries> entries) throws IOException {
-    TableWriter table = new TableWriter(out);
+  public void export(Destination to, Batches<Entries> entries) throws IOException {
+    TableWriter table = new TableWriter(to.out());
     TableWriter.Column values = table.addColumn("value", NewColumn.VALUE);
     TableWriter.Column codes = table.addColumn(Formats.EXPORTED_CODES, NewColumn.CODE);
     ExportGroup group;

@@ -1,22 +1,22 @@
 package dev.permacode.formats.parquet;
 
+import dev.permacode.core.env.InOrder;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Columns;
-import dev.permacode.formats.InOrder;
+import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Numbering;
 import dev.permacode.formats.Source;
+import dev.permacode.formats.SpareCores;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * megabytes, is not kept but read again for writing.
  */
 final class ParquetInput implements Input {
-  private static final AtomicInteger FILES_BEING_WRITTEN = new AtomicInteger();
-
   private final Source source;
   private final SchemaElement column;
   private final ValueType type;
@@ -114,55 +112,48 @@ final class ParquetInput implements Input {
   }
 
   @Override
-  public void writeCodes(OutputStream out, Layout layout, IntFunction<Batches<Codes>> codes)
+  public void writeCodes(Destination to, Layout layout, IntFunction<Batches<Codes>> codes)
       throws IOException {
-    write(out, layout, NewColumn.CODE, section -> new CodeEncoder(codes.apply(section)));
+    write(to, layout, NewColumn.CODE, section -> new CodeEncoder(codes.apply(section)));
   }
 
   @Override
-  public void writeValues(OutputStream out, Layout layout, IntFunction<Batches<Strings>> values)
+  public void writeValues(Destination to, Layout layout, IntFunction<Batches<Strings>> values)
       throws IOException {
-    write(out, layout, NewColumn.VALUE, section -> new ValueEncoder(values.apply(section)));
+    write(to, layout, NewColumn.VALUE, section -> new ValueEncoder(values.apply(section)));
   }
 
   private void write(
-      OutputStream out, Layout layout, NewColumn kind, IntFunction<PageEncoder> encoders)
+      Destination to, Layout layout, NewColumn kind, IntFunction<PageEncoder> encoders)
       throws IOException {
     FileMetaData original = footerFor(kind, layout);
     boolean whole = layout == Layout.WHOLE_TABLE;
-    TableWriter table = whole ? new TableWriter(out, original) : new TableWriter(out);
+    TableWriter table = whole ? new TableWriter(to.out(), original) : new TableWriter(to.out());
     TableWriter.Column added = table.addColumn(kind.nameFor(column.name), kind);
     Iterator<RowGroup> groups = original.row_groups.iterator();
-    List<SectionPages> begun = new ArrayList<>();
-    FILES_BEING_WRITTEN.incrementAndGet();
-    try (RangeReader file = new RangeReader(source);
+    List<SectionPages> pagesOfSections =
+        IntStream.range(0, sections.size())
+            .mapToObj(i -> new SectionPages(source, sections.get(i), () -> encoders.apply(i)))
+            .toList();
+    // Pages that are made ahead must be copied and kept, which pays only if a core is idle.
+    SpareCores cores = to.cores();
+    try (var _ = cores.occupy();
+        RangeReader file = new RangeReader(source);
         InOrder<SectionPages> inOrder =
-            new InOrder<>(
-                pages -> {
-                  for (int i = 0; i < pages.section().chunks().size(); i++) {
-                    writeRowGroup(table, added, groups.next(), whole ? file : null, pages);
-                  }
-                })) {
-      for (Section section : sections) {
-        int index = begun.size();
-        SectionPages pages = new SectionPages(source, section, () -> encoders.apply(index));
-        begun.add(pages);
-        inOrder.add(() -> pages.workAhead(ParquetInput::hasSpareCores));
+            cores.inOrder(
+                InOrder.each(pagesOfSections, pages -> pages.workAhead(cores::areIdle)))) {
+      for (SectionPages pages; (pages = inOrder.next()) != null; ) {
+        for (int i = 0; i < pages.section().chunks().size(); i++) {
+          writeRowGroup(table, added, groups.next(), whole ? file : null, pages);
+        }
       }
-      inOrder.finish();
       source.checkUnchanged();
       table.finish();
     } catch (BadData e) {
       throw source.invalid(e.problem());
     } finally {
-      FILES_BEING_WRITTEN.decrementAndGet();
-      begun.forEach(SectionPages::close);
+      pagesOfSections.forEach(SectionPages::close);
     }
-  }
-
-  /** Pages that are made ahead must be copied and kept, which pays only if a core is idle. */
-  private static boolean hasSpareCores() {
-    return 2 * FILES_BEING_WRITTEN.get() <= Runtime.getRuntime().availableProcessors();
   }
 
   /** Copies the group's own columns from {@code file}, unless that is null. */

@@ -4,7 +4,7 @@ import dev.permacode.formats.Source;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 
 /** Reads one range of a file after another, each from front to back and never past its end. */
 final class RangeReader implements AutoCloseable {
@@ -12,7 +12,7 @@ final class RangeReader implements AutoCloseable {
   private static final int READ_BYTES = 256 << 10;
 
   private final Source source;
-  private final FileChannel channel;
+  private final SeekableByteChannel channel;
   private final Buffer buffer = new Buffer();
 
   /** Holds, from {@link #position} to {@link #limit}, the bytes just before {@link #nextRead}. */
@@ -25,11 +25,7 @@ final class RangeReader implements AutoCloseable {
 
   RangeReader(Source source) {
     this.source = source;
-    try {
-      channel = FileChannel.open(source.path());
-    } catch (IOException e) {
-      throw source.unreadable(e);
-    }
+    channel = source.open();
   }
 
   void select(long start, long length) {
@@ -74,7 +70,7 @@ final class RangeReader implements AutoCloseable {
     try {
       while (limit < wanted) {
         int length = Math.min(wanted - limit, READ_BYTES);
-        int read = channel.read(ByteBuffer.wrap(bytes, limit, length), nextRead);
+        int read = channel.position(nextRead).read(ByteBuffer.wrap(bytes, limit, length));
         if (read < 0) {
           throw source.changed();
         }

@@ -58,7 +58,7 @@ final class ReadAhead implements ReadableByteChannel {
       if (e.getCause() instanceof UncheckedIOException failure) {
         throw failure.getCause();
       }
-      throw e;
+      throw e.getCause() instanceof RuntimeException failure ? failure : e;
     }
   }
 

@@ -2,19 +2,17 @@ package dev.permacode.formats.text;
 
 import dev.permacode.core.PermacodeException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
-/** A span of whole rows. It remembers its first pass, so that a later one can't see other rows. */
+/** A span of whole rows. It remembers how many its first pass found. */
 final class Section {
-  private record Pass(long checksum, long rows) {}
+  private static final long UNKNOWN = -1;
 
   private final TextFile file;
   private final Dialect dialect;
   private final Span span;
   private final long countedFrom;
   private final AtomicLong bytesRead = new AtomicLong();
-  private final AtomicReference<@Nullable Pass> firstPass = new AtomicReference<>();
+  private final AtomicLong rowCount = new AtomicLong(UNKNOWN);
 
   /** The first section also counts the header's bytes as its own. */
   Section(TextFile file, Dialect dialect, Span span, boolean first) {
@@ -46,20 +44,15 @@ final class Section {
     return bytesRead.get();
   }
 
-  /** The checksum catches a change that left the file's size and time as they were. */
-  void finishPass(Window window, long rows) {
+  void finishPass(long rows) {
     file.source().checkUnchanged();
-    Pass pass = new Pass(window.checksum(), rows);
-    Pass first = firstPass.compareAndExchange(null, pass);
-    if (first != null && !first.equals(pass)) {
-      throw changed();
-    }
+    rowCount.compareAndSet(UNKNOWN, rows);
+    checkRowCount(rows);
   }
 
   /** Fails if a pass found another number of rows. */
   void checkRowCount(long rows) {
-    Pass first = firstPass.get();
-    if (first != null && first.rows() != rows) {
+    if (rowCount.get() != UNKNOWN && rowCount.get() != rows) {
       throw changed();
     }
   }

@@ -48,7 +48,7 @@ abstract class SectionReader<T> implements Batches<T> {
     if (count > 0) {
       return batch();
     }
-    section.finishPass(rows.window, rowsRead);
+    section.finishPass(rowsRead);
     ended = true;
     return null;
   }

@@ -75,7 +75,7 @@ final class SectionWriter<T> implements Chunks {
     if (input == null) {
       section.checkRowCount(rowsWritten);
     } else {
-      section.finishPass(input.window, rowsWritten);
+      section.finishPass(rowsWritten);
     }
   }
 

@@ -2,12 +2,12 @@ package dev.permacode.formats.text;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Batches;
+import dev.permacode.formats.Destination;
 import dev.permacode.formats.Entries;
 import dev.permacode.formats.Format;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Source;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -77,12 +77,12 @@ public final class TextFormat implements Format {
   }
 
   @Override
-  public void export(OutputStream out, Batches<Entries> entries) throws IOException {
+  public void export(Destination to, Batches<Entries> entries) throws IOException {
     if (syntax != Syntax.CSV && hasColumns()) {
       throw PermacodeException.invalid(
           "A dictionary can be exported only as Parquet, CSV or text.");
     }
     TextExport chunks = new TextExport(entries, hasColumns());
-    TextOutput.write(out, compression, chunks.header(), 1, _ -> chunks);
+    TextOutput.write(to, compression, chunks.header(), 1, _ -> chunks);
   }
 }

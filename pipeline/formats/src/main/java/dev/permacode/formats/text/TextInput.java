@@ -4,11 +4,11 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Cursor;
+import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.text.SectionWriter.CellWriter;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -66,24 +66,24 @@ final class TextInput implements Input {
   }
 
   @Override
-  public void writeCodes(OutputStream out, Layout layout, IntFunction<Batches<Codes>> codes)
+  public void writeCodes(Destination to, Layout layout, IntFunction<Batches<Codes>> codes)
       throws IOException {
     OutputStyle style = dialect.output(NewColumn.CODE, layout);
-    write(out, style, section -> Cursor.overCodes(codes.apply(section)), TextInput::writeCode);
+    write(to, style, section -> Cursor.overCodes(codes.apply(section)), TextInput::writeCode);
   }
 
   @Override
-  public void writeValues(OutputStream out, Layout layout, IntFunction<Batches<Strings>> values)
+  public void writeValues(Destination to, Layout layout, IntFunction<Batches<Strings>> values)
       throws IOException {
     OutputStyle style = dialect.output(NewColumn.VALUE, layout);
-    write(out, style, section -> Cursor.overValues(values.apply(section)), TextInput::writeValue);
+    write(to, style, section -> Cursor.overValues(values.apply(section)), TextInput::writeValue);
   }
 
   private <T> void write(
-      OutputStream out, OutputStyle style, IntFunction<Cursor<T>> cells, CellWriter<T> cellWriter)
+      Destination to, OutputStyle style, IntFunction<Cursor<T>> cells, CellWriter<T> cellWriter)
       throws IOException {
     TextOutput.write(
-        out,
+        to,
         file.compression(),
         style.header(),
         sections.size(),

@@ -1,13 +1,18 @@
 package dev.permacode.formats.text;
 
-import dev.permacode.formats.InOrder;
+import dev.permacode.core.env.InOrder;
+import dev.permacode.formats.Destination;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a text file with many cores: plain files by section, and compressed ones by chunk. */
 final class TextOutput {
@@ -23,7 +28,7 @@ final class TextOutput {
 
   /** A compressed file has exactly one section. */
   static void write(
-      OutputStream out,
+      Destination to,
       Compression compression,
       byte[] header,
       int sections,
@@ -31,17 +36,17 @@ final class TextOutput {
       throws IOException {
     if (compression != Compression.NONE) {
       try (Chunks chunks = chunksOf.apply(0)) {
-        writeCompressed(out, compression, header, chunks);
+        writeCompressed(to, compression, header, chunks);
       }
       return;
     }
-    out.write(header);
+    to.out().write(header);
     if (sections == 1) {
       try (Chunks chunks = chunksOf.apply(0)) {
-        drain(chunks, out);
+        drain(chunks, to.out());
       }
     } else {
-      writeSections(out, sections, chunksOf);
+      writeSections(to, sections, chunksOf);
     }
   }
 
@@ -55,29 +60,51 @@ final class TextOutput {
 
   /** The last frame is written even if it is empty, so that a file without rows is valid. */
   private static void writeCompressed(
-      OutputStream out, Compression compression, byte[] header, Chunks chunks) throws IOException {
-    Sink chunk = Sink.borrow();
-    chunk.add(header);
-    try (InOrder<Sink> frames = new InOrder<>(frame -> frame.handOver(out))) {
-      for (; chunks.fill(chunk); chunk = Sink.borrow()) {
-        Sink full = chunk;
-        frames.add(() -> compression.compress(full));
+      Destination to, Compression compression, byte[] header, Chunks chunks) throws IOException {
+    InOrder.Tasks<Sink> tasks =
+        new InOrder.Tasks<>() {
+          private byte[] start = header;
+          private boolean hasMore = true;
+
+          @Override
+          public @Nullable Supplier<Sink> next() {
+            if (!hasMore) {
+              return null;
+            }
+            Sink chunk = Sink.borrow();
+            chunk.add(start);
+            start = OutputStyle.NOTHING;
+            hasMore = chunks.fill(chunk);
+            return () -> compress(chunk, compression);
+          }
+        };
+    try (InOrder<Sink> frames = to.cores().inOrder(tasks)) {
+      for (Sink frame; (frame = frames.next()) != null; ) {
+        frame.handOver(to.out());
       }
-      frames.finish();
     }
-    compression.compress(chunk).handOver(out);
   }
 
-  private static void writeSections(OutputStream out, int sections, IntFunction<Chunks> chunksOf)
+  private static Sink compress(Sink chunk, Compression compression) {
+    try {
+      return compression.compress(chunk);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void writeSections(Destination to, int sections, IntFunction<Chunks> chunksOf)
       throws IOException {
     Set<Chunks> open = ConcurrentHashMap.newKeySet();
     Thread writer = Thread.currentThread();
-    try (InOrder<Begun> inOrder = new InOrder<>(begun -> finish(begun, open, out))) {
-      for (int i = 0; i < sections; i++) {
-        int section = i;
-        inOrder.add(() -> begin(chunksOf.apply(section), open, writer));
+    InOrder.Tasks<Begun> tasks =
+        InOrder.each(
+            IntStream.range(0, sections).boxed().toList(),
+            section -> begin(chunksOf.apply(section), open, writer));
+    try (InOrder<Begun> inOrder = to.cores().inOrder(tasks)) {
+      for (Begun begun; (begun = inOrder.next()) != null; ) {
+        finish(begun, open, to.out());
       }
-      inOrder.finish();
     } finally {
       open.forEach(Chunks::close);
     }

@@ -5,9 +5,8 @@ import dev.permacode.formats.Source;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A buffer that slides over one span of a file. Parsers work in it without copying. */
@@ -30,9 +29,8 @@ final class Window implements AutoCloseable {
   private final Source source;
   private final Compression compression;
   private final Span span;
-  private final FileChannel channel;
+  private final SeekableByteChannel channel;
   private @Nullable InputStream in;
-  private final CRC32C checksum = new CRC32C();
   private long offsetOfBytes;
   private boolean readsAhead;
 
@@ -42,11 +40,7 @@ final class Window implements AutoCloseable {
     this.span = span;
     offsetOfBytes = span.start();
     bytes = new byte[Math.clamp(span.end() - span.start(), 1, FIRST_BYTES) + ByteSearch.SLACK];
-    try {
-      channel = FileChannel.open(source.path());
-    } catch (IOException e) {
-      throw source.unreadable(e);
-    }
+    channel = source.open();
   }
 
   /** Put off until the first read, so that a failure finds the window ready to be closed. */
@@ -88,7 +82,6 @@ final class Window implements AutoCloseable {
     } catch (IOException e) {
       throw failure(e);
     }
-    checksum.update(bytes, kept, read);
     limit = kept + read;
     ended = read < wanted || read == left;
   }
@@ -105,11 +98,6 @@ final class Window implements AutoCloseable {
   /** Where in the file a position in the buffer is. */
   long offsetOf(int index) {
     return offsetOfBytes + index;
-  }
-
-  /** Of all the bytes read so far. */
-  long checksum() {
-    return checksum.getValue();
   }
 
   /** How far into the file on disk reading has come. */

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -74,7 +75,7 @@ class DamageTest {
     Input input = open(file, "id");
     Path output = file.resolveSibling("codes.parquet");
     try (OutputStream out = Files.newOutputStream(output)) {
-      input.writeCodes(out, Input.Layout.NEW_COLUMN_ONLY, input::readCodes);
+      input.writeCodes(new Destination(out), Input.Layout.NEW_COLUMN_ONLY, input::readCodes);
     }
     byte[] bytes = Files.readAllBytes(output);
     bytes[bytes.length / 2]++;
@@ -145,7 +146,9 @@ class DamageTest {
         assertThat(readValues(file, "id")).hasSize(300);
         Input input = open(file, "id");
         input.writeValues(
-            OutputStream.nullOutputStream(), Input.Layout.WHOLE_TABLE, input::readValues);
+            new Destination(OutputStream.nullOutputStream()),
+            Input.Layout.WHOLE_TABLE,
+            input::readValues);
       } catch (PermacodeException e) {
         assertThat(e.kind()).isEqualTo(PermacodeException.Kind.INVALID);
         assertThat(e).hasMessageContaining("ids.parquet");

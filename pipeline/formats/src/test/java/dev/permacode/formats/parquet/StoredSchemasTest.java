@@ -2,6 +2,7 @@ package dev.permacode.formats.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -38,9 +39,9 @@ class StoredSchemasTest {
     Input input = Tables.open(in, null);
     try (OutputStream stream = Files.newOutputStream(out)) {
       if (codes) {
-        input.writeCodes(stream, Input.Layout.WHOLE_TABLE, input::readCodes);
+        input.writeCodes(new Destination(stream), Input.Layout.WHOLE_TABLE, input::readCodes);
       } else {
-        input.writeValues(stream, Input.Layout.WHOLE_TABLE, input::readValues);
+        input.writeValues(new Destination(stream), Input.Layout.WHOLE_TABLE, input::readValues);
       }
     }
     try (ParquetFileReader reader = Tables.javaReader(out)) {

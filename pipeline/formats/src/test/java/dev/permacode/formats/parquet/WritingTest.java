@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
+import dev.permacode.formats.Destination;
 import dev.permacode.formats.Entries;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
@@ -22,7 +23,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -69,7 +72,7 @@ class WritingTest {
   private void encode(Layout layout) throws IOException {
     Input input = open(in, "id");
     try (OutputStream stream = Files.newOutputStream(out)) {
-      input.writeCodes(stream, layout, input::readCodes);
+      input.writeCodes(new Destination(stream), layout, input::readCodes);
     }
   }
 
@@ -77,7 +80,7 @@ class WritingTest {
     Input input = open(in, "id");
     try (OutputStream stream = Files.newOutputStream(out)) {
       input.writeValues(
-          stream,
+          new Destination(stream),
           Layout.WHOLE_TABLE,
           section -> map(input.readCodes(section), codes -> valuesOf(codes, valueOf)));
     }
@@ -176,7 +179,7 @@ class WritingTest {
     try (OutputStream stream = Files.newOutputStream(out)) {
       Formats.export(
           "part.parquet",
-          stream,
+          new Destination(stream),
           () -> {
             int size = Math.min(reused.length, count - done.get());
             long[] batch = size == reused.length ? reused : new long[size];
@@ -222,9 +225,34 @@ class WritingTest {
     Input input = open(in, "id");
     assertThatThrownBy(
             () ->
-                input.writeCodes(OutputStream.nullOutputStream(), Layout.WHOLE_TABLE, _ -> batches))
+                input.writeCodes(
+                    new Destination(OutputStream.nullOutputStream()),
+                    Layout.WHOLE_TABLE,
+                    _ -> batches))
         .hasMessageContaining("changed");
     assertThat(closed).hasValue(1);
+  }
+
+  @Test
+  void refusesAnInputThatChangedAndKeptItsSizeAndTime() throws IOException {
+    List<Long> rows = LongStream.rangeClosed(1, 50_000).boxed().toList();
+    write(in, "required int64 id", rows, builder -> builder);
+    Input input = open(in, "id");
+    List<Codes> read = new ArrayList<>();
+    try (Batches<Codes> batches = input.readCodes(0)) {
+      for (Codes batch; (batch = batches.next()) != null; ) {
+        read.add(new Codes(batch.array().clone()));
+      }
+    }
+    FileTime time = Files.getLastModifiedTime(in);
+    byte[] bytes = Files.readAllBytes(in);
+    bytes[bytes.length / 2]++;
+    Files.setLastModifiedTime(Files.write(in, bytes), time);
+
+    Queue<Codes> codes = new ArrayDeque<>(read);
+    Destination nowhere = new Destination(OutputStream.nullOutputStream());
+    assertThatThrownBy(() -> input.writeCodes(nowhere, Layout.WHOLE_TABLE, _ -> codes::poll))
+        .hasMessageContaining("changed");
   }
 
   @ParameterizedTest
@@ -234,7 +262,9 @@ class WritingTest {
     Input input = open(in, "id");
     write(in, "required int64 id", List.of(1L, 2L), builder -> builder);
     assertThatThrownBy(
-            () -> input.writeCodes(OutputStream.nullOutputStream(), layout, input::readCodes))
+            () ->
+                input.writeCodes(
+                    new Destination(OutputStream.nullOutputStream()), layout, input::readCodes))
         .hasMessageContaining("changed");
   }
 }

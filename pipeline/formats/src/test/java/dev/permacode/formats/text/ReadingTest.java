@@ -12,6 +12,7 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Source;
+import dev.permacode.formats.store.LocalFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -194,7 +195,8 @@ class ReadingTest extends TextTestBase {
   @Test
   void theNameChoosesTheFormat() throws IOException {
     Path copy = Files.writeString(folder.resolve("copy"), "id\na\n");
-    assertThat(values(Formats.open(new Source(copy, "STDIN.CSV"), null))).containsExactly("a");
+    assertThat(values(Formats.open(new Source(new LocalFile(copy), "STDIN.CSV"), null)))
+        .containsExactly("a");
     assertThatThrownBy(() -> Formats.open(new Source(copy), null)).hasMessageContaining("unknown");
   }
 }

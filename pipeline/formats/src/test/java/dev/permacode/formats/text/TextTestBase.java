@@ -9,6 +9,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Cursor;
+import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.Source;
@@ -121,7 +122,7 @@ abstract class TextTestBase {
       throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     input.writeCodes(
-        out,
+        new Destination(out),
         layout,
         section -> {
           long[] codes =
@@ -142,7 +143,7 @@ abstract class TextTestBase {
       throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     input.writeValues(
-        out,
+        new Destination(out),
         layout,
         section -> {
           List<String> values = new ArrayList<>();

@@ -9,6 +9,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
+import dev.permacode.formats.Destination;
 import dev.permacode.formats.Entries;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
@@ -80,7 +81,7 @@ class WritingTest extends TextTestBase {
     Strings values = strings(list("a", "", "=1+1", "b;\"c\"", "\377"));
     Entries entries = new Entries(values, new Codes(new long[] {1, 2, 3, 4, 5}));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    Formats.export("part.csv", out, batches(List.of(entries)));
+    Formats.export("part.csv", new Destination(out), batches(List.of(entries)));
     assertThat(contentOf(".csv", out))
         .isEqualTo("value,code\na,1\n\"\",2\n\"=1+1\",3\n\"b;\"\"c\"\"\",4\n\377,5\n");
   }
@@ -127,7 +128,9 @@ class WritingTest extends TextTestBase {
     Files.setLastModifiedTime(Files.writeString(file(".csv"), changed), time);
     Batches<Codes> codes = batches(List.of(new Codes(new long[] {1, 2})));
     assertThatThrownBy(
-            () -> input.writeCodes(OutputStream.nullOutputStream(), WHOLE_TABLE, _ -> codes))
+            () ->
+                input.writeCodes(
+                    new Destination(OutputStream.nullOutputStream()), WHOLE_TABLE, _ -> codes))
         .hasMessageContaining("changed while it was being read");
   }
 
@@ -157,7 +160,8 @@ class WritingTest extends TextTestBase {
     OutputStream closed = OutputStream.nullOutputStream();
     closed.close();
     OutputStream failsAfterHeader = new BufferedOutputStream(closed, 100);
-    assertThatThrownBy(() -> input.writeCodes(failsAfterHeader, WHOLE_TABLE, Counted::new))
+    assertThatThrownBy(
+            () -> input.writeCodes(new Destination(failsAfterHeader), WHOLE_TABLE, Counted::new))
         .isInstanceOf(IOException.class);
     assertThat(unclosed).hasValue(0);
   }

@@ -1,0 +1,153 @@
+package dev.permacode.formats;
+
+import dev.permacode.core.Digests;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.NonWritableChannelException;
+import java.nio.channels.SeekableByteChannel;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.zip.CRC32C;
+
+/**
+ * The checksums of a file's blocks, each as it was when first read. Every later read is held
+ * against them, so no two passes over a file, in any format, can see different bytes.
+ */
+final class Blocks {
+  private static final int LEAST_BYTES = 16 << 10;
+  private static final int MOST_BYTES = 1 << 20;
+  private static final int BLOCKS_WANTED = 4096;
+  private static final int UNREAD = 0;
+
+  private final Source source;
+  private final long fileBytes;
+  private final int blockBytes;
+  private final AtomicIntegerArray checksums;
+
+  Blocks(Source source, long fileBytes) {
+    this.source = source;
+    this.fileBytes = fileBytes;
+    blockBytes = Math.clamp(Long.highestOneBit(fileBytes / BLOCKS_WANTED), LEAST_BYTES, MOST_BYTES);
+    checksums = new AtomicIntegerArray(Math.toIntExact(Math.ceilDiv(fileBytes, blockBytes)));
+  }
+
+  SeekableByteChannel checking(SeekableByteChannel file) {
+    return new CheckedChannel(file);
+  }
+
+  /** Stands for the blocks that the ranges touch. Only those that nobody has read are read now. */
+  long fingerprint(List<Source.Range> ranges) throws IOException {
+    long fingerprint = fileBytes;
+    try (SeekableByteChannel file = source.open()) {
+      for (Source.Range range : ranges) {
+        long end = Math.ceilDiv(Math.min(range.end(), fileBytes), blockBytes);
+        for (int block = (int) (range.start() / blockBytes); block < end; block++) {
+          if (checksums.get(block) == UNREAD) {
+            file.position((long) block * blockBytes).read(ByteBuffer.allocate(1));
+          }
+          fingerprint = Digests.fold(fingerprint, checksums.get(block));
+        }
+      }
+    }
+    return fingerprint;
+  }
+
+  /** Reads only whole blocks: straight into the caller's buffer, or else by way of its own. */
+  private final class CheckedChannel implements SeekableByteChannel {
+    private final SeekableByteChannel file;
+    private final CRC32C checksum = new CRC32C();
+    private ByteBuffer kept = ByteBuffer.allocate(0);
+    private long keptStart = -1;
+    private volatile long position;
+
+    CheckedChannel(SeekableByteChannel file) {
+      this.file = file;
+    }
+
+    @Override
+    public int read(ByteBuffer into) throws IOException {
+      long from = position;
+      if (from >= fileBytes) {
+        return -1;
+      }
+      int wanted = (int) Math.min(into.remaining(), fileBytes - from);
+      int intoBlock = (int) (from % blockBytes);
+      int length = from + wanted == fileBytes ? wanted : wanted - wanted % blockBytes;
+      if (intoBlock == 0 && length > 0) {
+        readBlocks(from, into.slice(into.position(), length));
+        into.position(into.position() + length);
+      } else {
+        keep(from - intoBlock);
+        length = Math.min(wanted, kept.limit() - intoBlock);
+        into.put(kept.slice(intoBlock, length));
+      }
+      position = from + length;
+      return length;
+    }
+
+    private void keep(long start) throws IOException {
+      if (start != keptStart) {
+        int length = (int) Math.min(blockBytes, fileBytes - start);
+        kept = kept.capacity() < length ? ByteBuffer.allocate(length) : kept.clear().limit(length);
+        keptStart = -1;
+        readBlocks(start, kept);
+        keptStart = start;
+      }
+    }
+
+    private void readBlocks(long start, ByteBuffer into) throws IOException {
+      file.position(start);
+      while (into.hasRemaining()) {
+        if (file.read(into) < 0) {
+          throw source.changed();
+        }
+      }
+      int block = (int) (start / blockBytes);
+      for (int at = 0; at < into.limit(); at += blockBytes, block++) {
+        checksum.reset();
+        checksum.update(into.slice(at, Math.min(blockBytes, into.limit() - at)));
+        int found = checksum.getValue() == UNREAD ? 1 : (int) checksum.getValue();
+        int first = checksums.compareAndExchange(block, UNREAD, found);
+        if (first != UNREAD && first != found) {
+          throw source.changed();
+        }
+      }
+    }
+
+    @Override
+    public long position() {
+      return position;
+    }
+
+    @Override
+    public SeekableByteChannel position(long newPosition) {
+      position = newPosition;
+      return this;
+    }
+
+    @Override
+    public long size() {
+      return fileBytes;
+    }
+
+    @Override
+    public int write(ByteBuffer from) {
+      throw new NonWritableChannelException();
+    }
+
+    @Override
+    public SeekableByteChannel truncate(long size) {
+      throw new NonWritableChannelException();
+    }
+
+    @Override
+    public boolean isOpen() {
+      return file.isOpen();
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.permacode.formats.store;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A location on a mounted file system. Links are followed, and a draft is a hidden file. */
+public record LocalFile(Path path) implements Location {
+  private static final Status LEADS_NOWHERE = new Status(Kind.OTHER, 0, "");
+
+  @Override
+  public String name() {
+    return Objects.toString(path.getFileName(), "");
+  }
+
+  @Override
+  public @Nullable Location parent() {
+    Path parent = path.toAbsolutePath().getParent();
+    return parent == null ? null : new LocalFile(parent);
+  }
+
+  @Override
+  public Location resolve(String below) {
+    return new LocalFile(path.resolve(below));
+  }
+
+  @Override
+  public Location real() throws IOException {
+    return new LocalFile(real(path));
+  }
+
+  private static Path real(Path path) throws IOException {
+    return Files.exists(path) ? path.toRealPath() : inRealFolder(path);
+  }
+
+  private static Path inRealFolder(Path path) throws IOException {
+    Path absolute = path.toAbsolutePath();
+    Path folder = absolute.getParent();
+    return folder == null ? absolute : real(folder).resolve(absolute.getFileName()).normalize();
+  }
+
+  @Override
+  public List<Location> aliases() throws IOException {
+    Set<Path> aliases = new LinkedHashSet<>();
+    Path entry = inRealFolder(path);
+    Path given = path.toAbsolutePath().normalize();
+    // After a link, .. is not the folder that its spelling suggests.
+    if (!given.equals(entry) && inRealFolder(given).equals(entry)) {
+      aliases.add(given);
+    }
+    while (aliases.add(entry) && Files.isSymbolicLink(entry)) {
+      entry = inRealFolder(entry.resolveSibling(Files.readSymbolicLink(entry)));
+    }
+    return aliases.stream().<Location>map(LocalFile::new).toList();
+  }
+
+  @Override
+  public @Nullable Status status() throws IOException {
+    try {
+      BasicFileAttributes found = Files.readAttributes(path, BasicFileAttributes.class);
+      Kind kind =
+          found.isDirectory() ? Kind.FOLDER : found.isRegularFile() ? Kind.FILE : Kind.OTHER;
+      long modified = found.lastModifiedTime().to(TimeUnit.NANOSECONDS);
+      return new Status(kind, found.size(), found.fileKey() + "@" + modified);
+    } catch (NoSuchFileException absent) {
+      return Files.isSymbolicLink(path) ? LEADS_NOWHERE : null;
+    }
+  }
+
+  @Override
+  public SortedMap<String, Status> list(String prefix) throws IOException {
+    SortedMap<String, Status> entries = new TreeMap<>();
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(path)) {
+      for (Path each : paths) {
+        LocalFile entry = new LocalFile(each);
+        Status status = entry.name().startsWith(prefix) ? entry.status() : null;
+        if (status != null) {
+          entries.put(entry.name(), status);
+        }
+      }
+    } catch (NoSuchFileException absent) {
+      // So it has no entries.
+    }
+    return entries;
+  }
+
+  @Override
+  public SeekableByteChannel open() throws IOException {
+    return FileChannel.open(path);
+  }
+
+  @Override
+  public Audience audienceSeenFrom(Location other) throws IOException {
+    return LocalPermissions.of(
+        path.toRealPath(), other instanceof LocalFile(Path local) ? local : Path.of("/"));
+  }
+
+  @Override
+  public void checkWritable() throws IOException {
+    Path above = folder();
+    while (!Files.exists(above, NOFOLLOW_LINKS)) {
+      above = Objects.requireNonNull(above.getParent());
+    }
+    if (!Files.isDirectory(above)) {
+      throw new FileAlreadyExistsException(above.toString());
+    } else if (!Files.isWritable(above)) {
+      throw new AccessDeniedException(above.toString());
+    }
+  }
+
+  private Path folder() {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+
+  @Override
+  public Draft draft(String tag, Audience audience, boolean durable, Contents contents)
+      throws IOException {
+    if (!Files.isDirectory(folder())) {
+      Files.createDirectories(folder());
+    }
+    Path draft = path.resolveSibling(tag);
+    try (FileChannel channel = LocalPermissions.create(draft, audience)) {
+      contents.writeTo(Channels.newOutputStream(channel));
+      if (durable) {
+        channel.force(true);
+      }
+    }
+    return mayReplace -> {
+      if (mayReplace) {
+        Files.move(draft, path, ATOMIC_MOVE);
+      } else {
+        Files.move(draft, path);
+      }
+    };
+  }
+
+  @Override
+  public void discardDraft(String tag) throws IOException {
+    if (Files.isDirectory(folder())) {
+      Files.deleteIfExists(path.resolveSibling(tag));
+    }
+  }
+
+  @Override
+  public void delete() throws IOException {
+    Files.deleteIfExists(path);
+  }
+
+  @Override
+  public void flush() throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return path.toString();
+  }
+}

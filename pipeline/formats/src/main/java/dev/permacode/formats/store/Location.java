@@ -1,0 +1,92 @@
+package dev.permacode.formats.store;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.SeekableByteChannel;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file or folder, which need not exist. It asks only what an object store can do too: there are
+ * no locks, renames or appends, and a file appears whole or not at all. Two locations are equal if
+ * they are spelled alike, and {@code toString} is that spelling.
+ */
+public interface Location {
+  enum Kind {
+    FILE,
+    FOLDER,
+    /** Such as a pipe, or a link that leads nowhere. */
+    OTHER
+  }
+
+  /**
+   * What is at a location.
+   *
+   * @param version changes when a file is written to or replaced, as far as the store can tell
+   */
+  record Status(Kind kind, long sizeBytes, String version) {}
+
+  /** Fills a file. */
+  @FunctionalInterface
+  interface Contents {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  /** A whole file that no reader can see yet. */
+  @FunctionalInterface
+  interface Draft {
+    /**
+     * Fails if the draft was discarded or, unless it may replace one, if a file is in its place.
+     */
+    void publish(boolean mayReplace) throws IOException;
+  }
+
+  String name();
+
+  /** Null at the top. */
+  @Nullable Location parent();
+
+  /** Takes a name, or several with {@code /} between them. */
+  Location resolve(String below);
+
+  /** The one spelling that all ways to this location share. */
+  Location real() throws IOException;
+
+  /**
+   * The names that this goes by, each spelled from the top: as it is given, then as an entry of its
+   * real folder, and so on through each link until the real one.
+   */
+  List<Location> aliases() throws IOException;
+
+  /** Null if nothing is here. */
+  @Nullable Status status() throws IOException;
+
+  /** The folder's entries whose names start so. A folder that doesn't exist has none. */
+  SortedMap<String, Status> list(String prefix) throws IOException;
+
+  SeekableByteChannel open() throws IOException;
+
+  /** Who can read this file, of those who can get to the other location, which is a real one. */
+  Audience audienceSeenFrom(Location other) throws IOException;
+
+  /** Fails if no file could be written here. */
+  void checkWritable() throws IOException;
+
+  /**
+   * Writes what is to become this file, and makes the folders above it.
+   *
+   * @param tag a name that readers pass over, and that no other draft in the folder has
+   * @param durable whether its bytes must outlast a power failure
+   */
+  Draft draft(String tag, Audience audience, boolean durable, Contents contents) throws IOException;
+
+  /** Removes any such draft, whichever process wrote it, so that it can't be published. */
+  void discardDraft(String tag) throws IOException;
+
+  /** Removes the file, if it is there. */
+  void delete() throws IOException;
+
+  /** Makes the changes to this folder's entries outlast a power failure. */
+  void flush() throws IOException;
+}

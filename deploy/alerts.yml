@@ -22,6 +22,11 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The node's background work fails. See its log." }
+      - alert: PermacodeNotChecked
+        expr: time() - permacode_checked_timestamp_seconds > 2 * 86400
+        for: 12h
+        labels: { severity: ticket }
+        annotations: { summary: "The node's files have not all been checked for two days. See its log." }
       - alert: PermacodeDiskFilling
         expr: permacode_disk_free_bytes < permacode_stored_bytes / 2
         for: 10m

@@ -88,6 +88,13 @@ public final class PermacodeException extends RuntimeException {
     return new PermacodeException(Kind.DENIED, message);
   }
 
+  /** For a caller that can deal with one kind of failure, and no other. */
+  public void rethrowUnless(Kind expected) {
+    if (kind != expected) {
+      throw this;
+    }
+  }
+
   public Kind kind() {
     return kind;
   }

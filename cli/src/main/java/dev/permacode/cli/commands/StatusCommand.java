@@ -45,7 +45,7 @@ final class StatusCommand extends ClientCommand {
   }
 
   private static String nodes(ClusterStatus status) {
-    Table table = new Table("NODE", "STATE", "ROLE", "RACK", "REPLICAS", "BEHIND", "MB");
+    Table table = new Table("NODE", "STATE", "ROLE", "RACK", "REPLICAS", "BEHIND", "MB", "CHECKED");
     int unlisted = 0;
     for (NodeStatus node :
         status.nodes().stream().sorted(Comparator.comparing(NodeStatus::address)).toList()) {
@@ -62,7 +62,8 @@ final class StatusCommand extends ClientCommand {
           node.rack().isEmpty() ? "-" : node.rack(),
           node.replicas(),
           node.replicasBehind(),
-          node.bytes() / 1_000_000);
+          node.bytes() / 1_000_000,
+          node.checked());
     }
     return table
         + (unlisted == 0 ? "" : "\nand " + unlisted + " healthy nodes, which --json lists.");

@@ -11,7 +11,7 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(description = "Reread every replica, and check it against the catalog.")
+@Command(description = "Reread every replica from its disk, and check it against the catalog.")
 final class VerifyCommand extends DictionaryCommand {
   @Mixin final VersionOption version = new VersionOption();
 

@@ -1,6 +1,7 @@
 package dev.permacode.core.env;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * One flat folder. Failures are {@code PermacodeException}s: {@code DISK_FULL} for want of room,
@@ -23,6 +24,21 @@ public interface Disk {
 
   /** Opens a file that is no longer written. */
   File open(String name);
+
+  /** Like {@link #open}, for one thread, whose reads come from the device and not from a cache. */
+  default File openUncached(String name) {
+    return open(name);
+  }
+
+  /** The size of the file that has this name now, if any has. */
+  default OptionalLong size(String name) {
+    if (!list().contains(name)) {
+      return OptionalLong.empty();
+    }
+    try (File file = open(name)) {
+      return OptionalLong.of(file.size());
+    }
+  }
 
   /** Renames atomically, over any file of that name. Open files stay open. */
   void rename(String from, String to);
@@ -55,6 +71,14 @@ public interface Disk {
      */
     default int prefetch(long position, int length) {
       return 0;
+    }
+
+    /**
+     * The same open file, read in a way that may be slower but reports a bad sector or a lost end
+     * at once. It closes with this one.
+     */
+    default File unmapped() {
+      return this;
     }
 
     void write(long position, byte[] from, int offset, int length);

@@ -11,10 +11,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -53,7 +55,22 @@ public class LocalDisk implements Disk {
 
   @Override
   public File open(String name) {
-    return new ChannelFile(io(() -> FileChannel.open(folder.resolve(name))));
+    return fileOf(io(() -> FileChannel.open(folder.resolve(name))));
+  }
+
+  protected final File fileOf(FileChannel channel) {
+    return new ChannelFile(channel);
+  }
+
+  @Override
+  public OptionalLong size(String name) {
+    try {
+      return OptionalLong.of(Files.size(folder.resolve(name)));
+    } catch (NoSuchFileException e) {
+      return OptionalLong.empty();
+    } catch (IOException e) {
+      throw failure(e);
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.permacode.core.env;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,9 @@ public interface Scheduler {
 
   /** A clock for timeouts. Nothing that must be right depends on it. */
   long nanoTime();
+
+  /** The time of day, for what must be timed across restarts. It may jump, either way. */
+  Instant now();
 
   /** Unpredictable bits, for identities and seeds. */
   long randomLong();

@@ -3,6 +3,7 @@ package dev.permacode.core.env;
 import dev.permacode.core.PermacodeException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -40,6 +41,11 @@ public final class SystemScheduler implements Scheduler {
 
   public SystemScheduler(int parallelism) {
     this.parallelism = Math.max(1, parallelism);
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.now();
   }
 
   @Override

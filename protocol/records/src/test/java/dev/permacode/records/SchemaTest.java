@@ -18,6 +18,7 @@ class SchemaTest {
           List.of(
               NodeIdentity.class,
               WitnessRecord.class,
+              CheckTimes.class,
               PackDirectory.class,
               Command.class,
               CatalogSnapshot.class,

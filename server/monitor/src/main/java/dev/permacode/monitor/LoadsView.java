@@ -1,5 +1,6 @@
 package dev.permacode.monitor;
 
+import dev.permacode.core.Durations;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.EndedLoad;
 import dev.permacode.core.protocol.ClusterStatus.LoadStatus;
@@ -57,7 +58,7 @@ record LoadsView(List<Phase> legend, List<Row> rows, String omitted) {
   }
 
   private static Row row(EndedLoad load, long scale) {
-    String ago = Words.seconds(load.secondsAgo()) + " ago";
+    String ago = Durations.rough(load.secondsAgo()) + " ago";
     boolean committed = load.version() > 0;
     return new Row(
         load.loadId(),

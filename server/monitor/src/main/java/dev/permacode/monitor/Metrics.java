@@ -69,6 +69,10 @@ final class Metrics {
         "Those of them that are being repaired or copied.",
         one(sum(node.stock().behind(), behind -> behind.shards().length)));
     page.gauge("permacode_stored_bytes", "The size of its replicas.", one(node.stock().bytes()));
+    page.gauge(
+        "permacode_checked_timestamp_seconds",
+        "When all of its files were last checked; 0 if never.",
+        one(node.stock().checked().orElse(Instant.EPOCH).getEpochSecond()));
     page.gauge("permacode_disk_free_bytes", "Free space for its folder.", one(node.freeBytes()));
   }
 

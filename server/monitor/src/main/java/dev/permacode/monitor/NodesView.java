@@ -3,6 +3,7 @@ package dev.permacode.monitor;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import dev.permacode.core.Durations;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.NodeStatus;
 import java.util.ArrayList;
@@ -69,7 +70,7 @@ record NodesView(
   private static Row row(NodeStatus node, String leader) {
     String note = node.trouble();
     if (!node.up()) {
-      note = "Silent for " + Words.seconds(node.silentSeconds());
+      note = "Silent for " + Durations.rough(node.silentSeconds());
     } else if (note.isEmpty() && node.replicasBehind() > 0) {
       note = "Replicas behind: " + node.replicasBehind();
     }

@@ -1,5 +1,6 @@
 package dev.permacode.monitor;
 
+import dev.permacode.core.Durations;
 import java.text.NumberFormat;
 import java.util.List;
 import java.util.Locale;
@@ -36,14 +37,7 @@ final class Words {
     }
     return millis < 60_000
         ? String.format(Locale.ROOT, "%.1f s", millis / 1e3)
-        : seconds(millis / 1000);
-  }
-
-  static String seconds(long seconds) {
-    if (seconds < 120) {
-      return seconds + " s";
-    }
-    return seconds < 7200 ? seconds / 60 + " min" : seconds / 3600 + " h";
+        : Durations.rough(millis / 1000);
   }
 
   /** Without the sign, so that it also does for a length in CSS. */

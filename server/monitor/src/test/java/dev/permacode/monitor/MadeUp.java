@@ -74,7 +74,8 @@ record MadeUp(int nodes, int dictionaries, boolean degraded) {
         24 + id % 2,
         down ? 0 : replicas * 260_000_000L,
         down ? 190 : 0,
-        degraded && id == 415 ? "The disk is full." : "");
+        degraded && id == 415 ? "The disk is full." : "",
+        down ? NodeStatus.NEVER : 3600L * (1 + id % 23));
   }
 
   private DictionaryStatus dictionary(int number) {

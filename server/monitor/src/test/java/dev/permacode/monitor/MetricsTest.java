@@ -31,7 +31,8 @@ class MetricsTest {
             NodeOptions.defaults(self, List.of(self)).withRack("a\"} 1\nforged{b=\"\\é"),
             "",
             true,
-            new ReplicaService.Stock(75, List.of(), 1 << 30, ""),
+            new ReplicaService.Stock(
+                75, List.of(), 1 << 30, Optional.of(Instant.ofEpochSecond(7)), ""),
             1L << 40,
             List.of(
                 new Meter.Reading(
@@ -56,6 +57,7 @@ class MetricsTest {
     assertThat(leadersMetrics(new MadeUp(1000, 3, true)).lines())
         .contains(
             "permacode_node_info{address=\"db0:7000\",rack=\"a\\\"} 1\\nforged{b=\\\"\\\\é\"} 1.0",
+            "permacode_checked_timestamp_seconds 7.0",
             "permacode_cluster_nodes{state=\"down\"} 41.0",
             "permacode_cluster_shards_degraded 2430.0",
             "permacode_cluster_loads_open{phase=\"staging\"} 1.0",

@@ -113,7 +113,7 @@ class StatusPageTest {
     ClusterStatus usual = new MadeUp(100, 4096, false).status();
     ClusterStatus.NodeStatus odd =
         new ClusterStatus.NodeStatus(
-            100, MARKUP, MARKUP, true, false, false, 0, 0, 0, 0, 0, MARKUP);
+            100, MARKUP, MARKUP, true, false, false, 0, 0, 0, 0, 0, MARKUP, 0);
     ClusterStatus status =
         new ClusterStatus(
             "",

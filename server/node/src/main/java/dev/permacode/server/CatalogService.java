@@ -62,6 +62,11 @@ final class CatalogService implements AutoCloseable {
     }
   }
 
+  /** Rereads this node's copy of the catalog, if it has one, and returns what was damaged. */
+  Optional<String> checkFiles() {
+    return consensus.checkFiles();
+  }
+
   private synchronized Optional<Leader> leader() {
     if (leader != null && !leader.isInOffice()) {
       leader.resign();

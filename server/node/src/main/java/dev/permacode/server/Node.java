@@ -26,6 +26,7 @@ import dev.permacode.server.replica.Membership;
 import dev.permacode.server.replica.ReplicaService;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -60,6 +61,7 @@ public final class Node implements Transport.Handler, AutoCloseable {
   private final WorkQueue reads;
 
   private final WorkQueue background;
+  private final WorkQueue fileChecks;
   private final WorkQueue held;
   private final WorkQueue reports;
   private final WorkQueue catalogRequests;
@@ -83,7 +85,7 @@ public final class Node implements Transport.Handler, AutoCloseable {
     this.scheduler = scheduler;
     this.meter = new Meter(scheduler);
     this.disk = new NodeDisk(scheduler, folder);
-    this.replicas = new ReplicaService(options, scheduler, transport, disk);
+    this.replicas = new ReplicaService(options, scheduler, transport, disk, this::checkCatalog);
     this.membership = replicas.membership();
     this.distributor = new Distributor(scheduler, transport);
     this.forwarder = new Forwarder(scheduler, membership);
@@ -96,6 +98,7 @@ public final class Node implements Transport.Handler, AutoCloseable {
     this.small = new WorkQueue(scheduler, replicas.lookupThreads() + 1);
     this.reads = new WorkQueue(scheduler, replicas.lookupThreads() + 1);
     this.background = new WorkQueue(scheduler, replicas.workers());
+    this.fileChecks = new WorkQueue(scheduler, 8);
     this.held = new WorkQueue(scheduler, 256);
     this.reports = new WorkQueue(scheduler, 512);
     this.catalogRequests = new WorkQueue(scheduler, 64);
@@ -103,6 +106,10 @@ public final class Node implements Transport.Handler, AutoCloseable {
     this.pulses = new WorkQueue(scheduler, 1);
     this.distributing = new WorkQueue(scheduler, 256);
     this.forwarding = new WorkQueue(scheduler, 256);
+  }
+
+  private Optional<String> checkCatalog() {
+    return catalog.checkFiles();
   }
 
   public void start() {
@@ -161,6 +168,7 @@ public final class Node implements Transport.Handler, AutoCloseable {
       case NodeRequest.Stage _, NodeRequest.Copy _, NodeRequest.Rebase _, NodeRequest.Prove _ ->
           held;
       case NodeRequest.Salvage _, NodeRequest.Verify _ -> background;
+      case NodeRequest.ListFiles _, NodeRequest.CheckFile _ -> fileChecks;
       case NodeRequest.Distribute _ -> distributing;
       case NodeRequest.Forward<?> _, NodeRequest.Bundle _ -> forwarding;
       case CatalogRequest.Join _ -> joins;
@@ -177,6 +185,8 @@ public final class Node implements Transport.Handler, AutoCloseable {
       case NodeRequest.Pulse pulse -> replicas.pulse(envelope, pulse, catalog.trouble());
       case NodeRequest.Probe _ -> pace.vitals();
       case NodeRequest.Scoped<?> request -> replicas.answer(envelope, request);
+      case NodeRequest.ListFiles request -> replicas.listFiles(envelope, request);
+      case NodeRequest.CheckFile request -> replicas.checkFile(envelope, request);
       case NodeRequest.Bundle bundle -> {
         membership.checkAddressee(envelope);
         yield junction.relay(envelope.revision(), bundle);
@@ -204,6 +214,10 @@ public final class Node implements Transport.Handler, AutoCloseable {
       reply = work.get();
     } catch (PermacodeException e) {
       reply = new Reply.Failure(e.kind(), e.getMessage());
+    } catch (InternalError lateWordOfAFailedRead) {
+      // The JVM doesn't say which mapped file it was.
+      replicas.scrubSoon();
+      reply = new Reply.Failure(Kind.UNAVAILABLE, "One of its files can't be read.");
     } catch (RuntimeException e) {
       LOG.log(closed ? Level.DEBUG : Level.ERROR, "A request failed.", e);
       reply = new Reply.Failure(Kind.INTERNAL, "A node failed with " + e + ". See its log.");

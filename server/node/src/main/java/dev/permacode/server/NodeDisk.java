@@ -6,6 +6,7 @@ import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -89,6 +90,16 @@ final class NodeDisk implements Disk, AutoCloseable {
   @Override
   public File open(String name) {
     return disk.open(name);
+  }
+
+  @Override
+  public File openUncached(String name) {
+    return disk.openUncached(name);
+  }
+
+  @Override
+  public OptionalLong size(String name) {
+    return disk.size(name);
   }
 
   @Override

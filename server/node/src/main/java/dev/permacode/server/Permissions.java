@@ -35,7 +35,12 @@ final class Permissions {
           NodeRequest.Offer _,
           NodeRequest.Resolve _ ->
           Role.LOAD;
-      case CatalogRequest.Create _, CatalogRequest.Drain _, NodeRequest.Verify _ -> Role.ADMIN;
+      case CatalogRequest.Create _,
+          CatalogRequest.Drain _,
+          NodeRequest.Verify _,
+          NodeRequest.ListFiles _,
+          NodeRequest.CheckFile _ ->
+          Role.ADMIN;
       case CatalogRequest.Join _,
           CatalogRequest.DescribeAll _,
           CatalogRequest.History _,

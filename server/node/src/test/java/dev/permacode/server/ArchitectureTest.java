@@ -23,6 +23,7 @@ class ArchitectureTest {
           "LocalDisk",
           "MappedDisk",
           "DirectFile",
+          "UncachedFile",
           "PageCache",
           "NodeProcess",
           "PortSecurity",

@@ -19,13 +19,19 @@ import java.util.function.BooleanSupplier;
 /** Real nodes, with sockets and files, inside the test's JVM. */
 final class LocalNodes implements AutoCloseable {
   private final Path folder;
+  private final Duration scrubEvery;
   private final List<Address> seeds = new ArrayList<>();
   private final List<Address> addresses = new ArrayList<>();
   private final Map<Integer, NodeProcess> running = new HashMap<>();
   private final List<Permacode> clients = new ArrayList<>();
 
   LocalNodes(Path folder, int count) {
+    this(folder, count, Duration.ofSeconds(1));
+  }
+
+  LocalNodes(Path folder, int count, Duration scrubEvery) {
     this.folder = folder;
+    this.scrubEvery = scrubEvery;
     for (int i = 0; i < count; i++) {
       seeds.add(freeAddress());
     }
@@ -65,7 +71,7 @@ final class LocalNodes implements AutoCloseable {
         NodeOptions.defaults(addresses.get(node), seeds)
             .withMemoryBytes(512 << 20)
             .withRepairAfter(Duration.ofSeconds(8))
-            .withScrubEvery(Duration.ofSeconds(1));
+            .withScrubEvery(scrubEvery);
     running.put(node, NodeProcess.start(folderOf(node), options));
   }
 

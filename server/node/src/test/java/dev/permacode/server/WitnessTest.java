@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,11 @@ class WitnessTest {
 
     void stop() {
       stoppedAt = real.nanoTime();
+    }
+
+    @Override
+    public Instant now() {
+      return real.now();
     }
 
     @Override

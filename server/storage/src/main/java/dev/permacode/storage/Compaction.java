@@ -60,7 +60,7 @@ public final class Compaction {
                     beforeWork.accept(slabs.get(i).header().length());
                     SlabCheck.check(spec, Link.merged(slabs.get(i)));
                   });
-      holdings.addMerged(pack.seal(check).orElseThrow());
+      holdings.addMerged(pack.seal(file -> check.accept(file.slabs())).orElseThrow());
     }
     return true;
   }
@@ -70,7 +70,7 @@ public final class Compaction {
       List<MergePolicy.Candidate<PackFile>> files, long room) {
     return files.stream()
         .filter(file -> file.liveBytes() <= room)
-        .filter(file -> file.file().slabs().stream().anyMatch(Slab::isDamaged))
+        .filter(file -> file.file().hasDamagedSlab())
         .findFirst()
         .map(List::of)
         .orElseGet(() -> MergePolicy.choose(files, room));

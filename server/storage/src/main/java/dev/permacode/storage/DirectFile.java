@@ -1,6 +1,8 @@
 package dev.permacode.storage;
 
 import static dev.permacode.storage.BlockPool.ALIGNMENT;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
@@ -128,7 +130,7 @@ final class DirectFile implements Disk.File {
   private synchronized FileChannel direct() throws IOException {
     checkOpen();
     if (direct == null) {
-      direct = disk.openDirect(name);
+      direct = disk.openDirect(name, READ, WRITE);
     }
     return direct;
   }

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One dictionary's pack files on this node, and the shards that they make up. */
 public final class Holdings implements AutoCloseable {
@@ -108,12 +109,14 @@ public final class Holdings implements AutoCloseable {
             .flatMap(file -> file.slabs().stream())
             .filter(slab -> shards.containsKey(slab.header().shard()))
             .collect(Collectors.groupingBy(Start::of, LinkedHashMap::new, Collectors.toList()));
+    // Only one will be kept, and another may have been written because this one is damaged.
+    byStart.values().stream()
+        .filter(alternatives -> alternatives.size() > 1)
+        .flatMap(List::stream)
+        .collect(Collectors.groupingBy(Slab::file, LinkedHashMap::new, Collectors.toList()))
+        .forEach(PackCheck::markDamaged);
     for (List<Slab> alternatives : byStart.values()) {
       for (Slab slab : alternatives) {
-        // Only one will be kept, and another may have been written because this one is damaged.
-        if (alternatives.size() > 1) {
-          Scrub.slab(slab, _ -> {});
-        }
         switch (slab.header().origin()) {
           case SlabHeader.Staged _ ->
               shard(slab.header().shard()).addStaged(StagedSegment.of(spec, slab));
@@ -218,7 +221,11 @@ public final class Holdings implements AutoCloseable {
     return shards().stream().flatMap(ShardHolding::slabs).toList();
   }
 
-  synchronized List<PackFile> files() {
+  Stream<Slab> slabsInUse(PackFile file) {
+    return slabsInUse().stream().filter(slab -> slab.file() == file);
+  }
+
+  public synchronized List<PackFile> files() {
     return List.copyOf(files);
   }
 

@@ -1,7 +1,6 @@
 package dev.permacode.storage;
 
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
@@ -15,6 +14,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -45,17 +45,24 @@ public final class MappedDisk extends LocalDisk {
     return new DirectFile(this, name, create(name), blocks);
   }
 
+  @Override
+  public File openUncached(String name) {
+    return new UncachedFile(this, name, io(() -> openDirect(name, READ)), blocks);
+  }
+
   /** Opens a file around the page cache, if its file system allows that. */
-  FileChannel openDirect(String name) throws IOException {
+  FileChannel openDirect(String name, OpenOption... access) throws IOException {
     Path file = folder.resolve(name);
     if (Files.getFileStore(file).getBlockSize() <= BlockPool.ALIGNMENT) {
       try {
-        return FileChannel.open(file, READ, WRITE, directOption());
+        OpenOption[] options = Arrays.copyOf(access, access.length + 1);
+        options[access.length] = directOption();
+        return FileChannel.open(file, options);
       } catch (FileSystemException | UnsupportedOperationException notOffered) {
         // If the cause is anything else, the next line fails too.
       }
     }
-    return FileChannel.open(file, READ, WRITE);
+    return FileChannel.open(file, access);
   }
 
   /** The JDK exports this option, but naming it draws a warning that can't be suppressed. */
@@ -90,21 +97,24 @@ public final class MappedDisk extends LocalDisk {
   public File open(String name) {
     return io(
         () -> {
+          FileChannel channel = FileChannel.open(folder.resolve(name));
           Arena arena = Arena.ofShared();
-          try (FileChannel channel = FileChannel.open(folder.resolve(name))) {
+          try {
             MemorySegment bytes =
                 channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             PageCache.readOnlyWhatIsAsked(bytes);
-            return new Mapping(name, arena, bytes, cache);
+            return new Mapping(name, arena, bytes, cache, fileOf(channel));
           } catch (IOException e) {
             arena.close();
+            channel.close();
             throw e;
           }
         });
   }
 
-  private record Mapping(String name, Arena arena, MemorySegment bytes, PageCache cache)
-      implements File {
+  private record Mapping(
+      String name, Arena arena, MemorySegment bytes, PageCache cache, File unmapped)
+      implements FinishedFile {
     @Override
     public long size() {
       return bytes.byteSize();
@@ -144,18 +154,10 @@ public final class MappedDisk extends LocalDisk {
     }
 
     @Override
-    public void write(long position, byte[] from, int offset, int length) {
-      throw new UnsupportedOperationException("A finished file never changes.");
-    }
-
-    @Override
-    public void sync() {
-      throw new UnsupportedOperationException("A finished file never changes.");
-    }
-
-    @Override
     public void close() {
-      arena.close();
+      try (unmapped) {
+        arena.close();
+      }
     }
   }
 }

@@ -6,7 +6,10 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.Frame;
 import dev.permacode.records.PackDirectory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * An immutable file of slabs from one step of one dictionary: the extents of their pages, and then
@@ -20,18 +23,20 @@ public final class PackFile {
   private final List<Slab> slabs = new ArrayList<>();
   private final List<Disk.File> handles = new ArrayList<>();
   private volatile Disk.File file;
+  private volatile long size;
 
   PackFile(Disk disk, String name, Disk.File file) {
     this.disk = disk;
     this.name = name;
     this.file = file;
+    this.size = file.size();
     handles.add(file);
   }
 
   static PackFile open(Disk disk, String name, DictionarySpec spec) {
     PackFile pack = new PackFile(disk, name, disk.open(name));
     try {
-      PackDirectory directory = pack.readDirectory();
+      PackDirectory directory = pack.directoryIn(pack.file);
       if (directory.dictionary() != spec.id() || directory.shards() != spec.shards()) {
         throw PermacodeException.damaged(name + " belongs to another dictionary.");
       }
@@ -45,16 +50,47 @@ public final class PackFile {
     }
   }
 
-  PackDirectory readDirectory() {
-    return Frame.read(PackDirectory.class, file, name);
+  private PackDirectory directoryIn(Disk.File stored) {
+    return Frame.read(PackDirectory.class, stored, name);
   }
 
-  String name() {
+  /** Whether a file ends with this one's directory, and so is this one or a copy of it. */
+  boolean hasDirectoryOf(Disk.File stored) {
+    try {
+      List<PackDirectory.Entry> entries = directoryIn(stored).entries();
+      List<Slab> own = slabs();
+      return entries.size() == own.size()
+          && IntStream.range(0, own.size()).allMatch(i -> describes(entries.get(i), own.get(i)));
+    } catch (PermacodeException e) {
+      e.rethrowUnless(PermacodeException.Kind.DAMAGED);
+      return false;
+    }
+  }
+
+  private static boolean describes(PackDirectory.Entry entry, Slab slab) {
+    return entry.header().equals(slab.header().stored())
+        && Arrays.equals(entry.extents(), slab.extents());
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  public String name() {
     return name;
   }
 
-  long size() {
-    return file.size();
+  public long size() {
+    return size;
+  }
+
+  /** Whether its name now stands for a file of another size, or for none. */
+  public boolean hasChangedSize() {
+    return !disk.size(name).equals(OptionalLong.of(size));
+  }
+
+  public synchronized boolean hasDamagedSlab() {
+    return slabs.stream().anyMatch(Slab::isDamaged);
   }
 
   synchronized List<Slab> slabs() {
@@ -71,6 +107,30 @@ public final class PackFile {
   synchronized void readThrough(Disk.File finished) {
     handles.add(finished);
     file = finished;
+    size = finished.size();
+  }
+
+  /** Reads whichever file has the name now. A read that is under way fails, and is tried again. */
+  void reopen() {
+    replaceHandles(disk.open(name)).forEach(Disk.File::close);
+  }
+
+  private synchronized List<Disk.File> replaceHandles(Disk.File fresh) {
+    List<Disk.File> old = List.copyOf(handles);
+    if (old.isEmpty()) {
+      return List.of(fresh);
+    }
+    handles.clear();
+    readThrough(fresh);
+    return old;
+  }
+
+  /**
+   * Compiled code reports a mapped page that can't be read only later, from wherever the thread
+   * then is. A repair that reads the file's other pages would never finish.
+   */
+  synchronized void expectBadReads() {
+    file = file.unmapped();
   }
 
   void read(long position, byte[] into, int start, int length) {

@@ -85,8 +85,13 @@ public final class PackWriter implements AutoCloseable {
     return seal(_ -> {});
   }
 
+  /** As {@link #seal()}, for a file that will replace others: it must first read back whole. */
+  public Optional<PackFile> sealChecked() {
+    return seal(PackCheck::requireSound);
+  }
+
   /** Names the file only if the check, which may read its slabs, doesn't throw. */
-  Optional<PackFile> seal(Consumer<List<Slab>> check) {
+  Optional<PackFile> seal(Consumer<PackFile> check) {
     Started writing;
     synchronized (this) {
       writing = started;
@@ -103,7 +108,7 @@ public final class PackWriter implements AutoCloseable {
     append(directory, directory.length);
     writing.file().sync();
     writing.pack().readThrough(disk.open(name + UNFINISHED));
-    check.accept(writing.pack().slabs());
+    check.accept(writing.pack());
     disk.rename(name + UNFINISHED, name);
     disk.syncDirectory();
     synchronized (this) {

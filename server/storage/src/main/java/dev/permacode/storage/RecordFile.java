@@ -2,9 +2,12 @@ package dev.permacode.storage;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Permits;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.records.Frame;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A small file that holds one record, and is replaced whole. */
 public final class RecordFile<T> {
@@ -13,11 +16,20 @@ public final class RecordFile<T> {
   private final Disk disk;
   private final String name;
   private final Class<T> type;
+  private final Permits turn;
 
-  public RecordFile(Disk disk, String name, Class<T> type) {
+  /** What the file should hold: the record that was last read or written. */
+  private volatile @Nullable T known;
+
+  public RecordFile(Scheduler scheduler, Disk disk, String name, Class<T> type) {
     this.disk = disk;
     this.name = name;
     this.type = type;
+    this.turn = new Permits(scheduler, 1);
+  }
+
+  public String name() {
+    return name;
   }
 
   /** The record, or nothing if the file is missing or damaged. */
@@ -27,29 +39,64 @@ public final class RecordFile<T> {
 
   /** As {@link #read}, but an error from the disk is thrown: the record may well be intact. */
   public Optional<T> readOrFail() {
-    if (!disk.list().contains(name)) {
+    Optional<T> found = readFromDisk();
+    found.ifPresent(record -> known = record);
+    return found;
+  }
+
+  private Optional<T> readFromDisk() {
+    if (disk.size(name).isEmpty()) {
       return Optional.empty();
     }
     byte[] frame;
-    try (Disk.File file = disk.open(name)) {
+    try (Disk.File file = disk.openUncached(name)) {
       frame = new byte[(int) Math.min(file.size(), MAX_BYTES)];
       file.read(0, frame, 0, frame.length);
     }
     return unlessDamaged(() -> Optional.of(Frame.decode(type, frame, name)));
   }
 
+  public boolean hasVanished() {
+    return known != null && disk.size(name).isEmpty();
+  }
+
+  /** Writes the record again unless a restart would read it, and then says so. */
+  public Optional<String> mend() {
+    return turn.call(
+        () -> {
+          T record = known;
+          if (record == null || unlessDamaged(this::readFromDisk).equals(Optional.of(record))) {
+            return Optional.empty();
+          }
+          replace(record);
+          return Optional.of("File " + name + " was lost or damaged.");
+        });
+  }
+
   private Optional<T> unlessDamaged(Supplier<Optional<T>> reading) {
     try {
       return reading.get();
     } catch (PermacodeException e) {
-      if (e.kind() != PermacodeException.Kind.DAMAGED) {
-        throw e;
-      }
+      e.rethrowUnless(PermacodeException.Kind.DAMAGED);
       return Optional.empty();
     }
   }
 
   public void write(T record) {
+    turn.run(
+        () -> {
+          replace(record);
+          known = record;
+        });
+  }
+
+  public void writeIfChanged(T record) {
+    if (!record.equals(known)) {
+      write(record);
+    }
+  }
+
+  private void replace(T record) {
     String temporary = name + PackWriter.UNFINISHED;
     byte[] frame = Frame.encode(type, record);
     disk.delete(temporary);

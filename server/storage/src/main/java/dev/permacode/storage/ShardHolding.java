@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -222,12 +223,26 @@ public final class ShardHolding {
 
   /** Forgets what the catalog's record makes needless (R8), and returns whether all is here. */
   synchronized boolean prune(Progress progress) {
-    if (chain().through().version() < progress.head().version() || behind) {
+    long reached = chain().through().version();
+    spares.removeIf(spare -> spare.last().version() <= reached);
+    if (reached < progress.head().version() || behind) {
       return false;
     }
-    spares.removeIf(spare -> spare.last().version() <= chain.through().version());
     staged.keySet().removeIf(id -> progress.isClosed(id.attempt()));
     return true;
+  }
+
+  /** The staged segments whose attempts have ended, in a commit or not. */
+  public synchronized List<SlabHeader.Staged> stagedAndClosed(Progress progress) {
+    return staged.values().stream()
+        .map(StagedSegment::origin)
+        .filter(origin -> progress.isClosed(origin.id().attempt()))
+        .toList();
+  }
+
+  /** Forgets staged segments that the catalog has closed without using them (R8). */
+  public synchronized void forgetStaged(Set<StagingId> unused) {
+    staged.keySet().removeAll(unused);
   }
 
   synchronized Stream<Slab> slabs() {

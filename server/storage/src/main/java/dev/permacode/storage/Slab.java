@@ -85,9 +85,13 @@ public final class Slab {
 
   /** Reads a page and its checksum, and checks it. */
   void readPage(long page, byte[] into, int start) {
-    read(positionOf(page), into, start, Pages.STORED_BYTES);
-    if (!Pages.isSound(into, start, header.salt(), page)) {
-      throw markDamaged("has a bad page");
+    try {
+      read(positionOf(page), into, start, Pages.STORED_BYTES);
+      if (!Pages.isSound(into, start, header.salt(), page)) {
+        throw markDamaged("has a bad page");
+      }
+    } catch (InternalError lateWordOfAFailedRead) {
+      throw markDamaged("can't be read");
     }
   }
 
@@ -146,18 +150,13 @@ public final class Slab {
     }
   }
 
-  /** Clears the mark if the directory and every page can now be read. */
-  void reconsider() {
-    try {
-      file.readDirectory();
-      for (int extent = 0; extent < header.extents(); extent++) {
-        readExtent(extent);
-      }
-      damaged = wrongStrings || wrongIndex;
-    } catch (PermacodeException stillDamaged) {
-      damaged = true;
-      MARKINGS.incrementAndGet();
-    }
+  /** Whether it is damaged in a way that reading well again would disprove. */
+  boolean mayRecover() {
+    return damaged && !wrongStrings && !wrongIndex;
+  }
+
+  void recover() {
+    damaged = wrongStrings || wrongIndex;
   }
 
   boolean hasWrongStrings() {
@@ -177,6 +176,7 @@ public final class Slab {
   PermacodeException markDamaged(String fault) {
     damaged = true;
     MARKINGS.incrementAndGet();
+    file.expectBadReads();
     return PermacodeException.damaged(
         "Shard " + header.shard() + " in file " + file.name() + " " + fault + ".");
   }

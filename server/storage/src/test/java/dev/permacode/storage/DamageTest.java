@@ -167,7 +167,7 @@ class DamageTest {
         .isInstanceOf(PermacodeException.class);
 
     assertThat(replica.follow()).isFalse();
-    Scrub.reconsider(replica.disk, replica.holdings);
+    PackCheck.reconsider(replica.holdings);
     assertThat(replica.follow()).isFalse();
     assertThat(replica.repairFrom(replica)).as("from its own strings").isEqualTo(!inStrings);
     assertThat(replica.repairFrom(replica, sound)).isTrue();
@@ -205,6 +205,35 @@ class DamageTest {
     assertThat(replica.repairFrom(replica)).isTrue();
     replica.restart();
     replica.assertAnswers(reference.head());
+  }
+
+  @Test
+  void aFileThatIsPutBackIsUsedAgain() {
+    TestReplica replica = new TestReplica(reference, 1);
+    TestReplica.load(numbered(0, 100), replica);
+    String file = replica.disk.list().getFirst();
+    byte[] copy = replica.disk.bytesOf(file);
+    replica.disk.flip(file, 800);
+    assertThat(replica.scrub()).isNotEmpty();
+    PackCheck.reconsider(replica.holdings);
+    assertThat(replica.follow()).isFalse();
+
+    replica.disk.delete(file);
+    replica.disk.put(file, copy);
+    PackCheck.reconsider(replica.holdings);
+    assertThat(replica.follow()).isTrue();
+    replica.assertAnswers(reference.head());
+    assertThat(replica.disk.openFiles).isOne();
+  }
+
+  @Test
+  void aRepairThatWasWrittenBadlyIsNotKept() {
+    TestReplica sound = new TestReplica(reference, 1);
+    TestReplica.load(numbered(0, 100), sound);
+    TestReplica replica = new TestReplica(reference, 2);
+    replica.disk.garbleWrites = true;
+    assertThatThrownBy(() -> replica.repairFrom(sound)).hasMessageContaining("The disk changed");
+    assertThat(replica.disk.list()).isEmpty();
   }
 
   @Test

@@ -74,6 +74,9 @@ final class MemoryDisk implements Disk {
 
   @Override
   public File open(String name) {
+    if (!files.containsKey(name)) {
+      throw PermacodeException.unavailable("There is no " + name + ".");
+    }
     return new Handle(files.get(name));
   }
 

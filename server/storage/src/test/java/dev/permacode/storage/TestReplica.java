@@ -104,9 +104,9 @@ final class TestReplica {
   }
 
   List<String> scrub() {
-    List<String> problems = new ArrayList<>(Scrub.files(disk, holdings));
-    problems.addAll(Scrub.pages(holdings, _ -> {}));
-    return problems;
+    return holdings.files().stream()
+        .flatMap(file -> PackCheck.findDamage(holdings, file, _ -> {}).stream())
+        .toList();
   }
 
   /** Fetches what it can from these, and returns whether every shard is then whole. */
@@ -118,7 +118,7 @@ final class TestReplica {
               .gap(spec.emptyHead(), reference.steps(holding.shard()))
               .ifPresent(gap -> fill(new RepairWriter(pack, gap), gap.shard(), sources));
         }
-        Optional<PackFile> file = pack.seal();
+        Optional<PackFile> file = pack.sealChecked();
         if (file.isEmpty()) {
           return false;
         }

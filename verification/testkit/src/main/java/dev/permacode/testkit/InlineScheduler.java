@@ -3,6 +3,7 @@ package dev.permacode.testkit;
 import dev.permacode.core.Digests;
 import dev.permacode.core.env.Scheduler;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +18,11 @@ public class InlineScheduler implements Scheduler {
 
   public InlineScheduler(long seed) {
     this.random = new Random(Digests.mix(seed));
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.EPOCH.plusNanos(nanoTime());
   }
 
   @Override

@@ -5,6 +5,9 @@ import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.protocol.ClusterStatus.NodeStatus;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
@@ -13,11 +16,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Has every replica prove itself against the catalog's digests, and adds up their counts. */
+/**
+ * Has each node reread from its disk every file that the dictionary depends on, and every replica
+ * prove itself against the catalog's digests. Adds up their counts.
+ */
 public final class Verifier {
   private static final int NODES_AT_ONCE = 256;
 
@@ -31,6 +41,8 @@ public final class Verifier {
 
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration PATIENCE_PER_STRING = Duration.ofNanos(100_000);
+  private static final Duration PATIENCE_PER_BYTE = Duration.ofNanos(200);
+  private static final int FILES_AT_A_NODE = 2;
 
   private final ShardMap shardMap;
   private final Scheduler scheduler;
@@ -39,6 +51,8 @@ public final class Verifier {
   private final Set<String> problems = new ConcurrentSkipListSet<>();
   private final Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
   private final Map<Replica, Long> counted = new ConcurrentHashMap<>();
+
+  private final Set<Integer> reread = ConcurrentHashMap.newKeySet();
 
   private record Replica(int node, int shard) {}
 
@@ -50,10 +64,11 @@ public final class Verifier {
   }
 
   public Verification run() {
+    Set<Integer> voters = runningVoters();
     Layout layout;
     do {
       layout = shardMap.layout();
-      checkAll(layout);
+      checkAll(layout, voters);
     } while (shardMap.layout().epoch() != layout.epoch());
     LongSummaryStatistics found = countsIn(layout);
     long expected = strings * shardMap.spec.replicas();
@@ -71,52 +86,105 @@ public final class Verifier {
         .summaryStatistics();
   }
 
-  private void checkAll(Layout layout) {
-    int[] nodes = layout.nodes();
+  /** Their files hold the dictionary's versions, whether or not they hold any of its shards. */
+  private Set<Integer> runningVoters() {
+    try {
+      ClusterStatus status = shardMap.context.ask(new CatalogRequest.Status(true));
+      shardMap.catchUpWith(shardMap.context.ask(new CatalogRequest.Revision()).revision());
+      return status.nodes().stream()
+          .filter(node -> node.voter() && node.up())
+          .map(NodeStatus::id)
+          .collect(Collectors.toSet());
+    } catch (PermacodeException e) {
+      e.rethrowUnless(PermacodeException.Kind.UNAVAILABLE);
+      problems.add("The catalog could not be checked. " + e.getMessage());
+      return Set.of();
+    }
+  }
+
+  private void checkAll(Layout layout, Set<Integer> voters) {
+    int[] nodes =
+        IntStream.concat(IntStream.of(layout.nodes()), voters.stream().mapToInt(id -> id).sorted())
+            .distinct()
+            .toArray();
     int atANode = Math.max(LEAST_AT_A_NODE, REPLICAS_AT_ONCE / nodes.length);
     // Not in shard order: neighbouring shards share their holders, so most nodes would stand idle.
     scheduler.parallel(
         nodes.length,
         NODES_AT_ONCE,
         n -> {
-          int[] shards = layout.shardsOf(nodes[n]);
-          scheduler.parallel(shards.length, atANode, s -> check(nodes[n], shards[s]));
+          int node = nodes[n];
+          checkFiles(
+              node, () -> voters.contains(node) || shardMap.layout().shardsOf(node).length > 0);
+          int[] shards = layout.shardsOf(node);
+          scheduler.parallel(shards.length, atANode, s -> checkReplica(node, shards[s]));
         });
   }
 
+  private void checkFiles(int node, BooleanSupplier matters) {
+    if (!reread.add(node)) {
+      return;
+    }
+    long dictionary = shardMap.spec.id();
+    List<Reply.StoredFile> files =
+        ask(node, new NodeRequest.ListFiles(dictionary), Duration.ZERO, matters)
+            .map(Reply.Files::files)
+            .orElse(List.of());
+    scheduler.parallel(
+        files.size(),
+        FILES_AT_A_NODE,
+        f ->
+            ask(
+                    node,
+                    new NodeRequest.CheckFile(dictionary, files.get(f).name()),
+                    PATIENCE_PER_BYTE.multipliedBy(files.get(f).bytes()),
+                    matters)
+                .ifPresent(answer -> noteDamage(node, answer)));
+  }
+
   /** Leaves a replica that has moved to the next pass. */
-  private void check(int node, int shard) {
-    String where = "Node " + shardMap.topology().member(node).address();
-    Duration patience =
-        shardMap
-            .context
-            .options()
-            .timeout()
-            .plus(PATIENCE_PER_STRING.multipliedBy(strings / shardMap.spec.shards()));
+  private void checkReplica(int node, int shard) {
     Replica replica = new Replica(node, shard);
+    ask(
+            node,
+            new NodeRequest.Verify(shardMap.spec.id(), version, shard),
+            PATIENCE_PER_STRING.multipliedBy(strings / shardMap.spec.shards()),
+            () -> !counted.containsKey(replica) && shardMap.layout().holds(node, shard))
+        .ifPresent(
+            answer -> {
+              noteDamage(node, answer);
+              counted.put(replica, answer.strings());
+            });
+  }
+
+  private void noteDamage(int node, Reply.Verified answer) {
+    if (!answer.problem().isEmpty()) {
+      problems.add(nameOf(node) + ": " + answer.problem() + " It is being repaired.");
+    }
+  }
+
+  /** Tries for as long as the answer matters. A node that keeps failing is a problem. */
+  private <R extends Reply> Optional<R> ask(
+      int node, NodeRequest<R> request, Duration work, BooleanSupplier matters) {
+    Duration patience = shardMap.context.options().timeout().plus(work);
     Deadline catchUp = new Deadline(scheduler, CATCH_UP);
-    while (!givenUp.contains(node)
-        && !counted.containsKey(replica)
-        && shardMap.layout().holds(node, shard)) {
+    while (!givenUp.contains(node) && matters.getAsBoolean()) {
       try {
-        Reply.Verified answer =
-            shardMap
-                .call(node, new NodeRequest.Verify(shardMap.spec.id(), version, shard))
-                .await(patience);
-        if (!answer.problem().isEmpty()) {
-          problems.add(
-              where + ": " + answer.problem() + " It will be repaired from the other replicas.");
-        }
-        counted.put(replica, answer.strings());
+        return Optional.of(shardMap.call(node, request).await(patience));
       } catch (PermacodeException e) {
         if (e.kind() == PermacodeException.Kind.DENIED) {
           throw e;
         } else if (catchUp.passed() && givenUp.add(node)) {
-          problems.add(where + " could not be checked. " + e.getMessage());
+          problems.add(nameOf(node) + " could not be checked. " + e.getMessage());
         }
         shardMap.refreshSoon();
         scheduler.sleep(PAUSE);
       }
     }
+    return Optional.empty();
+  }
+
+  private String nameOf(int node) {
+    return "Node " + shardMap.topology().member(node).address();
   }
 }

@@ -14,6 +14,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Head;
@@ -177,6 +178,10 @@ class LargeClusterTest implements Transport {
       return topology.layout(1).holds(envelope.node(), verify.shard())
           ? new Reply.Verified(10, "")
           : new Reply.Failure(PermacodeException.Kind.UNAVAILABLE, "It is not on this node.");
+    } else if (envelope.request() instanceof NodeRequest.ListFiles) {
+      return new Reply.Files(List.of());
+    } else if (envelope.request() instanceof CatalogRequest.Status) {
+      return ClusterStatus.withoutLeader("");
     } else if (envelope.request() instanceof NodeRequest.Encode) {
       return new Reply.Blocks(List.of());
     } else if (envelope.request() instanceof NodeRequest.Probe) {

@@ -1,5 +1,6 @@
 package dev.permacode.core.protocol;
 
+import dev.permacode.core.Durations;
 import dev.permacode.core.wire.Tag;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,8 @@ public record ClusterStatus(
    * @param replicasBehind how many of its replicas are still catching up
    * @param serving the shards for which it is the first to be asked
    * @param silentSeconds since it last answered this leader
+   * @param checkedSecondsAgo since all of its files were last checked; {@link #NEVER} if they have
+   *     not been, or it is down
    * @param trouble what it says is wrong with it; empty if nothing is
    */
   public record NodeStatus(
@@ -48,7 +51,18 @@ public record ClusterStatus(
       @Tag(9) int serving,
       @Tag(10) long bytes,
       @Tag(11) long silentSeconds,
-      @Tag(12) String trouble) {}
+      @Tag(12) String trouble,
+      @Tag(13) long checkedSecondsAgo) {
+    public static final long NEVER = -1;
+
+    /** When it was last checked whole, in words. */
+    public String checked() {
+      if (checkedSecondsAgo == NEVER) {
+        return up ? "not yet" : "-";
+      }
+      return Durations.rough(checkedSecondsAgo) + " ago";
+    }
+  }
 
   /**
    * Shards are measured in strings. A degraded shard lacks a replica but has a majority.

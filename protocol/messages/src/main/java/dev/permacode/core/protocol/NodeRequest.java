@@ -146,6 +146,15 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
   record Verify(@Tag(1) long dictionary, @Tag(2) Head at, @Tag(3) int shard)
       implements Scoped<Reply.Verified> {}
 
+  /** Asks which of the node's files the dictionary depends on. */
+  @Tag(145)
+  record ListFiles(@Tag(1) long dictionary) implements NodeRequest<Reply.Files> {}
+
+  /** Rereads one of those files from the disk. */
+  @Tag(146)
+  record CheckFile(@Tag(1) long dictionary, @Tag(2) String name)
+      implements NodeRequest<Reply.Verified> {}
+
   /** From a client that is waiting for an answer: is the node there, and how fast does it work? */
   @Tag(113)
   record Probe() implements NodeRequest<Reply.Vitals> {}

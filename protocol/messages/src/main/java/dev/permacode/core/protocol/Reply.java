@@ -25,6 +25,7 @@ public sealed interface Reply
         Reply.Rebased,
         Reply.Proved,
         Reply.Verified,
+        Reply.Files,
         Reply.Vitals,
         Reply.Gathered,
         Reply.Revised,
@@ -110,6 +111,11 @@ public sealed interface Reply
   @Tag(15)
   record Verified(@Tag(1) long strings, @Tag(2) String problem) implements Reply {}
 
+  record StoredFile(@Tag(1) String name, @Tag(2) long bytes) {}
+
+  @Tag(45)
+  record Files(@Tag(1) List<StoredFile> files) implements Reply {}
+
   /**
    * How a node's lookups are going.
    *
@@ -139,7 +145,8 @@ public sealed interface Reply
       @Tag(3) List<Behind> behind,
       @Tag(4) List<Witnessed> witnessed,
       @Tag(5) String trouble,
-      @Tag(6) boolean ready)
+      @Tag(6) boolean ready,
+      @Tag(7) long checkedSecondsAgo)
       implements Reply {
     public boolean isBehind(long dictionary, int shard) {
       return behind.stream()

@@ -143,7 +143,8 @@ final class StatusReport {
         serving[member.id()],
         heard.map(Reply.Health::bytes).orElse(0L),
         pulses.silence(member.id()).toSeconds(),
-        heard.map(Reply.Health::trouble).orElse(""));
+        heard.map(Reply.Health::trouble).orElse(""),
+        heard.map(Reply.Health::checkedSecondsAgo).orElse(NodeStatus.NEVER));
   }
 
   /** In a few sentences, even when a whole rack is down. */

@@ -5,6 +5,7 @@ import dev.permacode.core.env.Scheduler;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** Background work that runs when asked, never twice at once, and holds no thread in between. */
 final class Chore {
@@ -43,6 +44,21 @@ final class Chore {
       scheduler.sleep(pauseAfterFailure);
     } finally {
       running.set(false);
+    }
+  }
+
+  /** Works through the items, and then throws the last failure: one doesn't stop the others. */
+  static <T> void forEach(Iterable<T> items, Consumer<T> work) {
+    PermacodeException failure = null;
+    for (T item : items) {
+      try {
+        work.accept(item);
+      } catch (PermacodeException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
     }
   }
 

@@ -5,6 +5,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.StagingId;
 import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.Step;
 import java.util.ArrayList;
@@ -12,12 +13,16 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Reads one dictionary's version records, as far as they concern some shards. */
 final class History {
   private static final int VERSIONS_PER_WINDOW = 1024;
   private static final int VERSIONS_SHARED = 16;
+  private static final int[] NO_SHARDS = {};
 
   /** What the versions after {@code from}, up to {@code to}, added to each shard. */
   record Window(Head from, Head to, Map<Integer, List<Step>> stepsByShard) {
@@ -63,11 +68,7 @@ final class History {
     long[] versions = seen.stream().mapToLong(Head::version).distinct().sorted().toArray();
     Map<Long, Change> changes = new HashMap<>();
     try {
-      while (changes.size() < versions.length) {
-        int end = Math.min(versions.length, changes.size() + VERSIONS_PER_WINDOW);
-        ask(Arrays.copyOfRange(versions, changes.size(), end), shards)
-            .forEach(change -> changes.put(change.head().version(), change));
-      }
+      askAll(versions, shards, change -> changes.put(change.head().version(), change));
     } catch (PermacodeException e) {
       if (e.kind() != Kind.NOT_FOUND) {
         throw e;
@@ -82,6 +83,29 @@ final class History {
       }
     }
     return changes;
+  }
+
+  /** The stagings of the versions up to the head that have a code above {@code size}, at least. */
+  Set<StagingId> committedAbove(long size, Head head) {
+    // A catalog that has lost history would call a committed load aborted.
+    recall(machine.witness().newest(dictionary).stream().toList(), NO_SHARDS);
+    List<Change> changes = new ArrayList<>();
+    for (long last = head.version();
+        last > 0 && changes.stream().allMatch(change -> change.head().size() > size); ) {
+      long first = Math.max(1, last - Math.max(VERSIONS_SHARED, changes.size()) + 1);
+      askAll(LongStream.rangeClosed(first, last).toArray(), NO_SHARDS, changes::add);
+      last = first - 1;
+    }
+    return changes.stream().map(Change::staging).collect(Collectors.toSet());
+  }
+
+  private void askAll(long[] versions, int[] shards, Consumer<Change> each) {
+    for (int done = 0; done < versions.length; ) {
+      int end = Math.min(versions.length, done + VERSIONS_PER_WINDOW);
+      List<Change> some = ask(Arrays.copyOfRange(versions, done, end), shards);
+      some.forEach(each);
+      done += some.size();
+    }
   }
 
   /** After a commit every node wants the same few versions. One that is far behind asks alone. */

@@ -54,7 +54,7 @@ public final class Membership {
     this.options = options;
     this.scheduler = scheduler;
     this.transport = transport;
-    this.file = new RecordFile<>(disk, "identity", NodeIdentity.class);
+    this.file = new RecordFile<>(scheduler, disk, "identity", NodeIdentity.class);
     this.catalog = new CatalogClient(scheduler, transport, options.seeds());
     this.relayed = new RelayedCatalog(scheduler, transport, catalog);
     this.refreshing = new Permits(scheduler, 1);
@@ -112,17 +112,18 @@ public final class Membership {
     return scheduler.since(heardAtNanos).compareTo(wait) > 0;
   }
 
-  /**
-   * Puts the identity back if its file is damaged, which only a running node can. It also notes a
-   * raised format level there, so that an earlier release won't start on the folder.
-   */
-  void keepIdentity() {
-    if (hasJoined() && (topology().level() > identity.level() || file.read().isEmpty())) {
-      int level = Math.max(identity.level(), topology().level());
-      NodeIdentity current = new NodeIdentity(identity.cluster(), identity.node(), level);
-      file.write(current);
-      identity = current;
+  /** Notes a raised format level, so that an earlier release won't start on the folder. */
+  void noteFormatLevel() {
+    if (topology().level() > identity.level()) {
+      NodeIdentity raised =
+          new NodeIdentity(identity.cluster(), identity.node(), topology().level());
+      file.write(raised);
+      identity = raised;
     }
+  }
+
+  RecordFile<?> file() {
+    return file;
   }
 
   boolean hasJoined() {

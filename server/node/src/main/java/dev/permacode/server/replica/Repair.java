@@ -7,11 +7,11 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.PackCheck;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.PackWriter;
 import dev.permacode.storage.RepairWriter;
 import dev.permacode.storage.Salvage;
-import dev.permacode.storage.Scrub;
 import dev.permacode.storage.ShardHolding;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ final class Repair {
       repair = new Repair(shards);
     } while (repair.pass());
     if (!repair.trouble.isEmpty()) {
-      Scrub.reconsider(shards.machine.disk(), shards.holdings);
+      PackCheck.reconsider(shards.holdings);
       throw PermacodeException.unavailable(repair.trouble);
     }
   }
@@ -95,7 +95,7 @@ final class Repair {
                   fetch(pack, gaps.get(i));
                 }
               });
-      Optional<PackFile> file = pack.seal();
+      Optional<PackFile> file = pack.sealChecked();
       file.ifPresent(shards.holdings::addMerged);
       return file.isPresent();
     }

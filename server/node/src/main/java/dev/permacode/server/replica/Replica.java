@@ -273,7 +273,7 @@ final class Replica implements AutoCloseable {
     shards.catchUp(progress.head().version());
     settledVersion = progress.head().version();
     shards.retryUnreadable();
-    shards.holdings.sweep(progress);
+    shards.sweep(progress);
   }
 
   private synchronized void noteOutcomes(Progress progress) {

@@ -14,9 +14,12 @@ import dev.permacode.core.protocol.Topology;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.storage.PackWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The part of a node that holds shards, as others see it: it answers, and says how it stands. */
 public final class ReplicaService implements AutoCloseable {
@@ -26,22 +29,41 @@ public final class ReplicaService implements AutoCloseable {
   private final Machine machine;
   private final Membership membership;
   private final Replicas replicas;
+  private final CheckLog checks;
+  private final Scrub scrub;
   private final Upkeep upkeep;
   private volatile boolean caughtUp;
 
-  /** What the node holds, with the replicas that are moving to it, and what ails its upkeep. */
-  public record Stock(int replicas, List<Reply.Behind> behind, long bytes, String trouble) {}
+  /**
+   * What the node holds, with the replicas that are moving to it, and what ails its upkeep.
+   *
+   * @param checked when it was last checked whole
+   */
+  public record Stock(
+      int replicas,
+      List<Reply.Behind> behind,
+      long bytes,
+      Optional<Instant> checked,
+      String trouble) {}
 
-  public ReplicaService(NodeOptions options, Scheduler scheduler, Transport transport, Disk disk) {
+  /** {@code catalogCheck} rereads the catalog's files, and returns what was damaged. */
+  public ReplicaService(
+      NodeOptions options,
+      Scheduler scheduler,
+      Transport transport,
+      Disk disk,
+      Supplier<Optional<String>> catalogCheck) {
     this.membership = new Membership(options, scheduler, transport, disk);
-    Witness witness = new Witness(disk);
-    // Only now: those two refuse a later release's folder, which must be left as it is.
+    Witness witness = new Witness(scheduler, disk);
+    this.checks = new CheckLog(scheduler, disk, options.scrubEvery());
+    // Only now: those refuse a later release's folder, which must be left as it is.
     disk.list().stream().filter(name -> name.endsWith(PackWriter.UNFINISHED)).forEach(disk::delete);
     // The last process may have died between a rename and its sync.
     disk.syncDirectory();
     this.machine = Machine.of(scheduler, disk, membership, witness, options.memoryBytes());
     this.replicas = new Replicas(machine);
-    this.upkeep = new Upkeep(machine, replicas, options.scrubEvery());
+    this.scrub = new Scrub(machine, replicas, checks, catalogCheck);
+    this.upkeep = new Upkeep(machine, replicas, scrub);
   }
 
   public Membership membership() {
@@ -63,9 +85,26 @@ public final class ReplicaService implements AutoCloseable {
   }
 
   public Reply answer(Envelope envelope, NodeRequest.Scoped<?> request) {
+    return replica(envelope, request.dictionary()).answer(request);
+  }
+
+  public Reply.Files listFiles(Envelope envelope, NodeRequest.ListFiles request) {
+    return scrub.list(replica(envelope, request.dictionary()));
+  }
+
+  public Reply.Verified checkFile(Envelope envelope, NodeRequest.CheckFile request) {
+    return scrub.check(replica(envelope, request.dictionary()), request.name());
+  }
+
+  /** Has the scrub go through every file now. */
+  public void scrubSoon() {
+    checks.distrustAll();
+  }
+
+  private Replica replica(Envelope envelope, long dictionary) {
     membership.checkAddressee(envelope);
     membership.catchUpWith(envelope.revision());
-    return replicas.of(request.dictionary()).answer(request);
+    return replicas.of(dictionary);
   }
 
   /** Never waits for anything: the work that a pulse calls for is done in the background. */
@@ -85,7 +124,12 @@ public final class ReplicaService implements AutoCloseable {
         stock.behind(),
         machine.witness().all(),
         replicas.isStopping() ? STOPPING : trouble,
-        unready().isEmpty());
+        unready().isEmpty(),
+        stock.checked().map(this::secondsSince).orElse(ClusterStatus.NodeStatus.NEVER));
+  }
+
+  private long secondsSince(Instant time) {
+    return Math.max(0, Duration.between(time, machine.scheduler().now()).toSeconds());
   }
 
   public Stock stock() {
@@ -106,7 +150,7 @@ public final class ReplicaService implements AutoCloseable {
       held += replica == null ? shards.length : replica.shards.holdings.shards().size();
       bytes += replica == null ? 0 : replica.shards.holdings.bytes();
     }
-    return new Stock(held, behind, bytes, upkeep.trouble());
+    return new Stock(held, behind, bytes, checks.lastWhole(), upkeep.trouble());
   }
 
   /**

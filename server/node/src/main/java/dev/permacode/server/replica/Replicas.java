@@ -39,6 +39,12 @@ final class Replicas implements AutoCloseable {
     return open.values();
   }
 
+  boolean areAllOpen() {
+    Membership membership = machine.membership();
+    return membership.hasJoined()
+        && membership.topology().layouts().stream().allMatch(l -> open.containsKey(l.spec().id()));
+  }
+
   boolean isServingALoad() {
     return allOpen().stream().anyMatch(Replica::isServingALoad);
   }

@@ -7,6 +7,8 @@ import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Progress;
+import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.storage.Chain;
 import dev.permacode.storage.Holdings;
@@ -16,9 +18,13 @@ import dev.permacode.storage.StagedSegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -36,6 +42,10 @@ final class Shards {
   final Signal advanced;
 
   private final Permits following;
+
+  /** Stagings that shards which are behind keep for later, so that the catalog is asked once. */
+  private final Set<StagingId> committed = new HashSet<>();
+
   private long revision;
   private volatile Layout layout;
 
@@ -147,6 +157,27 @@ final class Shards {
     } catch (PermacodeException theTurnTriesAgain) {
       // Nothing is acknowledged here.
     }
+  }
+
+  /**
+   * Deletes the files that the catalog's record makes needless (R8), for one thread at a time. A
+   * shard that is behind lets go of aborted loads too, since its repair may need their room.
+   */
+  void sweep(Progress progress) {
+    List<ShardHolding> behind = holdings.shards().stream().filter(ShardHolding::isBehind).toList();
+    Map<StagingId, Long> checkedSizes = new HashMap<>();
+    behind.stream()
+        .flatMap(shard -> shard.stagedAndClosed(progress).stream())
+        .forEach(staged -> checkedSizes.merge(staged.id(), staged.checkedSize(), Math::min));
+    committed.retainAll(checkedSizes.keySet());
+    checkedSizes.keySet().removeAll(committed);
+    if (!checkedSizes.isEmpty()) {
+      long size = Collections.min(checkedSizes.values());
+      committed.addAll(history.committedAbove(size, progress.head()));
+      checkedSizes.keySet().removeAll(committed);
+      behind.forEach(shard -> shard.forgetStaged(checkedSizes.keySet()));
+    }
+    holdings.sweep(progress);
   }
 
   /** Looks again at the shards that are behind, since the disk has gained something. */

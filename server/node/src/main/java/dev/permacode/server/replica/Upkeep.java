@@ -6,7 +6,6 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.storage.Compaction;
-import dev.permacode.storage.Scrub;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
@@ -35,16 +34,15 @@ final class Upkeep implements AutoCloseable {
   private final Chore repairing;
   private final Chore compacting;
   private final Chore scrubbing;
-  private final Chore checking;
+  private final Chore watching;
   private final Chore recording;
-  private final Deadline nextScrub;
   private final Deadline nextCheck;
   private volatile @Nullable Pulse lastPulse;
   private volatile boolean closed;
 
   private record Pulse(long revision, List<Progress> progress, long atNanos) {}
 
-  Upkeep(Machine machine, Replicas replicas, Duration scrubEvery) {
+  Upkeep(Machine machine, Replicas replicas, Scrub scrub) {
     this.machine = machine;
     this.scheduler = machine.scheduler();
     this.membership = machine.membership();
@@ -54,10 +52,9 @@ final class Upkeep implements AutoCloseable {
     this.repairing = new Chore(scheduler, RETRY, () -> forEach(replicas.allOpen(), this::repair));
     this.compacting =
         new Chore(scheduler, SECOND, () -> forEach(replicas.allOpen(), this::compact));
-    this.scrubbing = new Chore(scheduler, SECOND, () -> forEach(replicas.allOpen(), this::scrub));
-    this.checking = new Chore(scheduler, SECOND, this::checkFiles);
+    this.scrubbing = new Chore(scheduler, SECOND, () -> scrub.run(this::paceScrub));
+    this.watching = new Chore(scheduler, SECOND, scrub::watch);
     this.recording = new Chore(scheduler, SECOND, this::record);
-    this.nextScrub = new Deadline(scheduler, scrubEvery);
     this.nextCheck = new Deadline(scheduler, SECOND);
   }
 
@@ -71,15 +68,12 @@ final class Upkeep implements AutoCloseable {
         repairing.start();
       }
       compacting.start();
-      if (nextScrub.passed()) {
-        nextScrub.restart();
-        scrubbing.start();
-      }
       if (nextCheck.passed()) {
         nextCheck.restart();
-        checking.start();
-        recording.start();
-      } else if (machine.witness().hasNews()) {
+        watching.start();
+        scrubbing.start();
+      }
+      if (machine.witness().hasNews()) {
         recording.start();
       }
       if (membership.hasJoined()) {
@@ -101,7 +95,7 @@ final class Upkeep implements AutoCloseable {
 
   /** Why some of the work last failed; empty if none did. */
   String trouble() {
-    return Stream.of(keepingUp, repairing, compacting, checking, recording)
+    return Stream.of(keepingUp, repairing, compacting, scrubbing, watching, recording)
         .map(Chore::trouble)
         .filter(why -> !why.isEmpty())
         .findFirst()
@@ -119,25 +113,19 @@ final class Upkeep implements AutoCloseable {
     if (pulse != null) {
       machine.throttle().note(pulse.progress());
       membership.catchUpWith(pulse.revision());
+      membership.noteFormatLevel();
       forEach(pulse.progress(), progress -> replicas.of(progress.dictionary()).keepUp(progress));
     }
   }
 
-  /** One item's trouble doesn't stop the work on the others. */
   private <T> void forEach(Iterable<T> items, Consumer<T> work) {
-    PermacodeException failure = null;
-    for (T item : items) {
-      try {
-        if (!closed) {
-          work.accept(item);
-        }
-      } catch (PermacodeException e) {
-        failure = e;
-      }
-    }
-    if (failure != null) {
-      throw failure;
-    }
+    Chore.forEach(
+        items,
+        item -> {
+          if (!closed) {
+            work.accept(item);
+          }
+        });
   }
 
   private void repair(Replica replica) {
@@ -162,19 +150,12 @@ final class Upkeep implements AutoCloseable {
     }
   }
 
-  private void scrub(Replica replica) {
-    Scrub.pages(
-            replica.shards.holdings,
-            bytes -> scheduler.sleep(SECOND.multipliedBy(bytes).dividedBy(SCRUB_BYTES_PER_SECOND)))
-        .forEach(problem -> LOG.log(Level.WARNING, problem));
-  }
-
-  private void checkFiles() {
-    for (Replica replica : replicas.allOpen()) {
-      Scrub.files(machine.disk(), replica.shards.holdings)
-          .forEach(problem -> LOG.log(Level.WARNING, problem));
+  private void paceScrub(long bytes) {
+    if (closed) {
+      throw PermacodeException.unavailable("The node is stopping.");
     }
-    membership.keepIdentity();
+    scheduler.sleep(SECOND.multipliedBy(bytes).dividedBy(SCRUB_BYTES_PER_SECOND));
+    giveWay(bytes);
   }
 
   /** A new version is written down at once, but a stream of them only once a second. */

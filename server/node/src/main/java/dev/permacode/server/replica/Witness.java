@@ -1,6 +1,7 @@
 package dev.permacode.server.replica;
 
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply.Witnessed;
 import dev.permacode.records.WitnessRecord;
@@ -20,10 +21,14 @@ final class Witness {
   private final Map<Long, Witnessed> seen = new TreeMap<>();
   private volatile List<Witnessed> saved;
 
-  Witness(Disk disk) {
-    this.file = new RecordFile<>(disk, "witness", WitnessRecord.class);
+  Witness(Scheduler scheduler, Disk disk) {
+    this.file = new RecordFile<>(scheduler, disk, "witness", WitnessRecord.class);
     this.saved = file.read().map(WitnessRecord::toWitnessed).orElse(List.of());
     saved.forEach(version -> seen.put(version.dictionary(), version));
+  }
+
+  RecordFile<?> file() {
+    return file;
   }
 
   synchronized void saw(long dictionary, Head head) {
@@ -47,7 +52,7 @@ final class Witness {
   /** For one thread at a time. Returns whether there was anything to write. */
   boolean save() {
     List<Witnessed> now = all();
-    if (!now.equals(saved) || (!now.isEmpty() && file.read().isEmpty())) {
+    if (!now.equals(saved)) {
       file.write(WitnessRecord.of(now));
       saved = now;
       return true;

@@ -85,7 +85,8 @@ class PlacementTest {
     Layout before = layout();
     long revision = office.catalog.topology().revision();
     for (Member member : office.catalog.topology().members()) {
-      pulses.answered(member.id(), new Reply.Health(revision, 0, List.of(), List.of(), "", true));
+      pulses.answered(
+          member.id(), new Reply.Health(revision, 0, List.of(), List.of(), "", true, 0));
     }
     mover.step(DICTIONARY);
     Layout after = layout();

@@ -40,7 +40,7 @@ final class Autopsy {
     copy.restore(image);
     disk = copy.mount(examiner);
     member =
-        new RecordFile<>(disk, "identity", NodeIdentity.class)
+        new RecordFile<>(examiner, disk, "identity", NodeIdentity.class)
             .read()
             .map(NodeIdentity::node)
             .orElse(-1);

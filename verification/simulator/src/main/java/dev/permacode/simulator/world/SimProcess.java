@@ -2,6 +2,7 @@ package dev.permacode.simulator.world;
 
 import dev.permacode.core.env.Scheduler;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -134,6 +135,11 @@ public final class SimProcess implements Scheduler {
       world.fail(new Violation("Progress", name + " spins without waiting"));
       kill();
     }
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.EPOCH.plusNanos(world.nanos());
   }
 
   @Override

@@ -1,0 +1,13 @@
+package dev.permacode.records;
+
+import dev.permacode.core.wire.Tag;
+import java.util.List;
+
+/**
+ * When a node's files were last checked, in milliseconds since 1970; 0 stands for never.
+ *
+ * @param whole when all of them were; a file that is not listed counts from then
+ */
+public record CheckTimes(@Tag(1) long whole, @Tag(2) List<Checked> files) {
+  public record Checked(@Tag(1) String name, @Tag(2) long at) {}
+}

@@ -1,0 +1,93 @@
+package dev.permacode.server.replica;
+
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.records.CheckTimes;
+import dev.permacode.records.CheckTimes.Checked;
+import dev.permacode.storage.RecordFile;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * When each of a node's files was last checked. It is kept on the disk, so that a restart neither
+ * puts the scrub off nor makes it begin again. Losing it costs only an early scrub.
+ */
+final class CheckLog {
+  private static final long NEVER = 0;
+
+  private final Scheduler scheduler;
+  private final Duration period;
+  private final RecordFile<CheckTimes> file;
+  private final Map<String, Long> checked = new TreeMap<>();
+  private long whole;
+  private long distrustedBefore;
+
+  CheckLog(Scheduler scheduler, Disk disk, Duration period) {
+    this.scheduler = scheduler;
+    this.period = period;
+    this.file = new RecordFile<>(scheduler, disk, "checks", CheckTimes.class);
+    CheckTimes saved = file.read().orElse(new CheckTimes(NEVER, List.of()));
+    this.whole = saved.whole();
+    saved.files().forEach(each -> checked.put(each.name(), each.at()));
+  }
+
+  RecordFile<?> file() {
+    return file;
+  }
+
+  /** The time since which every file that the node had then has been checked. */
+  synchronized Optional<Instant> lastWhole() {
+    return whole == NEVER ? Optional.empty() : Optional.of(Instant.ofEpochMilli(whole));
+  }
+
+  synchronized boolean isAnyDue() {
+    long oldest = oldestGood();
+    return whole < oldest || checked.values().stream().anyMatch(at -> at < oldest);
+  }
+
+  synchronized boolean isDue(String name) {
+    return oldestGood() > checked.getOrDefault(name, whole);
+  }
+
+  /** Also forgets what lies in the future, so that a clock that was wrong puts off no check. */
+  private long oldestGood() {
+    long now = scheduler.now().toEpochMilli();
+    whole = whole > now ? NEVER : whole;
+    distrustedBefore = Math.min(distrustedBefore, now);
+    checked.replaceAll((_, at) -> at > now ? NEVER : at);
+    return Math.max(Math.max(NEVER + 1, distrustedBefore), now - period.toMillis());
+  }
+
+  /** Makes every file due. */
+  synchronized void distrustAll() {
+    distrustedBefore = scheduler.now().toEpochMilli();
+  }
+
+  synchronized void noteChecked(String name, Instant began) {
+    checked.put(name, began.toEpochMilli());
+  }
+
+  /** Works out when the node was last checked whole, given all the files that it has. */
+  synchronized void sumUp(Collection<String> names) {
+    long oldest = names.stream().mapToLong(n -> checked.getOrDefault(n, whole)).min().orElse(NEVER);
+    whole = Math.max(whole, oldest);
+    checked.keySet().retainAll(names);
+  }
+
+  /** A restart forgets which slabs are damaged, so their files are saved as never checked. */
+  void save(Collection<String> damaged) {
+    file.writeIfChanged(toSave(damaged));
+  }
+
+  private synchronized CheckTimes toSave(Collection<String> damaged) {
+    Map<String, Long> times = new TreeMap<>(checked);
+    damaged.forEach(name -> times.put(name, NEVER));
+    return new CheckTimes(
+        whole, times.entrySet().stream().map(e -> new Checked(e.getKey(), e.getValue())).toList());
+  }
+}

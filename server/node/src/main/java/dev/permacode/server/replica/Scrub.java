@@ -1,0 +1,140 @@
+package dev.permacode.server.replica;
+
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.storage.Holdings;
+import dev.permacode.storage.PackCheck;
+import dev.permacode.storage.PackFile;
+import dev.permacode.storage.RecordFile;
+import java.lang.System.Logger.Level;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Reads what a restart would read: each of the node's files, by its name, from the disk. What it
+ * finds damaged gets repaired. Every file has its turn once a period, and when verify asks.
+ */
+final class Scrub {
+  private static final System.Logger LOG = System.getLogger(Scrub.class.getName());
+
+  private final Machine machine;
+  private final Replicas replicas;
+  private final CheckLog log;
+  private final List<RecordFile<?>> records;
+  private final Supplier<Optional<String>> catalogCheck;
+
+  /** A file, or the catalog's folder. Its check takes a pace, and returns what was damaged. */
+  private record Item(String name, long bytes, Function<LongConsumer, Optional<String>> check) {}
+
+  Scrub(Machine machine, Replicas replicas, CheckLog log, Supplier<Optional<String>> catalogCheck) {
+    this.machine = machine;
+    this.replicas = replicas;
+    this.log = log;
+    this.records = List.of(machine.membership().file(), machine.witness().file(), log.file());
+    this.catalogCheck = catalogCheck;
+  }
+
+  /** Checks the files that are due. */
+  void run(LongConsumer pace) {
+    if (!log.isAnyDue()) {
+      return;
+    }
+    // Until a dictionary is open its files are unknown here, and must not pass for checked.
+    boolean knowsAll = replicas.areAllOpen();
+    List<Item> items = allItems();
+    Chore.forEach(
+        items,
+        item -> {
+          if (log.isDue(item.name())) {
+            check(item, pace);
+          }
+        });
+    if (knowsAll) {
+      log.sumUp(items.stream().map(Item::name).toList());
+    }
+  }
+
+  /** Cheap enough for every second: checks the files that have vanished or changed their size. */
+  void watch() {
+    Chore.forEach(
+        Stream.concat(
+                records.stream().filter(RecordFile::hasVanished).map(Scrub::itemOf),
+                holdings().flatMap(each -> itemsOf(each, PackFile::hasChangedSize)))
+            .toList(),
+        item -> item.check().apply(Scrub::atFullSpeed).ifPresent(Scrub::report));
+    log.save(
+        holdings()
+            .flatMap(each -> each.files().stream())
+            .filter(PackFile::hasDamagedSlab)
+            .map(PackFile::name)
+            .toList());
+  }
+
+  /** The files that a dictionary depends on: its own, and those that all dictionaries share. */
+  Reply.Files list(Replica replica) {
+    return new Reply.Files(
+        itemsOf(replica).map(item -> new Reply.StoredFile(item.name(), item.bytes())).toList());
+  }
+
+  /** A file that is no longer in use has no damage that matters. */
+  Reply.Verified check(Replica replica, String name) {
+    Optional<String> damage =
+        itemsOf(replica)
+            .filter(item -> item.name().equals(name))
+            .findFirst()
+            .flatMap(item -> check(item, Scrub::atFullSpeed));
+    if (replicas.areAllOpen()) {
+      log.sumUp(allItems().stream().map(Item::name).toList());
+    }
+    return new Reply.Verified(0, damage.orElse(""));
+  }
+
+  private Optional<String> check(Item item, LongConsumer pace) {
+    Instant began = machine.scheduler().now();
+    Optional<String> damage = item.check().apply(pace);
+    damage.ifPresent(Scrub::report);
+    log.noteChecked(item.name(), began);
+    return damage;
+  }
+
+  private static void atFullSpeed(long bytes) {}
+
+  private static void report(String damage) {
+    LOG.log(Level.WARNING, damage);
+  }
+
+  private Stream<Holdings> holdings() {
+    return replicas.allOpen().stream().map(replica -> replica.shards.holdings);
+  }
+
+  private List<Item> allItems() {
+    return Stream.concat(sharedItems().stream(), holdings().flatMap(h -> itemsOf(h, _ -> true)))
+        .toList();
+  }
+
+  private List<Item> sharedItems() {
+    List<Item> items = new ArrayList<>(records.stream().map(Scrub::itemOf).toList());
+    items.add(new Item("catalog", 0, _ -> catalogCheck.get()));
+    return items;
+  }
+
+  private static Item itemOf(RecordFile<?> file) {
+    return new Item(file.name(), 0, _ -> file.mend());
+  }
+
+  private Stream<Item> itemsOf(Replica replica) {
+    return Stream.concat(sharedItems().stream(), itemsOf(replica.shards.holdings, _ -> true));
+  }
+
+  private static Stream<Item> itemsOf(Holdings holdings, Predicate<PackFile> chosen) {
+    return holdings.files().stream()
+        .filter(chosen)
+        .map(p -> new Item(p.name(), p.size(), pace -> PackCheck.findDamage(holdings, p, pace)));
+  }
+}

@@ -1,0 +1,122 @@
+package dev.permacode.storage;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Disk;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Reads a pack file as a restart would: by its name, and from the disk. A mapping outlives its
+ * file's name, and a cached page outlives the one on the disk, so neither can vouch for anything.
+ */
+public final class PackCheck {
+  private final Map<Slab, String> faults = new LinkedHashMap<>();
+
+  private record Extent(Slab slab, int number) {
+    long position() {
+      return slab.extents()[number];
+    }
+  }
+
+  /** Throws if the file is there but can't be opened, which says nothing of what it holds. */
+  private PackCheck(PackFile pack, String name, List<Slab> slabs, LongConsumer pace) {
+    if (slabs.isEmpty()) {
+      return;
+    }
+    try (Disk.File stored = pack.disk().openUncached(name)) {
+      if (pack.hasDirectoryOf(stored)) {
+        inFileOrder(slabs).forEach(extent -> read(stored, extent, pace));
+      } else {
+        blameAll(pack, "has a damaged directory");
+      }
+    } catch (PermacodeException e) {
+      if (pack.disk().size(name).isPresent()) {
+        throw e;
+      }
+      blameAll(pack, "is lost");
+    }
+  }
+
+  /**
+   * Marks the slabs in use that are damaged, so that they get repaired, and says what it found.
+   *
+   * @param pace hears how many bytes are about to be read, and may hold the check back
+   */
+  public static Optional<String> findDamage(Holdings holdings, PackFile pack, LongConsumer pace) {
+    List<Slab> trusted = holdings.slabsInUse(pack).filter(slab -> !slab.isDamaged()).toList();
+    PackCheck check = new PackCheck(pack, pack.name(), trusted, pace);
+    // A file that a merge has replaced meanwhile is gone for a good reason.
+    return holdings.files().contains(pack) ? check.markFaults() : Optional.empty();
+  }
+
+  /** Marks those of a file's slabs that are damaged. */
+  static void markDamaged(PackFile pack, List<Slab> slabs) {
+    new PackCheck(pack, pack.name(), slabs, _ -> {}).markFaults();
+  }
+
+  /** Throws unless a file that has yet to get its name reads back whole. */
+  static void requireSound(PackFile pack) {
+    Optional<String> damage =
+        new PackCheck(pack, pack.name() + PackWriter.UNFINISHED, pack.slabs(), _ -> {})
+            .markFaults();
+    if (damage.isPresent()) {
+      throw PermacodeException.damaged("The disk changed what was written. " + damage.get());
+    }
+  }
+
+  /** For when there is no other copy: the error may have passed, or the file been put back. */
+  public static void reconsider(Holdings holdings) {
+    for (PackFile pack : holdings.files()) {
+      List<Slab> readable =
+          new ArrayList<>(holdings.slabsInUse(pack).filter(Slab::mayRecover).toList());
+      readable.removeAll(new PackCheck(pack, pack.name(), readable, _ -> {}).faults.keySet());
+      if (!readable.isEmpty()) {
+        pack.reopen();
+        readable.forEach(Slab::recover);
+      }
+    }
+  }
+
+  private static List<Extent> inFileOrder(List<Slab> slabs) {
+    return slabs.stream()
+        .flatMap(
+            slab -> IntStream.range(0, slab.header().extents()).mapToObj(n -> new Extent(slab, n)))
+        .sorted(Comparator.comparingLong(Extent::position))
+        .toList();
+  }
+
+  private void read(Disk.File stored, Extent extent, LongConsumer pace) {
+    Slab slab = extent.slab();
+    if (faults.containsKey(slab)) {
+      return;
+    }
+    byte[] pages = new byte[slab.header().extentBytes(extent.number())];
+    pace.accept(pages.length);
+    try {
+      stored.read(extent.position(), pages, 0, pages.length);
+      if (!Pages.isSoundExtent(pages, slab.header().salt(), extent.number())) {
+        faults.put(slab, "has a bad page");
+      }
+    } catch (PermacodeException e) {
+      e.rethrowUnless(PermacodeException.Kind.DAMAGED);
+      faults.put(slab, "can't be read");
+    }
+  }
+
+  private void blameAll(PackFile pack, String fault) {
+    pack.slabs().forEach(slab -> faults.put(slab, fault));
+  }
+
+  private Optional<String> markFaults() {
+    List<String> found = new ArrayList<>();
+    faults.forEach((slab, fault) -> found.add(slab.markDamaged(fault).getMessage()));
+    String others = found.size() > 1 ? " " + found.size() + " of its shards are affected." : "";
+    return found.stream().findFirst().map(first -> first + others);
+  }
+}

@@ -47,7 +47,7 @@ final class InputTest extends Workbench {
     // The locale of a cron job.
     JsonNode result =
         cli.with("LC_ALL", "C")
-            .run("load", dictionary, "in", "--column", "id", "--out", "out", "--json")
+            .run("load", dictionary, "in", "--column", "id", "--exact", "--out", "out", "--json")
             .json();
 
     assertThat(model.load(List.of("007", "7", " É ", ""))).isEqualTo(result.get("new").asLong());

@@ -6,6 +6,9 @@ import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.values.Doubts;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.Wording;
 import dev.permacode.pipeline.files.Column;
 import dev.permacode.pipeline.files.Encoding;
 import dev.permacode.pipeline.files.Inputs;
@@ -27,6 +30,7 @@ final class EncodeCommand extends FileCommand {
   }
 
   @Mixin final VersionOption version = new VersionOption();
+  @Mixin final ReadingOptions values = new ReadingOptions();
 
   @Option(names = "--codes-only", description = "Write only the column of codes.")
   boolean codesOnly;
@@ -48,6 +52,8 @@ final class EncodeCommand extends FileCommand {
   @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
     Parallel.Pending<Dictionary> found = findDictionary(permacode);
+    Reading reading = values.reading();
+    Doubts doubts = new Doubts(reading, Wording.COMMAND);
     Snapshot snapshot;
     Encoding encoding;
     try (Inputs inputs = findInputs("stdin")) {
@@ -61,14 +67,19 @@ final class EncodeCommand extends FileCommand {
       try (Output out = openForCodes(job, dictionary, inputs, columns, layout(codesOnly));
           Progress progress = new Progress();
           BulkEncoder encoder = snapshot.bulkEncoder()) {
-        encoding = new Encoding(columns, encoder::newStream, progress);
+        encoding =
+            new Encoding(
+                columns,
+                c -> c.inspection(reading, doubts, snapshot),
+                encoder::newStream,
+                progress);
         encoding.read();
         progress.show("Looking up");
         encoder.finish();
-        switch (missing) {
-          case ERROR -> encoding.writeOrRefuseMiss(out, snapshot.version(), layout(codesOnly));
-          case NULL -> encoding.write(out, snapshot.version(), layout(codesOnly));
+        if (missing == Missing.ERROR) {
+          encoding.refuseMisses(snapshot.version());
         }
+        encoding.write(out, snapshot.version(), layout(codesOnly));
       }
     }
     printer.print(

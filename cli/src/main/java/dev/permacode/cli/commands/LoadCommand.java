@@ -12,12 +12,15 @@ import dev.permacode.client.LoadResult;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.values.Doubts;
+import dev.permacode.core.values.Reading;
 import dev.permacode.pipeline.files.Column;
 import dev.permacode.pipeline.files.Encoding;
 import dev.permacode.pipeline.files.Inputs;
 import dev.permacode.pipeline.files.Job;
 import dev.permacode.pipeline.files.Output;
 import dev.permacode.pipeline.files.Part;
+import dev.permacode.pipeline.files.PendingLoad;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.Progress;
 import dev.permacode.pipeline.support.UsageException;
@@ -28,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(description = "Give codes to a column's new strings, as one new version.")
@@ -46,6 +50,8 @@ final class LoadCommand extends FileCommand {
 
   @Option(names = "--codes-only", description = "Write only the column of codes.")
   boolean codesOnly;
+
+  @Mixin final ReadingOptions values = new ReadingOptions();
 
   record Report(
       String dictionary,
@@ -100,20 +106,30 @@ final class LoadCommand extends FileCommand {
     LoadOptions options = new LoadOptions(id, part.index(), part.count(), output.isGiven());
     Parallel.Pending<Dictionary> found = findDictionary(permacode);
     LoadResult result;
-    try (Inputs inputs = findInputs(part.count() == 1 ? "stdin" : "stdin-" + part.index())) {
+    try (Inputs inputs = findInputs(part.count() == 1 ? "stdin" : "stdin-" + part.index());
+        PendingLoad pending = new PendingLoad(found, options)) {
+      Reading reading = values.reading();
+      Doubts doubts = pending.doubts(reading);
       output.checkApartFrom(inputs);
-      List<Column> columns = Column.open(split ? inputs.share(part) : inputs.files(), column);
+      List<Column> columns =
+          pending.takingInput(
+              () -> Column.open(split ? inputs.share(part) : inputs.files(), column));
       Dictionary dictionary = found.get();
       Job job = Job.load(dictionary, id, part);
       try (Output out =
               output.isGiven()
                   ? openForCodes(job, dictionary, inputs, columns, layout(codesOnly))
                   : null;
-          Progress progress = new Progress();
-          Load load = dictionary.begin(options)) {
+          Progress progress = new Progress()) {
+        Load load = pending.get();
         seconds.put("prepare", Times.seconds(Times.since(startNanos)));
-        Encoding encoding = new Encoding(columns, load::newStream, progress);
-        encoding.read();
+        Encoding encoding =
+            new Encoding(
+                columns,
+                c -> c.inspection(reading, doubts, load.base()),
+                load::newStream,
+                progress);
+        pending.takingInput(encoding::read);
         progress.show(part.count() == 1 ? "Committing" : "Waiting for all parts, and the commit");
         result = commit(load);
         result.phases().forEach((phase, time) -> seconds.put(phase, Times.seconds(time)));

@@ -90,7 +90,7 @@ public final class Dictionary {
 
   /** Starts one writer's run of a load. Close it when its codes have been read. */
   public Load begin(LoadOptions options) {
-    return new Load(shardMap, options);
+    return new Load(shardMap, lookups, options);
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.permacode.client.load.LargeLoadQueue;
 import dev.permacode.client.load.Participation;
 import dev.permacode.client.load.Run;
 import dev.permacode.client.load.Waves;
+import dev.permacode.client.read.Lookups;
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
@@ -33,12 +34,13 @@ public final class Load implements AutoCloseable {
   private final Run run;
   private final Waves waves;
   private final Participation participation;
+  private final Snapshot base;
   private final boolean committedBefore;
   private final Map<String, Duration> phases = new LinkedHashMap<>();
   private long phaseStartNanos;
   private boolean withdrawn;
 
-  Load(ShardMap shardMap, LoadOptions options) {
+  Load(ShardMap shardMap, Lookups lookups, LoadOptions options) {
     this.shardMap = shardMap;
     this.scheduler = shardMap.context.scheduler();
     this.phaseStartNanos = scheduler.nanoTime();
@@ -51,6 +53,8 @@ public final class Load implements AutoCloseable {
     this.run =
         new Run(shardMap, router, shardMap.context.newSpool(), start, participation::attempt);
     this.waves = run.waves;
+    this.base = new Snapshot(shardMap, lookups, participation.base);
+    var unused = participation.refusedElsewhere.thenAccept(waves::fail);
     if (!committedBefore && options.parts() == 1) {
       run.chooseBaseIfLarge(new LargeLoadQueue(shardMap.context, participation)::awaitTurn);
     }
@@ -59,6 +63,20 @@ public final class Load implements AutoCloseable {
 
   public String id() {
     return options.id();
+  }
+
+  /** The newest version when this began; or the load's own, if its id was committed already. */
+  public Snapshot base() {
+    return base;
+  }
+
+  /**
+   * Gives up because of something in the input. The load's other parts then fail within seconds,
+   * with this reason, where {@link #close} alone leaves them waiting for this part to be run again.
+   */
+  public void refuse(String reason) {
+    participation.explain(reason);
+    close();
   }
 
   public RowStream newStream() {

@@ -6,6 +6,7 @@ import dev.permacode.client.load.Waves;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,21 @@ public final class RowStream {
 
   public long rows() {
     return rows;
+  }
+
+  /**
+   * Once an encoder has finished, and before any codes are read: the index of the first row whose
+   * string is not in the version. A null is no miss.
+   */
+  public OptionalLong firstMiss() {
+    long earlier = 0;
+    for (Chunk chunk : chunks) {
+      if (chunk.firstMiss().isPresent()) {
+        return OptionalLong.of(earlier + chunk.firstMiss().getAsInt());
+      }
+      earlier += chunk.rows();
+    }
+    return OptionalLong.empty();
   }
 
   /** After the commit: the codes of the next rows, or null when all have been read. */

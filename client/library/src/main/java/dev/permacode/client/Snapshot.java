@@ -8,6 +8,8 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.IntFunction;
 
 /** One version of a dictionary: all of it, and nothing later. Thread-safe. */
 public final class Snapshot {
@@ -51,15 +53,55 @@ public final class Snapshot {
 
   /** Each row's code; a null has none. Fails with {@code MISSING} if a string is not here. */
   public Codes encode(Strings values) {
+    return encode(values, Snapshot::atIndex, "");
+  }
+
+  /** Like {@link #encode(Strings)}, with the caller's words for {@link #missing}. */
+  public Codes encode(Strings values, IntFunction<String> place, String advice) {
     Codes codes = find(values);
     for (int row = 0; row < codes.count(); row++) {
       if (!codes.has(row) && !values.isNull(row)) {
-        throw new PermacodeException(
-            PermacodeException.Kind.MISSING,
-            "The value at index " + row + " is not in " + this + ".");
+        throw missing(place.apply(row), advice);
       }
     }
     return codes;
+  }
+
+  /** The failure for a value that is not here, at a place such as "index 7". */
+  public PermacodeException missing(String place, String advice) {
+    return new PermacodeException(
+        PermacodeException.Kind.MISSING,
+        "The value at %s is not in %s. %s".formatted(place, this, advice).strip());
+  }
+
+  public boolean holds(long code) {
+    return code >= firstCode() && code <= size();
+  }
+
+  /** The first row whose code is not in use here. */
+  public OptionalInt firstUnused(Codes codes) {
+    long[] all = codes.array();
+    for (int row = 0; row < all.length; row++) {
+      if (all[row] != Codes.NONE && !holds(all[row])) {
+        return OptionalInt.of(row);
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  /** Fails with {@code MISSING} at the place of the {@link #firstUnused} code. */
+  public void checkCodes(Codes codes, IntFunction<String> place) {
+    OptionalInt row = firstUnused(codes);
+    if (row.isPresent()) {
+      throw new PermacodeException(
+          PermacodeException.Kind.MISSING,
+          "Code %d, at %s, is not in %s, whose highest is %d. Check the dictionary and version."
+              .formatted(codes.get(row.getAsInt()), place.apply(row.getAsInt()), this, size()));
+    }
+  }
+
+  private static String atIndex(int row) {
+    return "index " + row;
   }
 
   /** Each row's code, with none for a null or for a string that is not in this version. */
@@ -76,13 +118,7 @@ public final class Snapshot {
 
   /** Like {@link #decode}, but gives up as soon as the strings exceed {@code maxBytes} in all. */
   public Optional<Strings> decodeWithin(Codes codes, long maxBytes) {
-    for (long code : codes.array()) {
-      if (code != Codes.NONE && (code < firstCode() || code > size())) {
-        throw new PermacodeException(
-            PermacodeException.Kind.MISSING,
-            "Code " + code + " is not in " + this + ", whose highest code is " + size() + ".");
-      }
-    }
+    checkCodes(codes, Snapshot::atIndex);
     return lookups.decode(head, codes.array(), maxBytes);
   }
 

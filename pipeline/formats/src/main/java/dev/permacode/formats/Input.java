@@ -23,6 +23,11 @@ public interface Input {
   /** The column's name, or null in a file that has one value a line. */
   @Nullable String columnName();
 
+  /** Whether the format has no null of its own, so that a writer may put "" for one. */
+  default boolean emptyMayBeNull() {
+    return false;
+  }
+
   /** How many sections there are, numbered from 0 in row order. There may be none. */
   int sections();
 

@@ -5,7 +5,9 @@ import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Strides;
 import dev.permacode.core.strings.Strings;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ public final class Chunk {
   }
 
   private final int rows;
+  private OptionalInt firstMiss = OptionalInt.empty();
   private @Nullable Supplier<int[]> positionOfRow;
   private @Nullable Supplier<Reader> codes;
 
@@ -61,6 +64,20 @@ public final class Chunk {
     for (int row = from; row < to; row++) {
       slots[row] = slots[row] == NULL_ROW ? NULL_ROW : table[slots[row]];
     }
+  }
+
+  /** Call it before {@link #useCodes}, if the wave has a string with no code. */
+  void findMiss(WaveCodes waveCodes) {
+    int[] positions = Objects.requireNonNull(positionOfRow).get();
+    firstMiss =
+        IntStream.range(0, rows)
+            .filter(row -> positions[row] != NULL_ROW && waveCodes.isMiss(positions[row]))
+            .findFirst();
+  }
+
+  /** The first row that has a string and no code. */
+  public OptionalInt firstMiss() {
+    return firstMiss;
   }
 
   /** Looks the rows up in the wave's codes when they are asked for. */

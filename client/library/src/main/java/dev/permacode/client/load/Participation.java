@@ -25,11 +25,15 @@ import org.jspecify.annotations.Nullable;
 public final class Participation {
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
   private static final Duration WITHDRAW_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_REFUSAL_LENGTH = 2048;
 
   public final long run;
 
   /** The head when this run began. */
   public final Head base;
+
+  /** Completes if another part ends the load. */
+  public final CompletableFuture<PermacodeException> refusedElsewhere = new CompletableFuture<>();
 
   private final ShardMap shardMap;
   private final Scheduler scheduler;
@@ -44,6 +48,7 @@ public final class Participation {
   private long deliveredIn;
   private long routing;
   private long sequence;
+  private String refusal = "";
 
   public Participation(ShardMap shardMap, Router router, LoadOptions options) {
     this.shardMap = shardMap;
@@ -145,6 +150,11 @@ public final class Participation {
   private LoadState report(boolean hold, Duration timeout) {
     CatalogRequest.Report report = nextReport(hold);
     LoadState state = learn(ask(report, timeout));
+    if (state instanceof LoadState.Refused refused) {
+      PermacodeException failure = PermacodeException.invalid(refused.message());
+      refusedElsewhere.complete(failure);
+      throw failure;
+    }
     if (state instanceof LoadState.Stopped) {
       beginning.run(
           () -> {
@@ -174,6 +184,11 @@ public final class Participation {
         shardMap.spec.id(), options.id(), attempt, options.part(), run);
   }
 
+  /** Has the withdrawal tell the other parts what is wrong with this one's input. */
+  public synchronized void explain(String reason) {
+    refusal = reason.substring(0, Math.min(reason.length(), MAX_REFUSAL_LENGTH));
+  }
+
   /**
    * Gives up, and returns whether the load is now certain not to commit with this writer's part.
    */
@@ -200,6 +215,6 @@ public final class Participation {
   }
 
   private synchronized CatalogRequest.Withdraw withdrawal() {
-    return new CatalogRequest.Withdraw(writer(), phase);
+    return new CatalogRequest.Withdraw(writer(), phase, refusal);
   }
 }

@@ -16,6 +16,9 @@ record Wave(List<Chunk> chunks, List<Piece> pieces, int distinct) {
     WaveCodes codes = new WaveCodes(scheduler, distinct, spare);
     int threads = Math.min(scheduler.parallelism(), 1 + (distinct >> 16));
     scheduler.parallel(pieces.size(), threads, i -> pieces.get(i).writeCodes(codes));
+    if (pieces.stream().anyMatch(piece -> piece.misses() > 0)) {
+      scheduler.parallel(chunks.size(), threads, i -> chunks.get(i).findMiss(codes));
+    }
     chunks.forEach(chunk -> chunk.useCodes(codes));
     if (!keepInMemory) {
       scheduler.parallel(chunks.size(), threads, i -> chunks.get(i).storeCodes(spool));

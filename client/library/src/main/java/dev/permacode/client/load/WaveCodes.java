@@ -48,6 +48,10 @@ final class WaveCodes {
     return starts[position >> PAGE_BITS] + (position & (PAGE_SIZE - 1)) * Long.BYTES;
   }
 
+  boolean isMiss(int position) {
+    return Bytes.getLong(arrays[position >> PAGE_BITS], placeOf(position)) == Codes.NONE;
+  }
+
   void gather(int[] positions, int first, long[] into) {
     for (int i = 0; i < into.length; i++) {
       int position = positions[first + i];

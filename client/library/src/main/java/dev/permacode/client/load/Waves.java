@@ -156,6 +156,11 @@ public final class Waves implements AutoCloseable {
     return chunk;
   }
 
+  /** Makes the streams fail, so that they read no more than a chunk in vain. */
+  public void fail(RuntimeException cause) {
+    failure = cause;
+  }
+
   /**
    * Takes no more rows. A stream that has not ended would be silently cut short, so it is refused.
    */

@@ -5,7 +5,8 @@ import static java.lang.Math.toIntExact;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.formats.Spelling;
+import dev.permacode.core.values.Integers;
+import dev.permacode.core.values.Uuids;
 import dev.permacode.gateway.arrow.ColumnType.Form;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -102,9 +103,9 @@ final class Column {
       }
       case VIEWS -> addViewed(multiplyExact(row, type.width()), into);
       case FIXED_BYTES -> add(buffers[1], multiplyExact(row, type.width()), type.width(), into);
-      case UUID -> Spelling.addUuid(entry(row), 0, into);
-      case SIGNED -> Spelling.addSigned(integer(row), into);
-      case UNSIGNED -> Spelling.addUnsigned(integer(row), into);
+      case UUID -> Uuids.add(entry(row), 0, into);
+      case SIGNED -> Integers.addSigned(integer(row), into);
+      case UNSIGNED -> Integers.addUnsigned(integer(row), into);
       case DECIMAL -> into.add(new BigInteger(reversed(entry(row))).toString());
       case NULLS -> throw new AssertionError();
     }

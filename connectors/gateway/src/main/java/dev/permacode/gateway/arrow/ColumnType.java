@@ -1,8 +1,8 @@
 package dev.permacode.gateway.arrow;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Uuids;
 import dev.permacode.formats.Columns;
-import dev.permacode.formats.Spelling;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.Field;
@@ -55,7 +55,7 @@ record ColumnType(Form form, int width) {
 
   private static ColumnType fixed(Field field, int width) {
     boolean uuid =
-        width == Spelling.UUID_BYTES
+        width == Uuids.BYTES
             && IntStream.range(0, field.customMetadataLength())
                 .mapToObj(field::customMetadata)
                 .anyMatch(

@@ -1,5 +1,9 @@
 package dev.permacode.pipeline.files;
 
+import dev.permacode.client.Snapshot;
+import dev.permacode.client.values.Inspection;
+import dev.permacode.core.values.Doubts;
+import dev.permacode.core.values.Reading;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Source;
@@ -19,6 +23,12 @@ public record Column(String fileName, Source source, Input input) {
             .sorted(Comparator.comparingLong(file -> -file.source().sizeBytes()))
             .toList(),
         file -> new Column(file.name(), file.source(), Formats.open(file.source(), name)));
+  }
+
+  /** For the column's values on their way to a load, or to an encoder, at this version. */
+  public Inspection inspection(Reading reading, Doubts doubts, Snapshot version) {
+    Inspection.Subject subject = new Inspection.Subject(source.name(), input.emptyMayBeNull());
+    return new Inspection(subject, reading, doubts, input.sections(), version::find);
   }
 
   public static long totalBytes(List<Column> columns) {

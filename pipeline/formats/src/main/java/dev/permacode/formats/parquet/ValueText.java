@@ -1,7 +1,8 @@
 package dev.permacode.formats.parquet;
 
 import dev.permacode.core.strings.Strings;
-import dev.permacode.formats.Spelling;
+import dev.permacode.core.values.Integers;
+import dev.permacode.core.values.Uuids;
 import java.math.BigInteger;
 
 /** Turns what a page stores into the value that the dictionary sees. */
@@ -30,11 +31,11 @@ final class ValueText {
 
   private static void addText(ValueType type, Values value, Strings into) {
     switch (type) {
-      case UUID -> Spelling.addUuid(value.bytes, value.start, into);
+      case UUID -> Uuids.add(value.bytes, value.start, into);
       case WIDE_INTEGER -> addWideInteger(value, into);
-      case UNSIGNED_32 -> Spelling.addUnsigned(value.number & 0xFFFF_FFFFL, into);
-      case UNSIGNED_64 -> Spelling.addUnsigned(value.number, into);
-      default -> Spelling.addSigned(value.number, into);
+      case UNSIGNED_32 -> Integers.addUnsigned(value.number & 0xFFFF_FFFFL, into);
+      case UNSIGNED_64 -> Integers.addUnsigned(value.number, into);
+      default -> Integers.addSigned(value.number, into);
     }
   }
 
@@ -50,6 +51,6 @@ final class ValueText {
       }
       number = number << Byte.SIZE | (value.bytes[value.start + i] & 0xFF);
     }
-    Spelling.addSigned(number, into);
+    Integers.addSigned(number, into);
   }
 }

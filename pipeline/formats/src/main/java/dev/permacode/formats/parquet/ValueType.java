@@ -1,7 +1,7 @@
 package dev.permacode.formats.parquet;
 
+import dev.permacode.core.values.Uuids;
 import dev.permacode.formats.Columns;
-import dev.permacode.formats.Spelling;
 import java.util.Locale;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -81,7 +81,7 @@ enum ValueType {
   }
 
   private static ValueType uuid(SchemaElement column) {
-    if (column.type != Type.FIXED_LEN_BYTE_ARRAY || column.type_length != Spelling.UUID_BYTES) {
+    if (column.type != Type.FIXED_LEN_BYTE_ARRAY || column.type_length != Uuids.BYTES) {
       throw BadData.damaged("a column of UUIDs doesn't hold 16 bytes a row");
     }
     return UUID;

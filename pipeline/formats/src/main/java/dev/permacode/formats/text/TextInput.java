@@ -34,6 +34,11 @@ final class TextInput implements Input {
   }
 
   @Override
+  public boolean emptyMayBeNull() {
+    return dialect instanceof CsvDialect;
+  }
+
+  @Override
   public int sections() {
     return sections.size();
   }

@@ -114,9 +114,13 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
   @Tag(11)
   record Queue(@Tag(1) Writer writer) implements CatalogRequest<Reply.Line> {}
 
-  /** A writer gives up. {@code Stopped} answers that no run of its part is about to commit. */
+  /**
+   * A writer gives up. {@code Stopped} answers that no run of its part is about to commit.
+   *
+   * @param refusal what is wrong with its input, for the other parts; or empty
+   */
   @Tag(12)
-  record Withdraw(@Tag(1) Writer writer, @Tag(2) Phase phase)
+  record Withdraw(@Tag(1) Writer writer, @Tag(2) Phase phase, @Tag(3) String refusal)
       implements CatalogRequest<LoadState> {}
 
   /** An answer that need not be fresh may be a second old, and costs the leader little. */

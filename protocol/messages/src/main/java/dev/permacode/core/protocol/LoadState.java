@@ -33,4 +33,8 @@ public sealed interface LoadState extends Reply {
   /** The attempt will not commit, and the load has not. */
   @Tag(23)
   record Stopped() implements LoadState {}
+
+  /** Another part has refused its input, so there is no use in waiting for it. */
+  @Tag(55)
+  record Refused(@Tag(1) String message) implements LoadState {}
 }

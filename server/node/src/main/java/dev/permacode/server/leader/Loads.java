@@ -33,6 +33,7 @@ final class Loads {
   private final Catalog catalog;
   private final Pulses pulses;
   private final Logbook logbook;
+  private final Refusals refusals;
   private final Map<Long, Coordinator> coordinators = new ConcurrentHashMap<>();
 
   /** Large loads, in the order in which they were ready to send. */
@@ -46,6 +47,7 @@ final class Loads {
     this.catalog = office.catalog;
     this.pulses = pulses;
     this.logbook = new Logbook(office.scheduler);
+    this.refusals = new Refusals(office.scheduler);
   }
 
   LoadState begin(CatalogRequest.Begin request) {
@@ -104,6 +106,11 @@ final class Loads {
     Optional<Coordinator> coordinator = coordinatorOf(writer);
     if (coordinator.isPresent()) {
       catalog.refuseIfHalted();
+      Optional<String> refusal =
+          refusals.newsFor(reports.reports().stream().map(CatalogRequest.Report::writer).toList());
+      if (refusal.isPresent()) {
+        return new LoadState.Refused(refusal.get());
+      }
       coordinator.get().hear(reports);
     }
     if (!office.isHeld()) {
@@ -143,6 +150,9 @@ final class Loads {
   LoadState withdraw(CatalogRequest.Withdraw request) {
     Writer writer = request.writer();
     office.barrier();
+    if (!request.refusal().isEmpty()) {
+      refusals.add(writer, request.refusal());
+    }
     Optional<Attempt> attempt = catalog.attempt(writer.dictionary(), writer.loadId());
     if (attempt.isPresent()) {
       Coordinator coordinator = coordinator(attempt.get());

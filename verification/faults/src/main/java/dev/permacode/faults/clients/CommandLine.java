@@ -54,6 +54,8 @@ final class CommandLine {
               "--id=" + input.loadId(),
               "--part=" + input.part() + "/" + input.parts(),
               "--out=" + out,
+              // The traffic has both 7 and 07, on purpose.
+              "--exact",
               "--memory=256m",
               "--timeout=" + timeoutSeconds);
       List<@Nullable Long> codes = readCodes(out.resolve(file.getFileName()));

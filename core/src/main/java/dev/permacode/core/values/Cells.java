@@ -1,0 +1,85 @@
+package dev.permacode.core.values;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.permacode.core.strings.Strings;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * A cell as a string with one character for each byte, so that patterns can look at any bytes and
+ * lose none.
+ */
+public final class Cells {
+  private static final int MOST_BYTES_SHOWN = 60;
+
+  /** What JSON, SQL, Python's bytes and Excel's formulas put before and after a string. */
+  private static final List<List<String>> QUOTES =
+      List.of(List.of("\"", "\""), List.of("'", "'"), List.of("b'", "'"), List.of("=\"", "\""));
+
+  private Cells() {}
+
+  public static String of(Strings cells, int row) {
+    return new String(cells.bytes(), cells.start(row), cells.length(row), ISO_8859_1);
+  }
+
+  public static String of(byte[] bytes) {
+    return new String(bytes, ISO_8859_1);
+  }
+
+  public static String ofText(String text) {
+    return of(text.getBytes(UTF_8));
+  }
+
+  public static byte[] bytes(String cell) {
+    return cell.getBytes(ISO_8859_1);
+  }
+
+  public static void add(String cell, Strings into) {
+    into.add(bytes(cell), 0, cell.length());
+  }
+
+  /** The cell read as UTF-8, with U+FFFD for what is not. */
+  public static String text(String cell) {
+    return new String(bytes(cell), UTF_8);
+  }
+
+  /** Whether the cell is UTF-8 that a person could read. */
+  public static boolean isText(String cell) {
+    String text = text(cell);
+    for (int at = 0; at < text.length(); at++) {
+      if (text.charAt(at) == '\uFFFD' || Character.isISOControl(text.charAt(at))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Without the spaces, zero bytes and other control bytes at its ends. */
+  public static String unpadded(String cell) {
+    return cell.trim();
+  }
+
+  public static String unquoted(String cell) {
+    for (List<String> pair : QUOTES) {
+      int start = pair.get(0).length();
+      if (cell.length() > start && cell.startsWith(pair.get(0)) && cell.endsWith(pair.get(1))) {
+        return cell.substring(start, cell.length() - 1);
+      }
+    }
+    return cell;
+  }
+
+  /** For a message: cut short, and with nothing that a terminal would act on. */
+  public static String show(String cell) {
+    String more = cell.length() > MOST_BYTES_SHOWN ? "..." : "";
+    if (!isText(unpadded(cell))) {
+      byte[] bytes = bytes(cell);
+      int shown = Math.min(bytes.length, MOST_BYTES_SHOWN);
+      return "0x" + HexFormat.of().formatHex(bytes, 0, shown) + more;
+    }
+    String start = text(cell.substring(0, Math.min(cell.length(), MOST_BYTES_SHOWN)));
+    return '"' + start.replace("\0", "\\0").replaceAll("[\\p{Cc}\\p{Cf}]", "?") + more + '"';
+  }
+}

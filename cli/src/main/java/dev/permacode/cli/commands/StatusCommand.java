@@ -34,6 +34,9 @@ final class StatusCommand extends ClientCommand {
     if (!status.problems().isEmpty()) {
       blocks.add(String.join("\n", status.problems()));
     }
+    if (status.newestFormatLevel() > status.formatLevel()) {
+      blocks.add(upgrade(status));
+    }
     blocks.add(nodes(status));
     if (!status.dictionaries().isEmpty()) {
       blocks.add(dictionaries(status.dictionaries()));
@@ -42,6 +45,16 @@ final class StatusCommand extends ClientCommand {
       blocks.add(loads(status.loads()));
     }
     printer.print(status, String.join("\n\n", blocks));
+  }
+
+  private static String upgrade(ClusterStatus status) {
+    int newest = status.newestFormatLevel();
+    return "The cluster is at format level %d, and %d of %d nodes know level %d. Once all do, run 'permacode upgrade'."
+        .formatted(
+            status.formatLevel(),
+            status.nodes().stream().filter(node -> node.newestFormatLevel() == newest).count(),
+            status.nodes().size(),
+            newest);
   }
 
   private static String nodes(ClusterStatus status) {

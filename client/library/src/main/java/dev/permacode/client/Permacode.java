@@ -144,6 +144,14 @@ public final class Permacode implements AutoCloseable {
     context.ask(new CatalogRequest.Drain(node));
   }
 
+  /**
+   * Lets the cluster use the newest formats that its nodes know, and returns their level. It is
+   * refused while any node is down, or runs an earlier release than another.
+   */
+  public int upgrade() {
+    return context.ask(new CatalogRequest.Upgrade()).formatLevel();
+  }
+
   @Override
   public void close() {
     disconnect.run();

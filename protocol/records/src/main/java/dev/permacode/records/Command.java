@@ -105,6 +105,10 @@ public sealed interface Command {
     }
   }
 
+  /** Raises the format level. It never falls. */
+  @Tag(10)
+  record Upgrade(@Tag(1) int level) implements Command {}
+
   /** Stops all commits for good. */
   @Tag(9)
   record Halt(@Tag(1) String reason) implements Command {}

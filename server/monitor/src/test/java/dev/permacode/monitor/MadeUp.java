@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.ClusterStatus.LoadStatus;
 import dev.permacode.core.protocol.ClusterStatus.NodeStatus;
 import dev.permacode.core.protocol.ClusterStatus.Phase;
 import dev.permacode.core.protocol.ClusterStatus.Phases;
+import dev.permacode.core.wire.FormatLevel;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -56,7 +57,8 @@ record MadeUp(int nodes, int dictionaries, boolean degraded) {
                 Phase.STAGING,
                 waitingFor,
                 new Phases(2300, 600, 0, 0))),
-        new LoadHistory(20, 0, usual, ended));
+        new LoadHistory(20, 0, usual, ended),
+        FormatLevel.newest());
   }
 
   private NodeStatus node(int id) {
@@ -75,7 +77,8 @@ record MadeUp(int nodes, int dictionaries, boolean degraded) {
         down ? 0 : replicas * 260_000_000L,
         down ? 190 : 0,
         degraded && id == 415 ? "The disk is full." : "",
-        down ? NodeStatus.NEVER : 3600L * (1 + id % 23));
+        down ? NodeStatus.NEVER : 3600L * (1 + id % 23),
+        FormatLevel.newest());
   }
 
   private DictionaryStatus dictionary(int number) {

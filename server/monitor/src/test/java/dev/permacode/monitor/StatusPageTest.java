@@ -7,6 +7,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
 import dev.permacode.web.Route;
@@ -113,7 +114,20 @@ class StatusPageTest {
     ClusterStatus usual = new MadeUp(100, 4096, false).status();
     ClusterStatus.NodeStatus odd =
         new ClusterStatus.NodeStatus(
-            100, MARKUP, MARKUP, true, false, false, 0, 0, 0, 0, 0, MARKUP, 0);
+            100,
+            MARKUP,
+            MARKUP,
+            true,
+            false,
+            false,
+            0,
+            0,
+            0,
+            0,
+            0,
+            MARKUP,
+            0,
+            FormatLevel.newest());
     ClusterStatus status =
         new ClusterStatus(
             "",
@@ -123,7 +137,8 @@ class StatusPageTest {
             Stream.concat(usual.nodes().stream(), Stream.of(odd)).toList(),
             usual.dictionaries(),
             usual.loads(),
-            usual.history());
+            usual.history(),
+            FormatLevel.newest());
     try (WebServer server = serve(status)) {
       browser.open(server.url());
       assertThat(browser.texts("#injected")).isEmpty();

@@ -142,6 +142,7 @@ final class CatalogService implements AutoCloseable {
       case CatalogRequest.Withdraw withdraw -> office.withdraw(withdraw);
       case CatalogRequest.Join join -> office.join(join);
       case CatalogRequest.Status status -> office.status(status.fresh());
+      case CatalogRequest.Upgrade _ -> office.upgrade();
       case CatalogRequest.Create create -> {
         office.create(create.spec());
         yield facts.describe(create.spec().name());

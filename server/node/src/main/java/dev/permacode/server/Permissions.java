@@ -37,6 +37,7 @@ final class Permissions {
           Role.LOAD;
       case CatalogRequest.Create _,
           CatalogRequest.Drain _,
+          CatalogRequest.Upgrade _,
           NodeRequest.Verify _,
           NodeRequest.ListFiles _,
           NodeRequest.CheckFile _ ->

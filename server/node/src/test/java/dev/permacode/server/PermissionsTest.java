@@ -40,7 +40,8 @@ class PermissionsTest {
   private static final String READS =
       "Describe Revision Latest ListVersions Locate Status Probe Encode Decode";
   private static final String LOADS = READS + " Begin Report Queue Withdraw Offer Resolve Bundle";
-  private static final String ADMINISTERS = LOADS + " Create Drain Verify ListFiles CheckFile";
+  private static final String ADMINISTERS =
+      LOADS + " Create Drain Upgrade Verify ListFiles CheckFile";
 
   private static final Map<Class<?>, Object> PLAIN_VALUES =
       Map.of(

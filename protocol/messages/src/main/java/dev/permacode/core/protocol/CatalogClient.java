@@ -10,6 +10,7 @@ import dev.permacode.core.env.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -97,6 +98,8 @@ public final class CatalogClient {
     private @Nullable Address reasonToldBy;
     private boolean letIn;
     private @Nullable PermacodeException denial;
+    private @Nullable Address lastNamedFirst;
+    private final Map<Address, PermacodeException> tooNewFor = new HashMap<>();
 
     private Search(CatalogRequest<R> request) {
       envelope = new Envelope(cluster, Envelope.ANY_NODE, 0, request);
@@ -122,6 +125,9 @@ public final class CatalogClient {
             && (deadline.passed() || refusedAtNanos.keySet().containsAll(addresses))) {
           denial = null;
           throw denied;
+        } else if (tooNewFor.containsKey(lastNamedFirst)) {
+          // The other nodes understand the request, but send it on to one that does not.
+          throw tooNewFor.get(lastNamedFirst);
         } else if (deadline.passed()) {
           throw PermacodeException.unavailable(
               "The cluster's catalog can't be reached at " + addresses + ". " + reason);
@@ -197,16 +203,18 @@ public final class CatalogClient {
         return null;
       }
       if (reply instanceof Reply.Failure failure && failure.kind() == Kind.TOO_NEW) {
-        noteUnusable(
-            address,
+        PermacodeException tooNew =
             new PermacodeException(
-                failure.kind(), "Cannot use " + address + ". " + failure.message()));
+                failure.kind(), "Cannot use " + address + ". " + failure.message());
+        tooNewFor.put(address, tooNew);
+        noteUnusable(address, tooNew);
         return null;
       }
       letIn = true;
       if (reply instanceof Reply.Elsewhere elsewhere) {
         prefer(elsewhere.voters());
         namedLeader = leaderWorthAsking(elsewhere);
+        lastNamedFirst = elsewhere.voters().stream().findFirst().orElse(null);
         noteRefusal(address, elsewhere.reason());
         return null;
       } else if (reply instanceof Reply.Failure failure) {

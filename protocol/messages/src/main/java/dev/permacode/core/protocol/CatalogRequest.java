@@ -127,6 +127,10 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
   @Tag(13)
   record Status(@Tag(1) boolean fresh) implements CatalogRequest<ClusterStatus> {}
 
+  /** Raises the format level to the newest that every node knows. */
+  @Tag(17)
+  record Upgrade() implements CatalogRequest<Reply.Upgraded> {}
+
   @Tag(14)
   record Drain(@Tag(1) Address node) implements CatalogRequest<Reply.Done> {}
 

@@ -11,6 +11,7 @@ import java.util.Locale;
  * @param leader the catalog leader's address, which also coordinates loads; empty if there is none
  * @param ready whether loads can commit in every dictionary
  * @param problems sentences that say what is wrong and what to do
+ * @param formatLevel says which records and requests the cluster may use; 0 if there is no leader
  */
 @Tag(20)
 public record ClusterStatus(
@@ -21,12 +22,18 @@ public record ClusterStatus(
     @Tag(5) List<NodeStatus> nodes,
     @Tag(6) List<DictionaryStatus> dictionaries,
     @Tag(7) List<LoadStatus> loads,
-    @Tag(8) LoadHistory history)
+    @Tag(8) LoadHistory history,
+    @Tag(9) int formatLevel)
     implements Reply {
 
   public static ClusterStatus withoutLeader(String why) {
     LoadHistory none = new LoadHistory(0, 0, Phases.NONE, List.of());
-    return new ClusterStatus("", "", false, List.of(why), List.of(), List.of(), List.of(), none);
+    return new ClusterStatus("", "", false, List.of(why), List.of(), List.of(), List.of(), none, 0);
+  }
+
+  /** The highest format level that any running node knows. */
+  public int newestFormatLevel() {
+    return nodes.stream().mapToInt(NodeStatus::newestFormatLevel).reduce(formatLevel, Math::max);
   }
 
   /**
@@ -38,6 +45,7 @@ public record ClusterStatus(
    * @param checkedSecondsAgo since all of its files were last checked; {@link #NEVER} if they have
    *     not been, or it is down
    * @param trouble what it says is wrong with it; empty if nothing is
+   * @param newestFormatLevel the highest that its release knows; 0 if it is down
    */
   public record NodeStatus(
       @Tag(1) int id,
@@ -52,7 +60,8 @@ public record ClusterStatus(
       @Tag(10) long bytes,
       @Tag(11) long silentSeconds,
       @Tag(12) String trouble,
-      @Tag(13) long checkedSecondsAgo) {
+      @Tag(13) long checkedSecondsAgo,
+      @Tag(14) int newestFormatLevel) {
     public static final long NEVER = -1;
 
     /** When it was last checked whole, in words. */

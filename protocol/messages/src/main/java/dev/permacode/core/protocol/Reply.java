@@ -29,6 +29,7 @@ public sealed interface Reply
         Reply.Vitals,
         Reply.Gathered,
         Reply.Revised,
+        Reply.Upgraded,
         Reply.Health {
 
   @Tag(1)
@@ -43,6 +44,9 @@ public sealed interface Reply
 
   @Tag(4)
   record Revised(@Tag(1) long revision) implements Reply {}
+
+  @Tag(24)
+  record Upgraded(@Tag(1) int formatLevel) implements Reply {}
 
   @Tag(5)
   record Versions(@Tag(1) List<Version> versions) implements Reply {}
@@ -146,7 +150,8 @@ public sealed interface Reply
       @Tag(4) List<Witnessed> witnessed,
       @Tag(5) String trouble,
       @Tag(6) boolean ready,
-      @Tag(7) long checkedSecondsAgo)
+      @Tag(7) long checkedSecondsAgo,
+      @Tag(8) int newestFormatLevel)
       implements Reply {
     public boolean isBehind(long dictionary, int shard) {
       return behind.stream()

@@ -70,6 +70,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
       case Command.Abort abort -> attempts.remove(abort.attempt());
       case Command.Commit commit -> commit(commit);
       case Command.Place place -> place(place);
+      case Command.Upgrade upgrade -> upgrade(upgrade.level());
       case Command.Halt halt -> halted = halted.isEmpty() ? halt.reason() : halted;
     }
     return NO_RESULT;
@@ -79,6 +80,19 @@ public final class Catalog implements StateMachine, AutoCloseable {
     if (topology.cluster() == Envelope.ANY_CLUSTER) {
       FormatLevel.requireKnown("The catalog", found.level());
       topology = new Topology(found.cluster(), 1, List.of(), List.of(), found.level());
+    }
+  }
+
+  private void upgrade(int level) {
+    FormatLevel.requireKnown("The catalog", level);
+    if (level > topology.level()) {
+      topology =
+          new Topology(
+              topology.cluster(),
+              topology.revision() + 1,
+              topology.members(),
+              topology.layouts(),
+              level);
     }
   }
 

@@ -231,6 +231,12 @@ public final class Leader {
     }
   }
 
+  public Reply.Upgraded upgrade() {
+    Reply.Upgraded upgraded = Upgrades.raise(office, status(true));
+    pulses.hurry();
+    return upgraded;
+  }
+
   public LoadState begin(CatalogRequest.Begin request) {
     return loads.begin(request);
   }

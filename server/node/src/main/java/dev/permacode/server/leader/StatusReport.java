@@ -64,7 +64,8 @@ final class StatusReport {
         nodes,
         dictionaries,
         loads.status(),
-        loads.history());
+        loads.history(),
+        topology.level());
   }
 
   private boolean hasLeft(Member member, List<Address> voters) {
@@ -144,7 +145,8 @@ final class StatusReport {
         heard.map(Reply.Health::bytes).orElse(0L),
         pulses.silence(member.id()).toSeconds(),
         heard.map(Reply.Health::trouble).orElse(""),
-        heard.map(Reply.Health::checkedSecondsAgo).orElse(NodeStatus.NEVER));
+        heard.map(Reply.Health::checkedSecondsAgo).orElse(NodeStatus.NEVER),
+        heard.map(Reply.Health::newestFormatLevel).orElse(0));
   }
 
   /** In a few sentences, even when a whole rack is down. */
@@ -168,7 +170,7 @@ final class StatusReport {
     }
   }
 
-  private static String names(List<String> addresses) {
+  static String names(List<String> addresses) {
     int named = Math.min(addresses.size(), MOST_NODES_NAMED);
     return String.join(", ", addresses.subList(0, named))
         + (named < addresses.size() ? " and " + (addresses.size() - named) + " more" : "");

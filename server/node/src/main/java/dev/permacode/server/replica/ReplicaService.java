@@ -11,6 +11,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.storage.PackWriter;
 import java.time.Duration;
@@ -125,7 +126,8 @@ public final class ReplicaService implements AutoCloseable {
         machine.witness().all(),
         replicas.isStopping() ? STOPPING : trouble,
         unready().isEmpty(),
-        stock.checked().map(this::secondsSince).orElse(ClusterStatus.NodeStatus.NEVER));
+        stock.checked().map(this::secondsSince).orElse(ClusterStatus.NodeStatus.NEVER),
+        FormatLevel.newest());
   }
 
   private long secondsSince(Instant time) {

@@ -86,7 +86,8 @@ class PlacementTest {
     long revision = office.catalog.topology().revision();
     for (Member member : office.catalog.topology().members()) {
       pulses.answered(
-          member.id(), new Reply.Health(revision, 0, List.of(), List.of(), "", true, 0));
+          member.id(),
+          new Reply.Health(revision, 0, List.of(), List.of(), "", true, 0, FormatLevel.newest()));
     }
     mover.step(DICTIONARY);
     Layout after = layout();

@@ -1,0 +1,44 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.protocol.ClusterStatus.NodeStatus;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.records.Command;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Raises the cluster's format level, once no node would be left behind. */
+final class Upgrades {
+  private Upgrades() {}
+
+  /** The status must be fresh. */
+  static Reply.Upgraded raise(Office office, ClusterStatus status) {
+    int target = status.newestFormatLevel();
+    refuseIfAny(
+        status,
+        node -> !node.up(),
+        "These nodes don't answer, so their release is unknown: %s. Start them on the new release, or drain them.");
+    refuseIfAny(
+        status,
+        node -> node.newestFormatLevel() < target,
+        "These nodes run a release that doesn't know format level "
+            + target
+            + ": %s. Restart them on the new release.");
+    if (target > status.formatLevel()) {
+      office.propose(new Command.Upgrade(target));
+    }
+    return new Reply.Upgraded(office.catalog.topology().level());
+  }
+
+  private static void refuseIfAny(ClusterStatus status, Predicate<NodeStatus> unfit, String why) {
+    List<String> nodes = status.nodes().stream().filter(unfit).map(NodeStatus::address).toList();
+    if (!nodes.isEmpty()) {
+      throw PermacodeException.invalid(
+          "The cluster stays at format level "
+              + status.formatLevel()
+              + ". "
+              + why.formatted(StatusReport.names(nodes)));
+    }
+  }
+}

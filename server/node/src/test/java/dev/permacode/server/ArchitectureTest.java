@@ -20,6 +20,7 @@ class ArchitectureTest {
   private static final Set<String> EDGES =
       Set.of(
           "SystemScheduler",
+          "InOrder",
           "LocalDisk",
           "MappedDisk",
           "DirectFile",

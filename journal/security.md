@@ -33,6 +33,19 @@ others. A relay passes `Forward` on as a node, so it needs the role of what it c
 
 Only the last was built.
 
+The first release found its blocks with a pattern, so a list without its last line was just text between blocks, and the withdrawn
+credential loaded. Nor was the signature checked, so a flipped bit in a serial number did the same. Now a marker with no partner, a list
+that doesn't parse and a signature that isn't the authority's each refuse the file. The tests cut the list at every character and flip a
+bit in every byte.
+
+A list that is gone whole still looks like none. Writing it first in the file would make every cut destroy the key or a certificate too,
+and curl and pyarrow both took such a file. But pyarrow 23.0.1 then died of a corrupt heap in 2 runs of 17, and in none of 17 with the
+usual order. The cause was not traced, and appending `withdrawn.crl` has the same gap anyway, so the order stays.
+
+The docs had said to give clients the list, on the guess that OpenSSL and gRPC would read it from the PEM. Against a gateway started on
+a withdrawn credential, curl 7.88.1 with `--cacert read.pem` got 200, and pyarrow connected. With `--crlfile`, naming either
+`withdrawn.crl` or the credential, curl said "certificate revoked", and still accepted a gateway in good standing.
+
 ## Saying why
 
 A failed handshake tells a client little, and TLS 1.3 reports a refused client only after that client has begun to send. So the node

@@ -13,7 +13,6 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.cert.CRL;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -44,18 +43,15 @@ public final class Credential {
   private final String pem;
   private final PrivateKey key;
   private final List<X509Certificate> certificates = new ArrayList<>();
-  private final List<CRL> withdrawals = new ArrayList<>();
+  private final Withdrawals withdrawals;
   private final Identity identity;
 
-  private Credential(String pem) throws GeneralSecurityException {
+  private Credential(String pem, String source) throws GeneralSecurityException {
     this.pem = pem;
     CertificateFactory factory = CertificateFactory.getInstance("X.509");
     for (byte[] der : Pem.CERTIFICATE.read(pem)) {
       certificates.add(
           (X509Certificate) factory.generateCertificate(new ByteArrayInputStream(der)));
-    }
-    for (byte[] der : Pem.WITHDRAWALS.read(pem)) {
-      withdrawals.add(factory.generateCRL(new ByteArrayInputStream(der)));
     }
     List<byte[]> keys = Pem.KEY.read(pem);
     if (keys.size() != 1
@@ -68,6 +64,7 @@ public final class Credential {
         KeyFactory.getInstance(certificate().getPublicKey().getAlgorithm())
             .generatePrivate(new PKCS8EncodedKeySpec(keys.get(0)));
     identity = Identity.of(certificate());
+    withdrawals = Withdrawals.in(pem, authorities(), source);
   }
 
   public static Credential read(Path file) {
@@ -87,7 +84,7 @@ public final class Credential {
       throw PermacodeException.invalid(source + " is not a credential: it is over 1 MiB.");
     }
     try {
-      return new Credential(new String(pem, ISO_8859_1));
+      return new Credential(new String(pem, ISO_8859_1), source);
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       // The cause is left out, since it may quote the key.
       throw PermacodeException.invalid(
@@ -142,7 +139,7 @@ public final class Credential {
   public Identity admit(X509Certificate signedByAuthority) {
     Identity peer = Identity.of(signedByAuthority);
     peer.checkDates();
-    if (withdrawals.stream().anyMatch(list -> list.isRevoked(signedByAuthority))) {
+    if (withdrawals.include(signedByAuthority)) {
       throw PermacodeException.denied(
           "The credential '%s' has been withdrawn. Get a new one with 'permacode credential issue'."
               .formatted(peer.name()));

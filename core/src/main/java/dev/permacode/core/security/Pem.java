@@ -10,12 +10,25 @@ public enum Pem {
   CERTIFICATE("CERTIFICATE"),
   WITHDRAWALS("X509 CRL");
 
+  private static final Pattern BLOCK =
+      Pattern.compile("-----BEGIN ([^-]+)-----[^-]*-----END \\1-----");
+
+  /** A marker with no partner, or the start of one at the very end. */
+  private static final Pattern REMNANT =
+      Pattern.compile(
+          "-----(BEGIN|END)|(BEGIN|END) [A-Z0-9 ]+-----|(?m:^)\\h*-{1,5}(B|BE|BEG|BEGI)?\\s*\\z");
+
   private final String begin;
   private final String end;
 
   Pem(String label) {
     begin = "-----BEGIN " + label + "-----";
     end = "-----END " + label + "-----";
+  }
+
+  /** Whether a block is cut short or has a damaged marker. {@link #read} would pass over it. */
+  static boolean hasBrokenBlock(String text) {
+    return REMNANT.matcher(BLOCK.matcher(text).replaceAll("\n")).find();
   }
 
   public String write(byte[] der) {

@@ -103,8 +103,48 @@ class CredentialFolderTest {
   }
 
   @Test
+  void aListThatIsCutShortAnywhereIsRefused() throws IOException {
+    String node = Files.readString(folder.file("node"));
+    folder.withdraw("load");
+    String list = Files.readString(folder.withdrawalsFile()).strip();
+    for (int kept = 1; kept < list.length(); kept++) {
+      byte[] cut = (node + list.substring(0, kept)).getBytes(UTF_8);
+      assertThatThrownBy(() -> Credential.fromBytes(cut), "%d characters", kept)
+          .hasMessageContaining("list of withdrawn credentials");
+    }
+  }
+
+  @Test
+  void noFlippedBitInAListLetsAWithdrawnCredentialIn() throws IOException {
+    int start = Files.readString(folder.file("node")).length();
+    Credential loader = read("load");
+    folder.withdraw("load");
+    byte[] whole = Files.readAllBytes(folder.file("node"));
+    for (int at = start; at < whole.length; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] = (byte) (damaged[at] ^ (1 << (at % Byte.SIZE)));
+      assertThatThrownBy(
+              () -> Credential.fromBytes(damaged).admit(loader.certificate()), "byte %d", at)
+          .hasMessageContaining("withdrawn");
+    }
+  }
+
+  @Test
+  void anotherAuthoritysListIsRefused() throws IOException {
+    CredentialFolder other = new CredentialFolder(temporary.resolve("other"));
+    other.init(List.of(), LIFE);
+    other.withdraw("load");
+    String mixed =
+        Files.readString(folder.file("node")) + Files.readString(other.withdrawalsFile());
+    assertThatThrownBy(() -> Credential.fromBytes(mixed.getBytes(UTF_8)))
+        .hasMessageContaining("another authority's");
+  }
+
+  @Test
   void aFileAsAnEditorSavesItIsTheSameCredential() throws IOException {
-    String edited = "\uFEFF# Ann's\n" + Files.readString(folder.file("read")).strip().indent(2);
+    String edited =
+        "\uFEFF# ----- Ann's -----\n- read only\n"
+            + Files.readString(folder.file("read")).strip().indent(2);
     Credential same = Credential.fromBytes(edited.replace("\n", "\r\n").getBytes(UTF_8));
     assertThat(same.certificate()).isEqualTo(read("read").certificate());
     assertThat(same.key()).isEqualTo(read("read").key());

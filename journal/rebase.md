@@ -108,6 +108,17 @@ so a load whose shard has lost its majority can't keep it. Each expiry doubles t
 the size that they are checked through, so the next turn has only the newer versions to look at, and a large load can't starve.
 Safety never rests on a turn: the catalog refuses a commit whose parent or epoch has changed.
 
+**Acknowledgements are counted by content** (`Acknowledgements`). The first release took the first answer as the truth and counted those
+that matched it. Answers are read in the order of node ids, so one wrong replica with the lowest id stopped the load for good, and the
+message named the two right ones. No replica has been seen to be wrong: it takes a bit flipped in memory, or a bug.
+
+The odd replica needs no help to get the right segment, since it adopts none that differs from the catalog's digest and then repairs the gap.
+But that leaves the cause in place, and an index that misses a rival's string would also give a known string a second code. So it *doubts*
+the shard: it rereads the chain as `verify` does, and forgets the drops that it had worked out. It learns of the doubt from its own failed
+adoption, since a round ends at the majority and may never hear it. With one against one the leader tells both (`Doubt`). Sending them
+`Verify` was the first idea, but a stuck load would queue another every turn. Having them discard the staged slab would break R8: an
+earlier round's commit may still be on its way.
+
 ## Surprises and wrong guesses
 
 - With rivals, the turn was not Stage first's largest cost. A profile of eight overlapping hours gave 8.5 core-seconds to encoding by string, 8.5

@@ -15,7 +15,7 @@ public final class PermacodeException extends RuntimeException {
     /** No such dictionary, version or node. */
     @Tag(2)
     NOT_FOUND,
-    /** A dictionary of that name exists. */
+    /** A dictionary of that name exists, or a node with that identity is running. */
     @Tag(3)
     EXISTS,
     /** A string or code is not in the version that was asked. */

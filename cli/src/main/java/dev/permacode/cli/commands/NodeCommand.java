@@ -93,7 +93,7 @@ final class NodeCommand implements Callable<Integer> {
             NodeProcess.start(
                 Path.of(data), rack == null ? options : options.withRack(rack), security);
         var _ = http == null ? null : Monitor.start(http, security, process.node())) {
-      exit.awaitSignal();
+      exit.awaitSignalOr(process.node().refusal());
       Logger.getLogger(NodeCommand.class.getName()).info("Handing over, and then stopping.");
       process.node().handOver(HANDOVER);
     }

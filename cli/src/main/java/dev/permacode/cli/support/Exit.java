@@ -71,6 +71,13 @@ public final class Exit {
     toldToStop.join();
   }
 
+  /** As {@link #awaitSignal}, but throws the server's own reason to stop if that comes first. */
+  public void awaitSignalOr(CompletableFuture<PermacodeException> failure) {
+    if (CompletableFuture.anyOf(toldToStop, failure).join() instanceof PermacodeException reason) {
+      throw reason;
+    }
+  }
+
   private static int abandonServer() {
     System.err.println("permacode: It did not stop in time. Check whether its disk hangs.");
     return FAILED;

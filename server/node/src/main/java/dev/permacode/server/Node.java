@@ -162,10 +162,14 @@ public final class Node implements Transport.Handler, AutoCloseable {
 
   private WorkQueue queueFor(Envelope envelope) {
     return switch (envelope.request()) {
-      case NodeRequest.Pulse _, NodeRequest.Probe _ -> pulses;
+      case NodeRequest.Pulse _, NodeRequest.Probe _, NodeRequest.Identify _ -> pulses;
       case NodeRequest.Offer _, NodeRequest.Resolve _, NodeRequest.Merged _ -> small;
       case NodeRequest.Encode _, NodeRequest.Decode _ -> reads;
-      case NodeRequest.Stage _, NodeRequest.Copy _, NodeRequest.Rebase _, NodeRequest.Prove _ ->
+      case NodeRequest.Stage _,
+          NodeRequest.Copy _,
+          NodeRequest.Rebase _,
+          NodeRequest.Prove _,
+          NodeRequest.Doubt _ ->
           held;
       case NodeRequest.Salvage _, NodeRequest.Verify _ -> background;
       case NodeRequest.ListFiles _, NodeRequest.CheckFile _ -> fileChecks;
@@ -184,6 +188,7 @@ public final class Node implements Transport.Handler, AutoCloseable {
     return switch (envelope.request()) {
       case NodeRequest.Pulse pulse -> replicas.pulse(envelope, pulse, catalog.trouble());
       case NodeRequest.Probe _ -> pace.vitals();
+      case NodeRequest.Identify _ -> membership.identify();
       case NodeRequest.Scoped<?> request -> replicas.answer(envelope, request);
       case NodeRequest.ListFiles request -> replicas.listFiles(envelope, request);
       case NodeRequest.CheckFile request -> replicas.checkFile(envelope, request);
@@ -232,6 +237,11 @@ public final class Node implements Transport.Handler, AutoCloseable {
   public String unready() {
     String voter = catalog.trouble();
     return voter.isEmpty() ? replicas.unready() : voter;
+  }
+
+  /** Completes if another node has this one's identity. Whoever runs this one must then stop it. */
+  public CompletableFuture<PermacodeException> refusal() {
+    return membership.refusal();
   }
 
   public NodeState state() {

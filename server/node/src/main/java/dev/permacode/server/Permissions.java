@@ -52,6 +52,8 @@ final class Permissions {
           NodeRequest.Rebase _,
           NodeRequest.Salvage _,
           NodeRequest.Prove _,
+          NodeRequest.Doubt _,
+          NodeRequest.Identify _,
           NodeRequest.Pulse _ ->
           Role.NODE;
       // The relay passes it on as a node, so this is the only check that it gets.

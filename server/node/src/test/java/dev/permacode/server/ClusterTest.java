@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -167,6 +168,23 @@ class ClusterTest {
       }
       nodes.start(1);
       checkEverything(users);
+    }
+  }
+
+  @Test
+  void aCopyOfARunningNodesFolderIsRefusedByName() throws Exception {
+    try (LocalNodes nodes = new LocalNodes(folder, 2)) {
+      Path copy = Files.createDirectories(nodes.folderOf(2).resolve("data"));
+      LocalNodes.await(() -> nodes.node(1).unready().isEmpty());
+      Files.copy(nodes.folderOf(1).resolve("data/identity"), copy.resolve("identity"));
+
+      try (NodeProcess second = nodes.startElsewhere(2)) {
+        assertThat(second.node().refusal().get(2, TimeUnit.MINUTES))
+            .hasMessageContaining(nodes.address(1) + " is running with this folder's identity");
+      }
+      assertThat(nodes.client().status().nodes())
+          .extracting(ClusterStatus.NodeStatus::address)
+          .containsExactlyInAnyOrder(nodes.address(0).toString(), nodes.address(1).toString());
     }
   }
 

@@ -25,14 +25,16 @@ class StaleRequestTest extends InlineScheduler {
 
   private Reply joinAfterWaiting(Duration wait) {
     Address address = SoloNode.ADDRESS;
+    CatalogRequest.Join join = new CatalogRequest.Join(Envelope.ANY_NODE, address, "");
+    byte[] identified = Codec.encode(Reply.class, new Reply.Identified(Envelope.ANY_CLUSTER, join));
     try (Node node =
         new Node(
             NodeOptions.defaults(address, List.of(address)),
             this,
-            (_, _) -> new CompletableFuture<>(),
+            (_, _) -> CompletableFuture.completedFuture(identified),
             new LocalDisk(folder),
             machine -> new SoloConsensus(address, machine))) {
-      CatalogRequest.Join join = new CatalogRequest.Join(Envelope.ANY_NODE, address, "");
+
       CompletableFuture<byte[]> reply =
           node.handle(new Envelope(Envelope.ANY_CLUSTER, Envelope.ANY_NODE, 0, join).encode());
       nanos += wait.toNanos();

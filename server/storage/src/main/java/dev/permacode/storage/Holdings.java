@@ -187,14 +187,19 @@ public final class Holdings implements AutoCloseable {
     find(merged.header().shard()).ifPresent(holding -> holding.add(Link.merged(merged)));
   }
 
-  /** Deletes the files that hold nothing needed, going only by what the catalog recorded (R8). */
-  public void sweep(Progress progress) {
-    for (String name : retireUnused(progress)) {
+  /**
+   * Deletes the files that hold nothing needed, going only by what the catalog recorded (R8).
+   *
+   * @param lastAttemptFound the newest attempt that a file found at the start can be from. One that
+   *     can't be read may hold any of them, and the progress may be minutes old.
+   */
+  public void sweep(Progress progress, long lastAttemptFound) {
+    for (String name : retireUnused(progress, lastAttemptFound)) {
       disk.delete(name);
     }
   }
 
-  private synchronized List<String> retireUnused(Progress progress) {
+  private synchronized List<String> retireUnused(Progress progress, long lastAttemptFound) {
     while (!retired.isEmpty() && retired.element().grace().passed()) {
       retired.remove().file().close();
     }
@@ -202,7 +207,8 @@ public final class Holdings implements AutoCloseable {
     if (!unconfirmed.isEmpty()) {
       return unused;
     }
-    if (shards().stream().filter(shard -> shard.prune(progress)).count() == shards.size()) {
+    if (shards().stream().filter(shard -> shard.prune(progress)).count() == shards.size()
+        && progress.isClosedThrough(lastAttemptFound)) {
       unused.addAll(unreadable);
       unreadable.clear();
     }

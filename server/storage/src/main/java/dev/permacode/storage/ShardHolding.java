@@ -26,6 +26,11 @@ public final class ShardHolding {
   /** Set while the chain's next segment must come from another node. */
   private volatile boolean behind;
 
+  /**
+   * Set when a rebase here gave other content than on another replica, until that is looked into.
+   */
+  private volatile boolean doubted;
+
   /** The last step that this disk could not take. */
   private volatile @Nullable Step awaited;
 
@@ -74,6 +79,20 @@ public final class ShardHolding {
 
   public boolean isBehind() {
     return !chain.isSound() || behind;
+  }
+
+  public void doubt() {
+    doubted = true;
+  }
+
+  public boolean isDoubted() {
+    return doubted;
+  }
+
+  /** Ends a doubt: what was worked out for the staged segments will be worked out again. */
+  public synchronized void forgetRebases() {
+    staged.replaceAll((_, segment) -> segment.afresh());
+    doubted = false;
   }
 
   public synchronized Optional<StagedSegment> staged(StagingId id) {
@@ -185,7 +204,11 @@ public final class ShardHolding {
   private Optional<Link> adopt(Chain current, Step step) {
     Optional<StagedSegment> segment = staged(step.staging());
     try {
-      return segment.flatMap(candidate -> candidate.adopt(current, step));
+      Optional<Link> link = segment.flatMap(candidate -> candidate.adopt(current, step));
+      if (segment.isPresent() && link.isEmpty()) {
+        doubt();
+      }
+      return link;
     } catch (PermacodeException unreadable) {
       return Optional.empty();
     }

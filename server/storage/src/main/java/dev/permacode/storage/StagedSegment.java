@@ -53,6 +53,11 @@ public final class StagedSegment {
     return new StagedSegment(spec, new SlabHeader(shard, 0, 0, 0, 0, origin), null);
   }
 
+  /** The same candidates with nothing dropped yet, unless the catalog has confirmed the drops. */
+  StagedSegment afresh() {
+    return adopted == null ? new StagedSegment(spec, header, slab) : this;
+  }
+
   public SlabHeader header() {
     return header;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.Progress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -90,6 +91,28 @@ class DamageTest {
       Arrays.stream(flips).forEach(bit -> replica.disk.flip(file, bit));
     }
     assertThat(refusals).isBetween(100, 1900);
+  }
+
+  @Test
+  void anUnreadableFileOutlastsEveryLoadThatItMayHold() {
+    TestReplica replica = new TestReplica(reference, 1);
+    Progress stale = reference.progress();
+    Reference.Load acknowledged = reference.begin(numbered(0, 300));
+    replica.stage(acknowledged);
+    String file = replica.disk.list().getFirst();
+    byte[] sound = replica.disk.bytesOf(file);
+    replica.disk.put(file, new byte[0]);
+    replica.restart();
+
+    replica.holdings.sweep(stale, reference.progress().lastAttempt());
+    replica.sweep();
+    assertThat(replica.disk.list()).containsExactly(file);
+
+    replica.disk.put(file, sound);
+    replica.holdings.retryUnreadable();
+    reference.commit(acknowledged);
+    assertThat(replica.follow()).isTrue();
+    replica.assertAnswers(reference.head());
   }
 
   @Test

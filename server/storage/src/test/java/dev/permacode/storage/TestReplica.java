@@ -91,9 +91,9 @@ final class TestReplica {
   }
 
   void sweep() {
-    holdings.sweep(reference.progress());
+    holdings.sweep(reference.progress(), reference.progress().lastAttempt());
     scheduler.sleep(Duration.ofMinutes(1));
-    holdings.sweep(reference.progress());
+    holdings.sweep(reference.progress(), reference.progress().lastAttempt());
   }
 
   void tidy() {

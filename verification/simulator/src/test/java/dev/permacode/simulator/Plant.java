@@ -57,7 +57,8 @@ record Plant(String name, Edit... edits) {
                       + " dropRivals(slab, chain.between(checkedSize, size), size);")),
           new Plant(
               "R7 one acknowledgement is enough",
-              new Edit("server.leader.Quorums", ">= layout.spec().majority()", ">= 1")),
+              new Edit("server.leader.Quorums", ">= layout.spec().majority()", ">= 1"),
+              new Edit("server.leader.Acknowledgements", ">= layout.spec().majority()", ">= 1")),
           new Plant(
               "R8 staged files go before their outcome is recorded",
               new Edit("storage.ShardHolding", "progress.isClosed(id.attempt())", "true")),
@@ -72,9 +73,7 @@ record Plant(String name, Edit... edits) {
                   "occupant.map(Member::id).orElse(members.size())",
                   "members.size()"),
               new Edit(
-                  "server.leader.Leader",
-                  "!member.draining() : join.node()",
-                  "false : join.node()"),
+                  "server.leader.Admissions", "endsADrain = member.draining() &&", "endsADrain ="),
               new Edit("server.replica.Membership", "envelope.node() != id()", "false")),
           new Plant(
               "R11 a replaced leader says what is latest",

@@ -37,6 +37,13 @@ public final class Call<R extends Reply> {
     return new Call<>(scheduler, transport, topology.member(node).address(), envelope);
   }
 
+  public static Call<Reply.Identified> identify(
+      Scheduler scheduler, Transport transport, Address address) {
+    Envelope envelope =
+        new Envelope(Envelope.ANY_CLUSTER, Envelope.ANY_NODE, 0, new NodeRequest.Identify());
+    return new Call<>(scheduler, transport, address, envelope);
+  }
+
   /** Completes when the call has been answered or has failed. */
   public CompletableFuture<?> future() {
     return future;

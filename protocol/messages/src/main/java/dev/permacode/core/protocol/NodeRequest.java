@@ -126,6 +126,10 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
       @Tag(5) Head parent)
       implements Scoped<Reply.Rebased>, Broadcast<Reply.Rebased> {}
 
+  /** Says that another replica acknowledged other content for the shard. It waits for nothing. */
+  @Tag(141)
+  record Doubt(@Tag(1) long dictionary, @Tag(2) int shard) implements Scoped<Reply.Done> {}
+
   /** For repair: the strings of ranges of codes, as far as this node's files can be read. */
   @Tag(110)
   record Salvage(
@@ -158,6 +162,10 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
   /** From a client that is waiting for an answer: is the node there, and how fast does it work? */
   @Tag(113)
   record Probe() implements NodeRequest<Reply.Vitals> {}
+
+  /** Asks whichever node has an address who it is. It answers even before it has joined. */
+  @Tag(140)
+  record Identify() implements NodeRequest<Reply.Identified> {}
 
   /** The leader's heartbeat. */
   @Tag(114)

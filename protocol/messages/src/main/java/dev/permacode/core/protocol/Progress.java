@@ -9,6 +9,11 @@ public record Progress(
     @Tag(2) Head head,
     @Tag(3) long lastAttempt,
     @Tag(4) long[] openAttempts) {
+
+  public boolean isClosedThrough(long attempt) {
+    return attempt <= lastAttempt && Arrays.stream(openAttempts).allMatch(id -> id > attempt);
+  }
+
   /** Whether the attempt has a recorded outcome: aborted, or committed at or before the head. */
   public boolean isClosed(long attempt) {
     return attempt <= lastAttempt && Arrays.stream(openAttempts).noneMatch(id -> id == attempt);

@@ -19,6 +19,7 @@ public sealed interface Reply
         Reply.Line,
         Reply.Changes,
         Reply.Joined,
+        Reply.Identified,
         Reply.Blocks,
         Reply.Staged,
         Reply.Extents,
@@ -64,8 +65,14 @@ public sealed interface Reply
   @Tag(8)
   record Changes(@Tag(1) List<Change> changes) implements Reply {}
 
+  /** No file in the node's folder is from an attempt after {@code lastAttempt}. */
   @Tag(9)
-  record Joined(@Tag(1) int node, @Tag(2) Topology topology) implements Reply {}
+  record Joined(@Tag(1) int node, @Tag(2) Topology topology, @Tag(3) long lastAttempt)
+      implements Reply {}
+
+  /** The cluster that a node's folder names, and the request that the node would join with. */
+  @Tag(40)
+  record Identified(@Tag(1) long cluster, @Tag(2) CatalogRequest.Join join) implements Reply {}
 
   /** Packed strings or packed codes. */
   @Tag(10)

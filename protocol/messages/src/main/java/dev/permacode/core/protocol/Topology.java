@@ -2,9 +2,11 @@ package dev.permacode.core.protocol;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.core.wire.Tag;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The members, and all or some dictionaries. The revision rises whenever anything here changes.
@@ -22,6 +24,10 @@ public record Topology(
 
   public Member member(int id) {
     return members.get(id);
+  }
+
+  public Optional<Member> memberAt(Address address) {
+    return members.stream().filter(member -> member.address().equals(address)).findAny();
   }
 
   public Layout layout(long dictionary) {

@@ -214,7 +214,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
   }
 
   public Optional<Member> memberAt(Address address) {
-    return topology.members().stream().filter(member -> member.address().equals(address)).findAny();
+    return topology.memberAt(address);
   }
 
   public Optional<Layout> layout(String name) {
@@ -252,6 +252,10 @@ public final class Catalog implements StateMachine, AutoCloseable {
 
   public synchronized List<Attempt> attempts() {
     return List.copyOf(attempts.values());
+  }
+
+  public synchronized long lastAttempt() {
+    return lastAttempt;
   }
 
   public synchronized boolean isOpen(long attempt) {

@@ -4,19 +4,16 @@ import dev.permacode.consensus.Consensus;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
-import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Recent;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.DictionarySpec;
-import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Reply;
-import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Command;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.server.catalog.Catalog;
@@ -31,8 +28,6 @@ import java.util.Optional;
 public final class Leader {
   private static final System.Logger LOG = System.getLogger(Leader.class.getName());
   private static final int MAX_DICTIONARIES = 4096;
-  private static final int MAX_RACK_LENGTH = 128;
-  private static final int MAX_HOST_LENGTH = 255;
 
   private final NodeOptions options;
   private final Office office;
@@ -40,7 +35,7 @@ public final class Leader {
   private final Pulses pulses;
   private final Loads loads;
   private final Mover mover;
-  private final Permits founding;
+  private final Admissions admissions;
   private final Recent<ClusterStatus> recentStatus;
 
   public Leader(
@@ -56,7 +51,7 @@ public final class Leader {
     this.pulses = new Pulses(office);
     this.loads = new Loads(office, pulses);
     this.mover = new Mover(office, pulses, loads, options.repairAfter());
-    this.founding = new Permits(scheduler, 1);
+    this.admissions = new Admissions(office, pulses);
     this.recentStatus = new Recent<>(scheduler, Duration.ofSeconds(1), this::gatherStatus);
   }
 
@@ -106,50 +101,8 @@ public final class Leader {
     office.barrier();
   }
 
-  /**
-   * Admits a node. Only a node that has never known another cluster can cause one to be founded.
-   */
   public Reply.Joined join(CatalogRequest.Join join) {
-    if (join.rack().length() > MAX_RACK_LENGTH) {
-      throw PermacodeException.invalid(
-          "A rack's name has at most " + MAX_RACK_LENGTH + " characters.");
-    }
-    if (join.address().host().length() > MAX_HOST_LENGTH) {
-      throw PermacodeException.invalid(
-          "A host's name has at most " + MAX_HOST_LENGTH + " characters.");
-    }
-    founding.run(this::foundIfNew);
-    // The node will delete what is not placed on it, so it must get the newest placement.
-    office.barrier();
-    if (join.node() >= catalog.topology().members().size()) {
-      throw PermacodeException.unavailable("The catalog has never heard of this node's folder.");
-    }
-    if (join.node() == CatalogRequest.Join.FORGOTTEN_NODE
-        && catalog.memberAt(join.address()).isEmpty()) {
-      throw PermacodeException.invalid(
-          "This node's folder has strings but no identity, and no member has the address "
-              + join.address()
-              + ". Start it at its former address, or empty the folder to make it a new node.");
-    }
-    if (catalog.memberAt(join.address()).filter(member -> isUnchanged(member, join)).isEmpty()) {
-      office.propose(new Command.Admit(join.node(), join.address(), join.rack()));
-    }
-    Member member =
-        catalog
-            .memberAt(join.address())
-            .orElseThrow(() -> PermacodeException.unavailable("Another node took this address."));
-    return new Reply.Joined(member.id(), catalog.topology());
-  }
-
-  private void foundIfNew() {
-    if (catalog.topology().cluster() == Envelope.ANY_CLUSTER) {
-      office.propose(new Command.Found(office.scheduler.randomLong() | 1, FormatLevel.newest()));
-    }
-  }
-
-  private static boolean isUnchanged(Member member, CatalogRequest.Join join) {
-    return member.rack().equals(join.rack())
-        && (join.node() < 0 ? !member.draining() : join.node() == member.id());
+    return admissions.admit(join);
   }
 
   public void create(DictionarySpec wanted) {

@@ -72,7 +72,7 @@ final class Mover {
       if (!isLull(dictionary)) {
         return;
       }
-      office.turn(dictionary).run(() -> replaceHolders(dictionary, copied));
+      office.turn(dictionary).run(() -> replaceHolders(dictionary));
     }
     Topology topology = office.catalog.topology();
     Layout layout = topology.layout(dictionary);
@@ -122,9 +122,10 @@ final class Mover {
         .sum();
   }
 
-  /** The moves whose new node says that it has caught up. */
+  /** The moves whose new node says that it has caught up, and is not about to be stopped. */
   private List<Move> copied(Topology topology, long dictionary) {
     return topology.layout(dictionary).moves().stream()
+        .filter(move -> !topology.member(move.to()).draining())
         .filter(
             move ->
                 pulses
@@ -135,12 +136,16 @@ final class Mover {
         .toList();
   }
 
-  private void replaceHolders(long dictionary, List<Move> copied) {
+  /**
+   * Goes by one topology throughout, so that any change to it, such as a drain, voids the result.
+   */
+  private void replaceHolders(long dictionary) {
     Topology topology = office.catalog.topology();
     Layout layout = topology.layout(dictionary);
     Head head = office.catalog.head(dictionary);
     Map<Integer, List<Move>> byNode =
-        copied.stream().collect(Collectors.groupingBy(Move::to, TreeMap::new, Collectors.toList()));
+        copied(topology, dictionary).stream()
+            .collect(Collectors.groupingBy(Move::to, TreeMap::new, Collectors.toList()));
     Map<Integer, Call<Reply.Proved>> calls = new TreeMap<>();
     byNode.forEach(
         (node, moves) -> {

@@ -2,6 +2,7 @@ package dev.permacode.server.leader;
 
 import dev.permacode.consensus.Consensus;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Transport;
@@ -83,6 +84,10 @@ final class Office {
       throw PermacodeException.unavailable("The catalog's leader can't reach most of its voters.");
     }
     scheduler.join(logged);
+  }
+
+  Call<Reply.Identified> identify(Address address) {
+    return Call.identify(scheduler, transport, address);
   }
 
   <R extends Reply> Call<R> call(Topology topology, int node, NodeRequest<R> request) {

@@ -15,31 +15,34 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
- * Gathers, for one head and epoch, matching acknowledgements from a majority of each shard (R7).
+ * Gathers, for one head and epoch, matching acknowledgements from a majority of each shard (R7). A
+ * replica whose content differs is told to check itself.
  */
 final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(RebaseRound.class.getName());
   private static final Duration PAUSE = Duration.ofMillis(20);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  private final Office office;
   private final long[] runs;
   private final Topology topology;
+  private final Layout layout;
   private final int[] nodes;
   private final NodeRequest.Rebase request;
   private final Poll<Reply.Rebased> poll;
-  private final Quorums quorums;
-  private final @Nullable Acknowledgement[] contents;
+  private final Quorums answered;
+  private final Acknowledgements acknowledged;
   private final Map<Integer, String> trouble = new TreeMap<>();
 
   RebaseRound(Office office, Signal news, Attempt attempt, long[] runs) {
+    this.office = office;
     this.runs = runs;
     this.topology = office.catalog.topology();
-    Layout layout = topology.layout(attempt.dictionary());
+    this.layout = topology.layout(attempt.dictionary());
     Head head = office.catalog.head(attempt.dictionary());
     this.nodes = layout.nodes();
     this.request =
@@ -50,24 +53,23 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
             layout.epoch(),
             head);
     this.poll = new Poll<>(office, news);
-    this.quorums = new Quorums(layout);
-    this.contents = new Acknowledgement[layout.spec().shards()];
+    this.answered = new Quorums(layout);
+    this.acknowledged = new Acknowledgements(layout);
   }
 
   /** Takes in answers and asks again. Returns whether the load may commit. */
   boolean advance() {
     poll.collect(PATIENCE, this);
-    if (quorums.allReached()) {
+    if (acknowledged.isComplete()) {
       return true;
     }
-    Layout layout = topology.layout(request.dictionary());
     boolean[] needed = new boolean[topology.members().size()];
-    quorums
-        .unreached()
+    acknowledged
+        .undecided()
         .forEach(
             shard -> {
               for (int node : layout.holdersOf(shard)) {
-                needed[node] |= !quorums.hasConfirmed(node, shard);
+                needed[node] |= !answered.hasConfirmed(node, shard);
               }
             });
     poll.ask(topology, Arrays.stream(nodes).filter(node -> needed[node]), request, PAUSE);
@@ -84,14 +86,8 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
     }
     trouble.put(node, "It is still catching up.");
     for (Acknowledgement content : answer.shards()) {
-      if (contents[content.shard()] == null) {
-        contents[content.shard()] = content;
-      }
-      if (content.equals(contents[content.shard()])) {
-        quorums.confirm(node, content.shard());
-      } else {
-        LOG.log(Level.ERROR, "Replicas of shard {0} disagree on a segment.", content.shard());
-      }
+      answered.confirm(node, content.shard());
+      acknowledged.count(node, content);
     }
   }
 
@@ -101,8 +97,7 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   }
 
   Command.Commit commit() {
-    List<Acknowledgement> added =
-        Arrays.stream(contents).map(Objects::requireNonNull).filter(c -> c.count() > 0).toList();
+    List<Acknowledgement> added = acknowledged.contents().filter(c -> c.count() > 0).toList();
     return new Command.Commit(
         request.staging().attempt(),
         request.parent(),
@@ -115,11 +110,36 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   }
 
   String waitingFor() {
-    return quorums.explain(topology, trouble);
+    return acknowledged
+        .undecided()
+        .filter(shard -> acknowledged.doubted(shard).length > 0)
+        .mapToObj(shard -> describeDispute(shard) + " Start its other nodes, if any are down.")
+        .findFirst()
+        .orElseGet(() -> answered.explain(topology, trouble));
+  }
+
+  private String describeDispute(int shard) {
+    return "Replicas of shard %d disagree on a load's new strings. Their files are being checked on %s."
+        .formatted(
+            shard,
+            Arrays.stream(acknowledged.doubted(shard))
+                .mapToObj(node -> topology.member(node).toString())
+                .collect(Collectors.joining(" and ")));
+  }
+
+  /**
+   * Should this not arrive, the next round sends it again, or the commit itself shows the error.
+   */
+  private void voiceDoubt(int shard) {
+    LOG.log(Level.ERROR, describeDispute(shard));
+    for (int node : acknowledged.doubted(shard)) {
+      office.call(topology, node, new NodeRequest.Doubt(request.dictionary(), shard));
+    }
   }
 
   @Override
   public void close() {
+    acknowledged.disputed().forEach(this::voiceDoubt);
     poll.close();
   }
 }

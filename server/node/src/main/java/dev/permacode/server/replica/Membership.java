@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Who this node is, in which cluster (R10), and how it reaches the catalog and the other nodes. */
@@ -45,7 +46,9 @@ public final class Membership {
   private final Permits refreshing;
   private final CatalogClient.Search<Reply.Joined> firstJoin;
   private final Duration ownSpread;
+  private final CompletableFuture<PermacodeException> refusal = new CompletableFuture<>();
   private volatile long heardAtNanos;
+  private volatile long lastAttemptAtJoin;
   private volatile NodeIdentity identity;
   private volatile Tree tree = Tree.NONE;
   private volatile @Nullable Topology topology;
@@ -77,18 +80,46 @@ public final class Membership {
   /** Every start goes through the leader, so that the node never acts on an old placement. */
   void join() {
     heardAtNanos = scheduler.nanoTime();
-    Reply.Joined joined = hasJoined() ? ask(joinRequest()) : firstJoin.await(CATALOG_TIMEOUT);
+    Reply.Joined joined = askToJoin();
     FormatLevel.requireKnown("The cluster", joined.topology().level());
     // An identity in format 1 is replaced before all else, so that release 0.1.0 refuses the
     // folder.
     int level = Math.max(identity.level(), FormatLevel.OLDEST);
-    NodeIdentity given = new NodeIdentity(joined.topology().cluster(), joined.node(), level);
+    // Whatever the answer: under another id the node would delete every replica that it has.
+    int id = identity.node() >= 0 ? identity.node() : joined.node();
+    NodeIdentity given = new NodeIdentity(joined.topology().cluster(), id, level);
     if (!given.equals(identity)) {
       file.write(given);
       identity = given;
       catalog.pin(given.cluster());
     }
+    lastAttemptAtJoin = joined.lastAttempt();
     learn(joined.topology());
+  }
+
+  private Reply.Joined askToJoin() {
+    try {
+      return hasJoined() ? ask(joinRequest()) : firstJoin.await(CATALOG_TIMEOUT);
+    } catch (PermacodeException e) {
+      if (e.kind() == Kind.EXISTS) {
+        refusal.complete(e);
+      }
+      throw e;
+    }
+  }
+
+  /** Completes if the leader finds another node running with this folder's identity. */
+  public CompletableFuture<PermacodeException> refusal() {
+    return refusal;
+  }
+
+  public Reply.Identified identify() {
+    return new Reply.Identified(identity.cluster(), joinRequest());
+  }
+
+  /** No file that the node found at its start is from a later attempt. */
+  long lastAttemptAtJoin() {
+    return lastAttemptAtJoin;
   }
 
   private CatalogRequest.Join joinRequest() {
@@ -106,7 +137,7 @@ public final class Membership {
     heardAtNanos = scheduler.nanoTime();
   }
 
-  /** A late join by an earlier process at this address, or with this folder, displaces a node. */
+  /** While a node is cut off, a copy of its folder can take its place. */
   boolean mayBeDisplaced() {
     Duration wait = JOIN_AGAIN_AFTER.plus(ownSpread.multipliedBy(topology().members().size()));
     return scheduler.since(heardAtNanos).compareTo(wait) > 0;

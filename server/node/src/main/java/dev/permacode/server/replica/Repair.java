@@ -7,12 +7,14 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.Chain;
 import dev.permacode.storage.PackCheck;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.PackWriter;
 import dev.permacode.storage.RepairWriter;
 import dev.permacode.storage.Salvage;
 import dev.permacode.storage.ShardHolding;
+import dev.permacode.storage.SlabCheck;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +48,9 @@ final class Repair {
 
   /** Repairs until nothing more can be had. Throws, saying why, if a shard is still behind. */
   static void run(Shards shards) {
+    shards.holdings.shards().stream()
+        .filter(ShardHolding::isDoubted)
+        .forEach(shard -> settleDoubt(shards, shard));
     Repair repair;
     do {
       shards.retryBehind();
@@ -55,6 +60,17 @@ final class Repair {
       PackCheck.reconsider(shards.holdings);
       throw PermacodeException.unavailable(repair.trouble);
     }
+  }
+
+  /** The fault was in the shard's files, which are then marked for repair, or else in memory. */
+  private static void settleDoubt(Shards shards, ShardHolding shard) {
+    try {
+      Chain chain = shard.chain();
+      SlabCheck.verify(shards.spec, chain, chain.through().size());
+    } catch (PermacodeException e) {
+      e.rethrowUnless(Kind.DAMAGED);
+    }
+    shard.forgetRebases();
   }
 
   private boolean pass() {

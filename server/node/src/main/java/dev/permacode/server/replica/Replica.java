@@ -67,6 +67,10 @@ final class Replica implements AutoCloseable {
       case NodeRequest.Stage stage -> load(stage.attempt()).stage(stage);
       case NodeRequest.Copy copy -> load(copy.staging().attempt()).copy(copy);
       case NodeRequest.Rebase rebase -> rebase(rebase, layout);
+      case NodeRequest.Doubt doubt -> {
+        shards.holdings.shard(doubt.shard()).doubt();
+        yield new Reply.Done();
+      }
       case NodeRequest.Salvage salvage -> salvage(salvage, layout);
       case NodeRequest.Prove prove -> prove(prove);
       case NodeRequest.Verify verify -> verify(verify);
@@ -305,8 +309,9 @@ final class Replica implements AutoCloseable {
 
   /** A shard that is behind only because its copy of a committed load is unfinished needs none. */
   boolean needsRepair() {
-    return hasShardBehind()
-        && loads.values().stream().noneMatch(l -> l.isClosed() && l.isStaging());
+    return shards.holdings.shards().stream().anyMatch(ShardHolding::isDoubted)
+        || (hasShardBehind()
+            && loads.values().stream().noneMatch(l -> l.isClosed() && l.isStaging()));
   }
 
   int[] shardsBehind() {

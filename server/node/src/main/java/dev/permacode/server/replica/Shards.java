@@ -177,7 +177,7 @@ final class Shards {
       checkedSizes.keySet().removeAll(committed);
       behind.forEach(shard -> shard.forgetStaged(checkedSizes.keySet()));
     }
-    holdings.sweep(progress);
+    holdings.sweep(progress, machine.membership().lastAttemptAtJoin());
   }
 
   /** Looks again at the shards that are behind, since the disk has gained something. */

@@ -81,6 +81,19 @@ class PlacementTest {
     return office.catalog.topology().layout(DICTIONARY);
   }
 
+  @Test
+  void aNodeThatIsDrainedWhileItCopiesIsGivenNothing() {
+    addNodes(3);
+    create(16, 1);
+    addNodes(1);
+    step();
+    assertThat(layout().moves()).anyMatch(move -> move.to() == 3);
+
+    office.propose(new Command.Drain(3));
+    settle();
+    assertThat(copies).isZero();
+  }
+
   private void step() {
     Layout before = layout();
     long revision = office.catalog.topology().revision();

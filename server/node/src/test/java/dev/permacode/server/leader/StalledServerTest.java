@@ -2,26 +2,14 @@ package dev.permacode.server.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.permacode.core.env.Address;
-import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Signal;
-import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
-import dev.permacode.core.protocol.DictionarySpec;
-import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Strikes;
-import dev.permacode.core.protocol.Tree;
-import dev.permacode.core.wire.Codec;
 import dev.permacode.records.Attempt;
-import dev.permacode.records.Command;
 import dev.permacode.server.ManualClock;
-import dev.permacode.server.SoloConsensus;
-import dev.permacode.server.catalog.Catalog;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,24 +39,8 @@ class StalledServerTest {
 
   /** Starts staging on three nodes that give these answers. */
   private StageRound begin(int replicas, IntFunction<Reply> answers) {
-    Catalog catalog = new Catalog(() -> new Spool(clock, new LocalDisk(folder), new AtomicLong()));
-    Office office =
-        new Office(
-            clock,
-            (_, request) ->
-                CompletableFuture.completedFuture(
-                    Codec.encode(Reply.class, answers.apply(Envelope.decode(request).node()))),
-            catalog,
-            new SoloConsensus(new Address("node", 1), catalog),
-            1,
-            Tree.FAN_OUT);
-    for (int port = 1; port <= 3; port++) {
-      office.propose(new Command.Admit(-1, new Address("node", port), ""));
-    }
-    DictionarySpec spec = new DictionarySpec(1, "users", 1, 300, replicas, 64, 1);
-    Layout layout = Placer.initial(spec, catalog.topology().members());
-    office.propose(new Command.Create(layout));
-
+    Office office = FakeNodes.office(clock, folder, (_, request) -> answers.apply(request.node()));
+    Layout layout = FakeNodes.createOnThree(office, 300, replicas);
     CatalogRequest.Writer writer = new CatalogRequest.Writer(1, "id", 1, 0, 7);
     long routing = Strikes.NONE.routing(layout);
     roster.hear(

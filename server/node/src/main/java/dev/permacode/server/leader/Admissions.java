@@ -1,0 +1,152 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Permits;
+import dev.permacode.core.protocol.CatalogRequest.Join;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Member;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Command;
+import dev.permacode.server.catalog.Catalog;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Lets nodes in (R10). A folder that has an id keeps it at any address. One that has none gets that
+ * of the member at its address, or else a new one.
+ *
+ * <p>A Join can arrive minutes late, from a process that is gone. So before one changes anything,
+ * the leader asks the addresses that it concerns who is there now.
+ */
+final class Admissions {
+  private static final int MAX_RACK_LENGTH = 128;
+  private static final int MAX_HOST_LENGTH = 255;
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private final Office office;
+  private final Catalog catalog;
+  private final Pulses pulses;
+  private final Permits founding;
+
+  Admissions(Office office, Pulses pulses) {
+    this.office = office;
+    this.catalog = office.catalog;
+    this.pulses = pulses;
+    this.founding = new Permits(office.scheduler, 1);
+  }
+
+  Reply.Joined admit(Join join) {
+    checkLengths(join);
+    founding.run(this::foundIfNew);
+    // The node will delete what is not placed on it, so it must get the newest placement.
+    office.barrier();
+    Topology before = catalog.topology();
+    Optional<Member> former = formerSelf(join, before);
+    if (former.filter(member -> isUnchanged(member, join)).isEmpty()) {
+      former
+          .filter(member -> !member.address().equals(join.address()))
+          .ifPresent(this::refuseIfRunning);
+      requireStillAsking(join);
+      // A folder that has only lost its id is no new machine, so a drain of it goes on.
+      int node = join.node() == Envelope.ANY_NODE ? join.node() : former.orElseThrow().id();
+      office.propose(new Command.Admit(node, join.address(), join.rack()));
+    }
+    Topology after = catalog.topology();
+    Member admitted =
+        after
+            .memberAt(join.address())
+            .filter(
+                now ->
+                    former
+                        .map(it -> now.id() == it.id())
+                        .orElse(now.id() >= before.members().size()))
+            .orElseThrow(() -> PermacodeException.unavailable("Another node took this address."));
+    return new Reply.Joined(admitted.id(), after, catalog.lastAttempt());
+  }
+
+  private static void checkLengths(Join join) {
+    if (join.rack().length() > MAX_RACK_LENGTH) {
+      throw PermacodeException.invalid(
+          "A rack's name has at most " + MAX_RACK_LENGTH + " characters.");
+    }
+    if (join.address().host().length() > MAX_HOST_LENGTH) {
+      throw PermacodeException.invalid(
+          "A host's name has at most " + MAX_HOST_LENGTH + " characters.");
+    }
+  }
+
+  /**
+   * Only a node that has never known another cluster gets this far with a catalog that has none.
+   */
+  private void foundIfNew() {
+    if (catalog.topology().cluster() == Envelope.ANY_CLUSTER) {
+      office.propose(new Command.Found(office.scheduler.randomLong() | 1, FormatLevel.newest()));
+    }
+  }
+
+  /** The member that the node is, or nothing if it is to be a new one. */
+  private static Optional<Member> formerSelf(Join join, Topology topology) {
+    if (join.node() >= topology.members().size()) {
+      throw PermacodeException.unavailable("The catalog has never heard of this node's folder.");
+    } else if (join.node() >= 0) {
+      return Optional.of(topology.member(join.node()));
+    }
+    Optional<Member> occupant = topology.memberAt(join.address());
+    if (occupant.isEmpty() && join.node() != Envelope.ANY_NODE) {
+      throw PermacodeException.invalid(
+          "This node's folder has strings but no identity, and no member has the address "
+              + join.address()
+              + ". Start it at its former address, or empty the folder to make it a new node.");
+    }
+    return occupant;
+  }
+
+  private static boolean isUnchanged(Member member, Join join) {
+    boolean endsADrain = member.draining() && join.node() == Envelope.ANY_NODE;
+    return member.address().equals(join.address())
+        && member.rack().equals(join.rack())
+        && !endsADrain;
+  }
+
+  /** A folder that has moved and a copy of one look alike, but for what is at the old address. */
+  private void refuseIfRunning(Member member) {
+    Reply.Identified there;
+    try {
+      there = office.identify(member.address()).await(PATIENCE);
+    } catch (PermacodeException noAnswer) {
+      if (pulses.isKnownDown(member.id())) {
+        return;
+      }
+      throw PermacodeException.unavailable(
+          "This folder was last at " + member.address() + ", and that node may still be running.");
+    }
+    // An address can be spelled in several ways, so the asker itself may have answered.
+    if (there.cluster() == catalog.topology().cluster()
+        && there.join().node() == member.id()
+        && there.join().address().equals(member.address())) {
+      throw new PermacodeException(
+          Kind.EXISTS,
+          ("The node at %s is running with this folder's identity: one folder is a copy of the other,"
+                  + " or was started empty in its place. To use this folder, stop that node first. To add"
+                  + " a node, give it an empty folder.")
+              .formatted(member.address()));
+    }
+  }
+
+  private void requireStillAsking(Join join) {
+    Join current;
+    try {
+      current = office.identify(join.address()).await(PATIENCE).join();
+    } catch (PermacodeException noAnswer) {
+      throw PermacodeException.unavailable(
+          "The leader can't reach this node at " + join.address() + ". " + noAnswer.getMessage());
+    }
+    if (!current.equals(join)) {
+      throw PermacodeException.unavailable(
+          "The leader finds another node at " + join.address() + ".");
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package dev.permacode.server.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.CatalogRequest.Join;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Member;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Topology;
+import dev.permacode.records.Command;
+import dev.permacode.server.ManualClock;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Joins that come late, from copies, and from folders that have moved. */
+class AdmissionsTest {
+  private static final int EMPTY = Envelope.ANY_NODE;
+
+  private final Map<Address, Join> running = new HashMap<>();
+  private Office office;
+  private Pulses pulses;
+  private Admissions admissions;
+
+  @BeforeEach
+  void admitTwo(@TempDir Path folder) {
+    office = FakeNodes.office(new ManualClock(), folder, (to, _) -> identify(to));
+    pulses = new Pulses(office);
+    admissions = new Admissions(office, pulses);
+    for (int node = 0; node < 2; node++) {
+      assertThat(start(EMPTY, node)).isEqualTo(node);
+      pulses.answered(node, new Reply.Health(0, 0, List.of(), List.of(), "", true, 0));
+    }
+  }
+
+  private Reply identify(Address address) {
+    Join join = running.get(address);
+    if (join == null) {
+      throw PermacodeException.unavailable("Nothing listens there.");
+    }
+    return new Reply.Identified(office.catalog.topology().cluster(), join);
+  }
+
+  private static Join join(int id, int place) {
+    return new Join(id, FakeNodes.address(place), "");
+  }
+
+  /** Starts a folder at an address, and returns the id that it is given. */
+  private int start(int id, int place) {
+    running.put(FakeNodes.address(place), join(id, place));
+    int given = admissions.admit(join(id, place)).node();
+    running.put(FakeNodes.address(place), join(given, place));
+    return given;
+  }
+
+  private void stop(int place) {
+    pulses.failed(Objects.requireNonNull(running.remove(FakeNodes.address(place))).node(), "");
+  }
+
+  private void assertChangesNothing(Join join, Kind kind, String message) {
+    Topology before = office.catalog.topology();
+    assertThatThrownBy(() -> admissions.admit(join))
+        .isInstanceOfSatisfying(PermacodeException.class, e -> assertThat(e.kind()).isEqualTo(kind))
+        .hasMessageContaining(message);
+    assertThat(office.catalog.topology()).isSameAs(before);
+  }
+
+  @Test
+  void aLateJoinFromAnEarlierFolderAtTheAddressChangesNothing() {
+    stop(0);
+    stop(1);
+    assertThat(start(1, 7)).isEqualTo(1);
+    assertChangesNothing(join(0, 7), Kind.UNAVAILABLE, "another node at node:8");
+    assertChangesNothing(join(0, 8), Kind.UNAVAILABLE, "can't reach this node at node:9");
+  }
+
+  @Test
+  void aLateFirstJoinEndsNoDrain() {
+    office.propose(new Command.Drain(1));
+    assertChangesNothing(join(EMPTY, 1), Kind.UNAVAILABLE, "another node");
+    stop(1);
+    assertChangesNothing(join(EMPTY, 1), Kind.UNAVAILABLE, "can't reach");
+  }
+
+  @Test
+  void onlyAnEmptyFolderEndsADrain() {
+    office.propose(new Command.Drain(1));
+    assertThat(start(Join.FORGOTTEN_NODE, 1)).isEqualTo(1);
+    assertThat(office.catalog.topology().member(1).draining()).isTrue();
+    assertThat(start(EMPTY, 1)).isEqualTo(1);
+    assertThat(office.catalog.topology().member(1).draining()).isFalse();
+  }
+
+  @Test
+  void aCopyIsRefusedByTheNameOfTheOriginalUntilThatStops() {
+    running.put(FakeNodes.address(7), join(1, 7));
+    assertChangesNothing(join(1, 7), Kind.EXISTS, "The node at node:2 is running");
+    stop(1);
+    assertThat(start(1, 7)).isEqualTo(1);
+  }
+
+  @Test
+  void oneMissedAnswerDoesNotCostANodeItsPlace() {
+    running.remove(FakeNodes.address(1));
+    running.put(FakeNodes.address(7), join(1, 7));
+    assertChangesNothing(join(1, 7), Kind.UNAVAILABLE, "may still be running");
+  }
+
+  @Test
+  void aNodeUnderAnotherSpellingOfItsAddressIsNoCopyOfItself() {
+    running.put(FakeNodes.address(1), join(1, 7));
+    assertThat(start(1, 7)).isEqualTo(1);
+  }
+
+  @Test
+  void twoFoldersCanSwapAddresses() {
+    running.put(FakeNodes.address(0), join(1, 0));
+    assertThat(start(0, 1)).isEqualTo(0);
+    stop(0);
+    assertThat(start(1, 0)).isEqualTo(1);
+    assertThat(office.catalog.topology().members())
+        .extracting(Member::address)
+        .containsExactly(FakeNodes.address(1), FakeNodes.address(0));
+  }
+}

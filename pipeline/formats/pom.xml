@@ -31,6 +31,11 @@
       <artifactId>zstd-jni</artifactId>
       <version>1.5.7-24</version>
     </dependency>
+    <dependency>
+      <groupId>org.tukaani</groupId>
+      <artifactId>xz</artifactId>
+      <version>1.12</version>
+    </dependency>
 
     <!-- Parquet: its metadata classes and codecs, and the schema that Arrow stores in it. -->
     <dependency>
@@ -47,6 +52,11 @@
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
       <version>1.17.1</version>
+    </dependency>
+    <dependency>
+      <groupId>org.brotli</groupId>
+      <artifactId>dec</artifactId>
+      <version>0.1.2</version>
     </dependency>
     <dependency>
       <groupId>org.apache.arrow</groupId>

@@ -5,6 +5,7 @@ import static dev.permacode.cli.support.Words.counted;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
+import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.counts.Grouping;
 import dev.permacode.pipeline.files.Column;
@@ -43,6 +44,10 @@ final class BitmapCommand extends CountingCommand {
   @Option(names = "--input-format", paramLabel = "ENDING", description = FileCommand.FORMAT_HELP)
   @Nullable String inputFormat;
 
+  @Option(names = "--exact", description = FramingOptions.EXACT_HELP)
+  boolean exact;
+
+  @Mixin final FramingOptions framing = new FramingOptions();
   @Mixin final OutputOptions output = new OutputOptions();
 
   record Report(long rows, long nulls, int groups) {}
@@ -53,16 +58,17 @@ final class BitmapCommand extends CountingCommand {
     output.require();
     UsageException.check(
         by == null || !output.isStandardOutput(), "With --by, --out must be a folder.");
+    ReadOptions options = framing.toReadCodes(exact);
     Report report;
     try (Inputs inputs = Inputs.find(paths, "stdin", inputFormat, memory.spillFolder());
         Grouping grouping = new Grouping(memory.spillFolder());
         Progress progress = new Progress()) {
       Provenance provenance = checkedProvenance(inputs);
       output.checkOutside(inputs);
-      List<Column> codes = Column.open(inputs.files(), column);
+      List<Column> codes = Column.open(inputs.files(), column, options);
       Origin origin = provenance.originOfColumns(codes);
       progress.show("Reading", () -> Column.bytesRead(codes), Column.totalBytes(codes));
-      grouping.read(codes, by == null ? null : openGroups(inputs, by));
+      grouping.read(codes, by == null ? null : openGroups(inputs, by, options));
       progress.show("Writing");
       List<String> names = grouping.fileNames(format);
       Job job = Job.bitmap(origin, FileCommand.request(paths, column, by, format));
@@ -80,15 +86,15 @@ final class BitmapCommand extends CountingCommand {
     return Exit.DONE;
   }
 
-  private static List<Column> openGroups(Inputs inputs, String name)
+  private static List<Column> openGroups(Inputs inputs, String name, ReadOptions options)
       throws IOException, InterruptedException {
     for (var file : inputs.files()) {
-      if (!Formats.hasColumns(file.name())) {
+      if (!Formats.hasColumns(file.name()) && options.framing().delimiter() == null) {
         throw file.source().invalid("it has one value a line, and so no column for --by.");
       }
     }
     try {
-      return Column.open(inputs.files(), name);
+      return Column.open(inputs.files(), name, options);
     } catch (PermacodeException e) {
       throw new PermacodeException(e.kind(), e.getMessage().replace("--column", "--by"), e);
     }

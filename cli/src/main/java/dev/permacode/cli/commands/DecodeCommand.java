@@ -44,6 +44,9 @@ final class DecodeCommand extends FileCommand {
       description = "Take a folder in which some of a load's files are missing.")
   boolean allowIncomplete;
 
+  @Option(names = "--exact", description = FramingOptions.EXACT_HELP)
+  boolean exact;
+
   enum Target {
     TXT,
     CSV,
@@ -85,7 +88,7 @@ final class DecodeCommand extends FileCommand {
       } else {
         UsageException.check(target == null, "--to is for bitmaps. Other files keep their format.");
         output.checkApartFrom(inputs);
-        List<Column> columns = Column.open(inputs.files(), column);
+        List<Column> columns = Column.open(inputs.files(), column, framing.toReadCodes(exact));
         provenance.originOfColumns(columns).checkIs(dictionary);
         List<CodeColumn> kept = valuesOnly ? List.of() : provenance.codeColumnsOf(columns);
         decodeColumns(columns, kept, snapshot, job, progress);

@@ -58,7 +58,8 @@ final class EncodeCommand extends FileCommand {
     Encoding encoding;
     try (Inputs inputs = findInputs("stdin")) {
       output.checkApartFrom(inputs);
-      List<Column> columns = Column.open(inputs.files(), column);
+      List<Column> columns =
+          Column.open(inputs.files(), column, framing.toRead(reading::kind, doubts));
       Dictionary dictionary = found.get();
       snapshot = version.of(dictionary);
       // Only misses depend on the version. Without them, a run after later loads is a rerun.

@@ -44,12 +44,14 @@ abstract class FileCommand extends DictionaryCommand {
   @Option(names = "--format", paramLabel = "ENDING", description = FORMAT_HELP)
   @Nullable String format;
 
+  @Mixin final FramingOptions framing = new FramingOptions();
   @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final OutputOptions output = new OutputOptions();
 
   @Override
   void checkUsage() {
     checkPaths(paths, column, "--format", format);
+    var _ = framing.framing();
   }
 
   /** The {@code format} was given with {@code option}. */
@@ -68,7 +70,7 @@ abstract class FileCommand extends DictionaryCommand {
       UsageException.check(
           format.matches("[\\w.]+") && Formats.knows("." + format),
           option
-              + " must be parquet, csv, tsv, jsonl or txt; the last four may end in .gz or .zst.");
+              + " must be parquet, csv, tsv, jsonl or txt; the last four may be compressed, as in csv.gz.");
     }
   }
 
@@ -104,9 +106,9 @@ abstract class FileCommand extends DictionaryCommand {
       throws IOException {
     List<CodeColumn> added = new ArrayList<>();
     for (Column opened : columns) {
-      String name = opened.input().columnName();
+      String name = opened.input().newColumnName(NewColumn.CODE, layout);
       if (name != null) {
-        added.add(CodeColumn.added(opened.fileName(), NewColumn.CODE.nameFor(name), dictionary));
+        added.add(CodeColumn.added(opened.fileName(), name, dictionary));
       }
     }
     boolean keepsColumns = layout == Layout.WHOLE_TABLE && !added.isEmpty();

@@ -113,7 +113,12 @@ final class LoadCommand extends FileCommand {
       output.checkApartFrom(inputs);
       List<Column> columns =
           pending.takingInput(
-              () -> Column.open(split ? inputs.share(part) : inputs.files(), column));
+              () ->
+                  Column.open(
+                      split ? inputs.share(part) : inputs.files(),
+                      inputs.files(),
+                      column,
+                      framing.toRead(reading::kind, doubts)));
       Dictionary dictionary = found.get();
       Job job = Job.load(dictionary, id, part);
       try (Output out =

@@ -36,8 +36,12 @@ public final class Formats {
   }
 
   /** Opens the named column, or with null the only one. A text file has no column names. */
+  public static Input open(Source source, @Nullable String column, ReadOptions options) {
+    return of(source.name()).open(source, column, options);
+  }
+
   public static Input open(Source source, @Nullable String column) {
-    return of(source.name()).open(source, column);
+    return open(source, column, ReadOptions.DEFAULT);
   }
 
   public static boolean hasColumns(String fileName) {
@@ -57,7 +61,7 @@ public final class Formats {
           "The format of "
               + fileName
               + " is unknown. Its name must end in .parquet, .csv, .tsv, .jsonl or .txt;"
-              + " the last four may be followed by .gz or .zst.");
+              + " the last four may be followed by .gz, .zst, .bz2, .xz, .deflate, .lz4 or .snappy.");
     }
     return format;
   }

@@ -1,5 +1,6 @@
 package dev.permacode.formats;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.io.IOException;
@@ -26,6 +27,17 @@ public interface Input {
   /** Whether the format has no null of its own, so that a writer may put "" for one. */
   default boolean emptyMayBeNull() {
     return false;
+  }
+
+  /** What --column calls an output's new column: with no header its position. Null as above. */
+  @Nullable String newColumnName(NewColumn column, Layout layout);
+
+  /**
+   * The error for a JSON file none of whose objects has the field, or else null. Some writers leave
+   * nulls out, so it is to be thrown unless another of the table's files has the field.
+   */
+  default @Nullable PermacodeException absence() {
+    return null;
   }
 
   /** How many sections there are, numbered from 0 in row order. There may be none. */

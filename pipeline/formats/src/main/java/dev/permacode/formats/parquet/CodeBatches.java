@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 /** A section's rows as codes. */
 final class CodeBatches implements Batches<Codes> {
   private final ColumnReader reader;
-  private final ValueType type;
+  private final ValueText text;
   private final long[] codes = new long[ROWS];
-  private final Strings text = new Strings();
+  private final Strings value = new Strings();
   private int count;
 
-  CodeBatches(ColumnReader reader, ValueType type) {
+  CodeBatches(ColumnReader reader, ValueText text) {
     this.reader = reader;
-    this.type = type;
+    this.text = text;
   }
 
   @Override
@@ -38,7 +38,8 @@ final class CodeBatches implements Batches<Codes> {
 
   private void add(@Nullable Values values, int rows) {
     int end = count + rows;
-    if (values != null && (type == ValueType.SIGNED || type == ValueType.UNSIGNED_64)) {
+    if (values != null
+        && (text.type() == ValueType.SIGNED || text.type() == ValueType.UNSIGNED_64)) {
       values.readNumbers(codes, count, end);
       count = firstBad(count, end);
       if (count < end) {
@@ -60,9 +61,9 @@ final class CodeBatches implements Batches<Codes> {
 
   private long parseNext(Values values) {
     values.advance();
-    text.clear();
-    ValueText.add(type, values, text);
-    long code = Decimals.parseCode(text.bytes(), 0, text.length(0));
+    value.clear();
+    text.add(values, value);
+    long code = Decimals.parseCode(value.bytes(), 0, value.length(0));
     if (code < 1) {
       throw notACode();
     }

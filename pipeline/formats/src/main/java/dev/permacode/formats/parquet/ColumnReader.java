@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Source;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
@@ -25,6 +26,7 @@ final class ColumnReader implements AutoCloseable {
   private final Buffer dictionaryBuffer = new Buffer();
 
   private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
+  private Set<Encoding> allowedEncodings = Set.of();
   private Values.@Nullable Dictionary dictionary;
   private long rowsAfterPage;
 
@@ -69,6 +71,11 @@ final class ColumnReader implements AutoCloseable {
     }
     // Not sooner, because a page of nulls may lack even its encoding's header.
     if (values == null) {
+      // No checksum covers a page's header, and another encoding can give other values.
+      if (!allowedEncodings.contains(encoding)) {
+        throw BadData.damaged(
+            "a page is encoded as " + encoding + ", which its footer doesn't list");
+      }
       values = Values.of(column, encoding, Objects.requireNonNull(encodedValues), dictionary);
     }
     return values;
@@ -103,6 +110,7 @@ final class ColumnReader implements AutoCloseable {
         Section.Chunk chunk = chunks.next();
         file.select(chunk.start(), chunk.length());
         codec = chunk.codec();
+        allowedEncodings = chunk.encodings();
         rowsAfterPage = chunk.rows();
         dictionary = null;
       } else {

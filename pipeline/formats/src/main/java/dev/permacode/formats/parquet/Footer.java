@@ -28,8 +28,10 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns) {
 
   static Footer read(Source source) {
     try (RangeReader file = new RangeReader(source)) {
-      selectMetadata(file, source.sizeBytes());
-      return check(Thrift.read(new FileMetaData(), file, "its footer"));
+      long start = selectMetadata(file, source.sizeBytes());
+      Footer footer = check(Thrift.read(new FileMetaData(), file, "its footer"));
+      Joins.check(footer.metadata, file, start);
+      return footer;
     } catch (BadData e) {
       source.checkUnchanged();
       throw source.invalid(e.problem());
@@ -47,7 +49,8 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns) {
         : chunk.data_page_offset;
   }
 
-  private static void selectMetadata(RangeReader file, long fileBytes) {
+  /** Gives where it starts. */
+  private static long selectMetadata(RangeReader file, long fileBytes) {
     file.select(0, Math.min(fileBytes, MAGIC.length()));
     String head = text(file.take((int) file.remaining()));
     if (head.equals(ENCRYPTED_MAGIC)) {
@@ -68,6 +71,7 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns) {
               + " Copy or write the file again.");
     }
     file.select(metadataEnd - length, length);
+    return metadataEnd - length;
   }
 
   private static String text(Slice slice) {
@@ -105,6 +109,10 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns) {
       throw BadData.damaged("its schema is not a tree");
     }
     metadata.row_groups.removeIf(group -> group.num_rows == 0);
+    if (metadata.num_rows == 0) {
+      // An early Rust writer left it so. The chunks and their pages must still agree.
+      metadata.num_rows = metadata.row_groups.stream().mapToLong(group -> group.num_rows).sum();
+    }
     long rowsLeft = metadata.num_rows;
     for (RowGroup group : metadata.row_groups) {
       if (group.num_rows < 0 || group.num_rows > rowsLeft || group.columns.size() != leaves) {

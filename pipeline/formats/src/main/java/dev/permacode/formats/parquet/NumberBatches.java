@@ -8,20 +8,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A section's rows as their values' numbers. An entry of a dictionary page is numbered once. */
 final class NumberBatches implements Batches<int[]> {
-  private static final int UNKNOWN = -1;
+  private static final int UNKNOWN = Numbering.NULL - 1;
 
   private final ColumnReader reader;
-  private final ValueType type;
+  private final ValueText text;
   private final Numbering numbering;
   private final int[] numbers = new int[ROWS];
-  private final Strings text = new Strings();
+  private final Strings value = new Strings();
   private int count;
   private Values.@Nullable Dictionary dictionary;
   private int[] numbersOfEntries = {};
 
-  NumberBatches(ColumnReader reader, ValueType type, Numbering numbering) {
+  NumberBatches(ColumnReader reader, ValueText text, Numbering numbering) {
     this.reader = reader;
-    this.type = type;
+    this.text = text;
     this.numbering = numbering;
   }
 
@@ -84,9 +84,9 @@ final class NumberBatches implements Batches<int[]> {
   }
 
   private int numberOf(Values values) {
-    text.clear();
-    ValueText.add(type, values, text);
-    return numbering.numberOf(text, 0);
+    value.clear();
+    text.add(values, value);
+    return value.isNull(0) ? Numbering.NULL : numbering.numberOf(value, 0);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.permacode.formats.Format;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.NewColumn;
+import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -23,8 +24,8 @@ public final class ParquetFormat implements Format {
   private static final int EXPORT_GROUP_ROWS = 1 << 19;
 
   @Override
-  public Input open(Source source, @Nullable String column) {
-    return new ParquetInput(source, column);
+  public Input open(Source source, @Nullable String column, ReadOptions options) {
+    return new ParquetInput(source, column, options);
   }
 
   @Override

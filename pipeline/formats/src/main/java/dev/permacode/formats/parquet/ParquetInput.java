@@ -9,6 +9,7 @@ import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Numbering;
+import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.SpareCores;
 import java.io.IOException;
@@ -30,19 +31,19 @@ import org.jspecify.annotations.Nullable;
 final class ParquetInput implements Input {
   private final Source source;
   private final SchemaElement column;
-  private final ValueType type;
+  private final ValueText text;
   private final List<Section> sections;
   private final long rows;
   private final AtomicLong rowsRead = new AtomicLong();
 
-  ParquetInput(Source source, @Nullable String name) {
+  ParquetInput(Source source, @Nullable String name, ReadOptions options) {
     this.source = source;
     Footer footer = Footer.read(source);
     Footer.Column chosen = footer.columns().get(Columns.choose(source, footer.names(), name));
     column = chosen.element();
     rows = footer.metadata().num_rows;
     try {
-      type = ValueType.of(column);
+      text = ValueText.of(source, column, options);
       sections = Section.of(footer, chosen);
     } catch (BadData e) {
       throw source.invalid(e.problem());
@@ -52,6 +53,11 @@ final class ParquetInput implements Input {
   @Override
   public String columnName() {
     return column.name;
+  }
+
+  @Override
+  public String newColumnName(NewColumn kind, Layout layout) {
+    return kind.nameFor(column.name);
   }
 
   @Override
@@ -72,17 +78,17 @@ final class ParquetInput implements Input {
 
   @Override
   public Batches<Strings> readValues(int section) {
-    return new ValueBatches(reader(section), type);
+    return new ValueBatches(reader(section), text);
   }
 
   @Override
   public Batches<Codes> readCodes(int section) {
-    return new CodeBatches(reader(section), type);
+    return new CodeBatches(reader(section), text);
   }
 
   @Override
   public Batches<int[]> readNumbers(int section, Numbering numbering) {
-    return new NumberBatches(reader(section), type, numbering);
+    return new NumberBatches(reader(section), text, numbering);
   }
 
   private ColumnReader reader(int section) {

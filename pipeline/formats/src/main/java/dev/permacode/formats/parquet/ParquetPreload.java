@@ -62,10 +62,10 @@ public final class ParquetPreload {
     Strings batch = new Strings(2 * ROWS, 2 * bytes.length);
     for (int round = 0; round < ROUNDS; round++) {
       batch.clear();
-      Values.of(column, Encoding.PLAIN, page.fork(), null).addTo(batch, ValueType.BYTES, ROWS);
+      Values.of(column, Encoding.PLAIN, page.fork(), null).addTo(batch, ValueText.BYTES, ROWS);
       Values.Dictionary dictionary = Values.Dictionary.read(column, page.fork(), ROWS);
       Values.of(column, Encoding.RLE_DICTIONARY, new Slice(positions, 0, 2 + ROWS), dictionary)
-          .addTo(batch, ValueType.BYTES, ROWS);
+          .addTo(batch, ValueText.BYTES, ROWS);
     }
   }
 

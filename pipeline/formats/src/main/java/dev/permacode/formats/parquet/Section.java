@@ -1,10 +1,15 @@
 package dev.permacode.formats.parquet;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
 
 /**
@@ -16,7 +21,9 @@ record Section(long firstRow, List<Section.Chunk> chunks) {
   /** Small row groups are joined until a section has this many rows. */
   private static final int LEAST_ROWS = 200_000;
 
-  record Chunk(long start, long length, CompressionCodec codec, long rows) {}
+  /** {@code encodings} are those that the footer allows the chunk's data pages. */
+  record Chunk(
+      long start, long length, CompressionCodec codec, long rows, Set<Encoding> encodings) {}
 
   static List<Section> of(Footer footer, Footer.Column column) {
     List<Section> sections = new ArrayList<>();
@@ -31,7 +38,11 @@ record Section(long firstRow, List<Section.Chunk> chunks) {
       }
       chunks.add(
           new Chunk(
-              Footer.startOf(chunk), chunk.total_compressed_size, chunk.codec, group.num_rows));
+              Footer.startOf(chunk),
+              chunk.total_compressed_size,
+              chunk.codec,
+              group.num_rows,
+              encodingsOf(chunk)));
       endRow += group.num_rows;
       if (endRow - firstRow >= LEAST_ROWS || endRow == footer.metadata().num_rows) {
         sections.add(new Section(firstRow, List.copyOf(chunks)));
@@ -40,5 +51,25 @@ record Section(long firstRow, List<Section.Chunk> chunks) {
       }
     }
     return sections;
+  }
+
+  /** The statistics say more than the list, which has the dictionary page's encoding too. */
+  private static Set<Encoding> encodingsOf(ColumnMetaData chunk) {
+    Set<Encoding> encodings = EnumSet.noneOf(Encoding.class);
+    if (chunk.isSetEncoding_stats()) {
+      chunk.encoding_stats.stream()
+          .filter(pages -> pages.page_type != PageType.DICTIONARY_PAGE)
+          .forEach(pages -> encodings.add(pages.encoding));
+    }
+    if (encodings.isEmpty()) {
+      // The library gives null for an encoding that is newer than it.
+      chunk.encodings.stream().filter(Objects::nonNull).forEach(encodings::add);
+    }
+    // Writers mix up these two names for one encoding.
+    Set<Encoding> dictionary = EnumSet.of(Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY);
+    if (!Collections.disjoint(encodings, dictionary)) {
+      encodings.addAll(dictionary);
+    }
+    return encodings;
   }
 }

@@ -33,7 +33,7 @@ final class Thrift {
     } catch (TException e) {
       // Only what was read from an input can be incomplete.
       throw new BadData(
-          "its footer has parts that this release can't copy. Write only the new column.");
+          "its footer has parts that this release can't copy. Use --codes-only, or --values-only.");
     }
   }
 

@@ -7,12 +7,12 @@ import org.jspecify.annotations.Nullable;
 /** A section's rows as values. */
 final class ValueBatches implements Batches<Strings> {
   private final ColumnReader reader;
-  private final ValueType type;
+  private final ValueText text;
   private final Strings batch = new Strings(ROWS, 40 * ROWS);
 
-  ValueBatches(ColumnReader reader, ValueType type) {
+  ValueBatches(ColumnReader reader, ValueText text) {
     this.reader = reader;
-    this.type = type;
+    this.text = text;
   }
 
   @Override
@@ -27,7 +27,7 @@ final class ValueBatches implements Batches<Strings> {
         if (values == null) {
           addNulls(rows);
         } else {
-          values.addTo(batch, type, Math.min(rows, Strings.STRIDE));
+          values.addTo(batch, text, Math.min(rows, Strings.STRIDE));
         }
         reader.consumed(batch.count() - before);
       }

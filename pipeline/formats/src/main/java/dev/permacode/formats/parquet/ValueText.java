@@ -1,56 +1,124 @@
 package dev.permacode.formats.parquet;
 
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Doubt;
 import dev.permacode.core.values.Integers;
 import dev.permacode.core.values.Uuids;
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.formats.Columns;
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.Source;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import org.apache.parquet.format.SchemaElement;
 
-/** Turns what a page stores into the value that the dictionary sees. */
-final class ValueText {
+/**
+ * Turns what a page stores into the value that the dictionary sees.
+ *
+ * @param scale a decimal's digits after the point
+ */
+record ValueText(ValueType type, int scale) {
+  static final ValueText BYTES = new ValueText(ValueType.BYTES, 0);
+
   /** A decimal of 76 digits, the most that writers allow, takes 32 bytes. */
   private static final int MOST_DECIMAL_BYTES = 64;
 
-  private ValueText() {}
+  /** Refuses a column that has no one text, unless the options say which is meant. */
+  static ValueText of(Source source, SchemaElement column, ReadOptions options) {
+    ValueType type = ValueType.of(column);
+    boolean decimal = type == ValueType.DECIMAL || type == ValueType.WIDE_DECIMAL;
+    int scale = decimal ? ValueType.scaleOf(column) : 0;
+    String name = "the column " + Columns.show(column.name);
+    boolean floats = type == ValueType.FLOAT || type == ValueType.DOUBLE;
+    if ((floats || scale > 0) && options.kind().get() != ValueKind.INTEGER) {
+      throw new BadData(
+          name
+              + (floats
+                  ? " holds floating-point numbers"
+                  : " holds decimals with a scale of " + scale)
+              + ", which have no one text. If they are whole numbers, use --as integer.");
+    }
+    if (type == ValueType.JSON
+        && !options.framing().unquotesJson()
+        && options.kind().get() == ValueKind.BYTES) {
+      String cause = name + " has the type JSON, so its strings are stored with their quotes.";
+      options.doubts().raise(new Doubt(source.name(), "", cause, "Use --unquote-json."));
+      return BYTES;
+    }
+    return new ValueText(type, scale);
+  }
 
-  static void add(ValueType type, Values value, Strings into) {
+  void add(Values value, Strings into) {
     if (type == ValueType.BYTES) {
-      addBytes(value, into);
+      into.add(value.bytes, value.start, checkedLength(value));
     } else {
-      addText(type, value, into);
+      addText(value, into);
     }
   }
 
-  private static void addBytes(Values value, Strings into) {
+  private static int checkedLength(Values value) {
     if (value.length > Strings.MAX_VALUE_BYTES) {
       throw new BadData(
           "a value has %d bytes, and the most allowed is %d. Shorten or remove it."
               .formatted(value.length, Strings.MAX_VALUE_BYTES));
     }
-    into.add(value.bytes, value.start, value.length);
+    return value.length;
   }
 
-  private static void addText(ValueType type, Values value, Strings into) {
+  private void addText(Values value, Strings into) {
     switch (type) {
       case UUID -> Uuids.add(value.bytes, value.start, into);
-      case WIDE_INTEGER -> addWideInteger(value, into);
+      case JSON -> JsonText.add(value.bytes, value.start, checkedLength(value), into);
+      case DECIMAL -> addWhole(BigInteger.valueOf(value.number), into);
+      case WIDE_DECIMAL -> addWideDecimal(value, into);
+      case FLOAT -> addWhole(Float.intBitsToFloat((int) value.number), Float.PRECISION, into);
+      case DOUBLE -> addWhole(Double.longBitsToDouble(value.number), Double.PRECISION, into);
       case UNSIGNED_32 -> Integers.addUnsigned(value.number & 0xFFFF_FFFFL, into);
       case UNSIGNED_64 -> Integers.addUnsigned(value.number, into);
       default -> Integers.addSigned(value.number, into);
     }
   }
 
-  private static void addWideInteger(Values value, Strings into) {
+  private void addWideDecimal(Values value, Strings into) {
     if (value.length == 0 || value.length > MOST_DECIMAL_BYTES) {
       throw BadData.damaged("a decimal has " + value.length + " bytes");
     }
     long number = value.bytes[value.start];
-    for (int i = 1; i < value.length; i++) {
-      if (number << Byte.SIZE >> Byte.SIZE != number) {
-        into.add(new BigInteger(value.bytes, value.start, value.length).toString());
-        return;
-      }
-      number = number << Byte.SIZE | (value.bytes[value.start + i] & 0xFF);
+    int used = 1;
+    for (; used < value.length && number << Byte.SIZE >> Byte.SIZE == number; used++) {
+      number = number << Byte.SIZE | (value.bytes[value.start + used] & 0xFF);
     }
-    Integers.addSigned(number, into);
+    if (used == value.length && scale == 0) {
+      Integers.addSigned(number, into);
+    } else {
+      addWhole(new BigInteger(value.bytes, value.start, value.length), into);
+    }
+  }
+
+  private void addWhole(BigInteger unscaled, Strings into) {
+    try {
+      into.add(new BigDecimal(unscaled, scale).toBigIntegerExact().toString());
+    } catch (ArithmeticException _) {
+      throw notWhole();
+    }
+  }
+
+  /** NaN is given as its name, so that --null can say whether it is a null. */
+  private static void addWhole(double number, int precisionBits, Strings into) {
+    if (Double.isNaN(number)) {
+      into.add("NaN");
+    } else if (Math.abs(number) >= 1L << precisionBits) {
+      throw new BadData(
+          "the value is too large for its floating-point type, and may have lost its last digits."
+              + " Write the column again from the ids, as integers or strings.");
+    } else if (number != Math.rint(number)) {
+      throw notWhole();
+    } else {
+      Integers.addSigned((long) number, into);
+    }
+  }
+
+  private static BadData notWhole() {
+    return new BadData("the value is not a whole number. Check --column.");
   }
 }

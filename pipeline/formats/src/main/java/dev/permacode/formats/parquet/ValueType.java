@@ -16,8 +16,16 @@ enum ValueType {
   SIGNED,
   UNSIGNED_32,
   UNSIGNED_64,
-  /** A decimal of scale 0, in big-endian two's complement of any length. */
-  WIDE_INTEGER;
+  JSON,
+  FLOAT,
+  DOUBLE,
+  /** A decimal with a scale, stored as an integer. */
+  DECIMAL,
+  /** A decimal of any scale, in big-endian two's complement of any length. */
+  WIDE_DECIMAL;
+
+  /** A decimal has no more digits than this. */
+  private static final int MOST_SCALE = 76;
 
   static ValueType of(SchemaElement column) {
     if (column.num_children > 0
@@ -33,7 +41,8 @@ enum ValueType {
         switch (column.type) {
           case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> BYTES;
           case INT32, INT64 -> SIGNED;
-          case FLOAT, DOUBLE -> throw floatingPoint(column);
+          case FLOAT -> FLOAT;
+          case DOUBLE -> DOUBLE;
           case BOOLEAN -> throw refuseType(column, "boolean");
           case INT96 -> throw refuseType(column, "timestamp");
         };
@@ -46,11 +55,11 @@ enum ValueType {
   private static ValueType annotated(SchemaElement column, ValueType stored, LogicalType type) {
     return switch (type.getSetField()) {
       // UNKNOWN is the type of a column that has only nulls.
-      case STRING, ENUM, JSON, BSON, UNKNOWN -> stored;
+      case STRING, ENUM, BSON, UNKNOWN -> stored;
+      case JSON -> stored == BYTES ? JSON : stored;
       case INTEGER -> type.getINTEGER().isSigned ? stored : unsigned(column);
-      case DECIMAL -> decimal(column, stored, type.getDECIMAL().scale);
+      case DECIMAL -> decimal(column, stored);
       case UUID -> uuid(column);
-      case FLOAT16 -> throw floatingPoint(column);
       case null -> throw refuse(column, "has a type that this release doesn't know");
       default -> throw refuseType(column, type.getSetField().name());
     };
@@ -58,9 +67,10 @@ enum ValueType {
 
   private static ValueType annotated(SchemaElement column, ValueType stored, ConvertedType type) {
     return switch (type) {
-      case UTF8, ENUM, JSON, BSON, INT_8, INT_16, INT_32, INT_64 -> stored;
+      case UTF8, ENUM, BSON, INT_8, INT_16, INT_32, INT_64 -> stored;
+      case JSON -> stored == BYTES ? JSON : stored;
       case UINT_8, UINT_16, UINT_32, UINT_64 -> unsigned(column);
-      case DECIMAL -> decimal(column, stored, column.scale);
+      case DECIMAL -> decimal(column, stored);
       default -> throw refuseType(column, type.name());
     };
   }
@@ -73,11 +83,18 @@ enum ValueType {
     };
   }
 
-  private static ValueType decimal(SchemaElement column, ValueType stored, int scale) {
-    if (scale != 0) {
-      throw refuse(column, "holds decimals with a scale of " + scale + ", which have no one text");
+  private static ValueType decimal(SchemaElement column, ValueType stored) {
+    int scale = scaleOf(column);
+    if (scale < 0 || scale > MOST_SCALE || stored == FLOAT || stored == DOUBLE) {
+      throw BadData.damaged("a column of decimals has an impossible type");
     }
-    return stored == BYTES ? WIDE_INTEGER : SIGNED;
+    return stored == BYTES ? WIDE_DECIMAL : scale == 0 ? SIGNED : DECIMAL;
+  }
+
+  static int scaleOf(SchemaElement column) {
+    return column.isSetLogicalType() && column.logicalType.isSetDECIMAL()
+        ? column.logicalType.getDECIMAL().scale
+        : column.scale;
   }
 
   private static ValueType uuid(SchemaElement column) {
@@ -85,10 +102,6 @@ enum ValueType {
       throw BadData.damaged("a column of UUIDs doesn't hold 16 bytes a row");
     }
     return UUID;
-  }
-
-  private static BadData floatingPoint(SchemaElement column) {
-    return refuse(column, "holds floating-point numbers, which may have lost an id's last digits");
   }
 
   private static BadData refuseType(SchemaElement column, String type) {

@@ -36,10 +36,10 @@ abstract sealed class Values {
   }
 
   /** Adds up to that many of the next values to a batch, until it is full. */
-  void addTo(Strings batch, ValueType type, int count) {
+  void addTo(Strings batch, ValueText text, int count) {
     for (int i = 0; i < count && batch.totalBytes() < Batches.BYTES; i++) {
       advance();
-      ValueText.add(type, this, batch);
+      text.add(this, batch);
     }
   }
 
@@ -55,7 +55,7 @@ abstract sealed class Values {
         yield new FromDictionary(data, dictionary);
       }
       case DELTA_BINARY_PACKED -> {
-        checkFits(integers, column, encoding);
+        checkFits(column.type == Type.INT32 || column.type == Type.INT64, column, encoding);
         yield new DeltaIntegers(data, column.type == Type.INT32);
       }
       case DELTA_LENGTH_BYTE_ARRAY -> {
@@ -84,15 +84,16 @@ abstract sealed class Values {
     return BadData.damaged("a page of " + column.type + " is encoded as " + encoding);
   }
 
+  /** A floating-point number is read as the integer that has its bits. */
   private static boolean isInteger(SchemaElement column) {
-    return column.type == Type.INT32 || column.type == Type.INT64;
+    return column.type != Type.BYTE_ARRAY && column.type != Type.FIXED_LEN_BYTE_ARRAY;
   }
 
   /** The bytes of each value, or 0 if they vary. */
   private static int width(SchemaElement column) {
     return switch (column.type) {
-      case INT32 -> Integer.BYTES;
-      case INT64 -> Long.BYTES;
+      case INT32, FLOAT -> Integer.BYTES;
+      case INT64, DOUBLE -> Long.BYTES;
       case FIXED_LEN_BYTE_ARRAY -> column.type_length;
       default -> 0;
     };
@@ -100,7 +101,7 @@ abstract sealed class Values {
 
   private static Values plain(SchemaElement column, Slice data) {
     return isInteger(column)
-        ? new PlainIntegers(data, column.type == Type.INT32)
+        ? new PlainIntegers(data, width(column) == Integer.BYTES)
         : new PlainBytes(data, width(column));
   }
 
@@ -236,15 +237,15 @@ abstract sealed class Values {
 
     /** The usual case has a loop of its own. What that stops at goes the long way. */
     @Override
-    void addTo(Strings batch, ValueType type, int count) {
+    void addTo(Strings batch, ValueText text, int count) {
       int before = batch.count();
-      if (type == ValueType.BYTES && width == 0) {
+      if (text.type() == ValueType.BYTES && width == 0) {
         int from = data.position();
         int most = Math.min(data.remaining(), Batches.BYTES);
         data.take(batch.addPrefixed(bytes, from, from + most, count) - from);
       }
       if (batch.count() == before) {
-        super.addTo(batch, type, count);
+        super.addTo(batch, text, count);
       }
     }
   }

@@ -45,6 +45,19 @@ final class ByteSearch {
     return end;
   }
 
+  /** Finds a quote, a backslash, a parenthesis that opens, or any byte but printable ASCII. */
+  static int findUnusual(byte[] bytes, int start, int end) {
+    for (int at = start; at < end; at += Long.BYTES) {
+      long word = Bytes.getLong(bytes, at);
+      long hits = matches(word, '"') | matches(word, '\\') | matches(word, '(');
+      hits |= below(word, ' ') | (word & HIGH_BITS);
+      if (hits != 0) {
+        return first(at, hits, end);
+      }
+    }
+    return end;
+  }
+
   private static long matches(long word, int wanted) {
     return below(word ^ (ONES * wanted), 1);
   }

@@ -1,26 +1,17 @@
 package dev.permacode.formats.text;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
-import java.io.BufferedInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.ReadableByteChannel;
-import java.util.zip.Deflater;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
-import org.apache.commons.compress.compressors.gzip.GzipParameters;
-
 /** What a text file may be wrapped in. */
 enum Compression {
   NONE(""),
   GZIP(".gz"),
-  ZSTD(".zst");
-
-  private static final int READ_BYTES = 1 << 16;
-  private static final int DEFLATE_BYTES = 1 << 14;
+  ZSTD(".zst"),
+  BZIP2(".bz2"),
+  XZ(".xz"),
+  DEFLATE(".deflate"),
+  HADOOP_LZ4(".lz4"),
+  HADOOP_SNAPPY(".snappy"),
+  LZ4_FRAMES(".lz4"),
+  SNAPPY_FRAMES(".snappy");
 
   final String ending;
 
@@ -28,54 +19,34 @@ enum Compression {
     this.ending = ending;
   }
 
-  InputStream decompress(ReadableByteChannel file) throws IOException {
-    InputStream in = Channels.newInputStream(file);
-    return switch (this) {
-      case NONE -> in;
-      // The JDK's reader takes a damaged member after the first for the end of the file.
-      case GZIP ->
-          GzipCompressorInputStream.builder()
-              .setInputStream(new BufferedInputStream(in, READ_BYTES))
-              .setDecompressConcatenated(true)
-              .get();
-      case ZSTD -> Channels.newInputStream(new ZstdFrames(file));
-    };
+  /** False for those that only a file's first bytes can choose. */
+  boolean isChosenByName() {
+    return this != LZ4_FRAMES && this != SNAPPY_FRAMES;
   }
 
-  /**
-   * Trades a chunk for a whole gzip member or Zstandard frame. Any number of them, end to end, are
-   * a valid file.
-   */
-  Sink compress(Sink chunk) throws IOException {
-    return switch (this) {
-      case NONE -> chunk;
-      case GZIP -> gzip(chunk);
-      case ZSTD -> zstd(chunk);
-    };
-  }
-
-  private static Sink gzip(Sink chunk) throws IOException {
-    GzipParameters parameters = new GzipParameters();
-    parameters.setCompressionLevel(Deflater.BEST_SPEED);
-    parameters.setBufferSize(DEFLATE_BYTES);
-    Sink member = Sink.borrow();
-    try (OutputStream out = new GzipCompressorOutputStream(member.asStream(), parameters)) {
-      out.write(chunk.bytes(), 0, chunk.size());
+  /** Hadoop's blocks have no magic number, and share their endings with formats that have one. */
+  Compression variantOf(String storedHead) {
+    if (this == HADOOP_LZ4 && storedHead.startsWith("\4\"M\030")) {
+      return LZ4_FRAMES;
     }
-    chunk.giveBack();
-    return member;
+    return this == HADOOP_SNAPPY && storedHead.startsWith("\377\6\0\0sNaPpY")
+        ? SNAPPY_FRAMES
+        : this;
   }
 
-  private static Sink zstd(Sink chunk) {
-    Sink frame = Sink.borrow();
-    int mostBytes = (int) Zstd.compressBound(chunk.size());
-    frame.reserve(mostBytes);
-    try (ZstdCompressCtx context = new ZstdCompressCtx()) {
-      context.setLevel(1).setChecksum(true);
-      frame.advance(
-          context.compressByteArray(frame.bytes(), 0, mostBytes, chunk.bytes(), 0, chunk.size()));
-    }
-    chunk.giveBack();
-    return frame;
+  /** Each is a class of its own, so that its library is loaded only when a file needs it. */
+  Codec codec() {
+    return switch (this) {
+      case NONE -> new Codecs.None();
+      case GZIP -> new Codecs.Gzip();
+      case ZSTD -> new Codecs.Zstandard();
+      case BZIP2 -> new Codecs.Bzip2();
+      case XZ -> new Codecs.Xz();
+      case DEFLATE -> new Zlib();
+      case HADOOP_LZ4 -> HadoopBlocks.lz4();
+      case HADOOP_SNAPPY -> HadoopBlocks.snappy();
+      case LZ4_FRAMES -> new Codecs.Lz4Frames();
+      case SNAPPY_FRAMES -> new Codecs.SnappyFrames();
+    };
   }
 }

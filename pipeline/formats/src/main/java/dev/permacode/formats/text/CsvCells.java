@@ -1,33 +1,67 @@
 package dev.permacode.formats.text;
 
-/** Writes values as CSV cells. It adds quotes, and never changes a value. */
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+/** Writes values as cells that read back the same in their style. */
 final class CsvCells implements OutputStyle.ValueWriter {
   private static final String FORMULA_STARTS = "=+-@";
 
-  private final boolean[] needsQuotes = new boolean[256];
+  private final CellStyle style;
+  private final boolean[] isSpecial = new boolean[RowShape.NO_DELIMITER + 1];
 
-  CsvCells(char delimiter) {
+  CsvCells(CellStyle style, int delimiter) {
+    this.style = style;
     // A spreadsheet may split at any of these, whatever the file's own delimiter is.
-    ("\"\r\n,;\t" + delimiter).chars().forEach(c -> needsQuotes[c] = true);
+    String special =
+        "\r\n" + (style.hasQuotes() ? "\",;\t" : "") + (style.escapes(true) ? "\\" : "");
+    special.chars().forEach(c -> isSpecial[c] = true);
+    isSpecial[delimiter] = true;
+  }
+
+  byte[] nullCell() {
+    return style.escapes(false) ? "\\N".getBytes(US_ASCII) : OutputStyle.NOTHING;
   }
 
   @Override
   public void write(byte[] bytes, int start, int end, Sink out) {
-    boolean quoted = start == end || FORMULA_STARTS.indexOf(bytes[start]) >= 0;
+    boolean special =
+        start == end || (style.hasQuotes() && FORMULA_STARTS.indexOf(bytes[start]) >= 0);
     for (int at = start; at < end; at++) {
-      quoted |= needsQuotes[bytes[at] & 0xff];
+      special |= isSpecial[bytes[at] & 0xff];
     }
-    if (!quoted) {
+    if (!special) {
       out.add(bytes, start, end);
-      return;
+    } else if (style.hasQuotes()) {
+      writeQuoted(bytes, start, end, out);
+    } else if (style == CellStyle.ESCAPED) {
+      writeEscaped(bytes, start, end, out);
+    } else {
+      throw new BadRow(
+          "the value is empty, or has a delimiter or a line break in it, which needs quotes or"
+              + " escapes. Leave out --quote none, or use Parquet.");
     }
+  }
+
+  private void writeQuoted(byte[] bytes, int start, int end, Sink out) {
+    int escape = style.escapes(true) ? '\\' : '"';
     out.add('"');
     for (int at = start; at < end; at++) {
-      if (bytes[at] == '"') {
-        out.add('"');
+      if (bytes[at] == '"' || bytes[at] == escape) {
+        out.add(escape);
       }
       out.add(bytes[at]);
     }
     out.add('"');
+  }
+
+  private void writeEscaped(byte[] bytes, int start, int end, Sink out) {
+    for (int at = start; at < end; at++) {
+      int next = bytes[at] & 0xff;
+      if (isSpecial[next]) {
+        out.add('\\');
+        next = next == '\n' ? 'n' : next == '\r' ? 'r' : next == '\t' ? 't' : next;
+      }
+      out.add(next);
+    }
   }
 }

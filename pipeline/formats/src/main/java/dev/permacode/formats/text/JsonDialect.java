@@ -4,19 +4,27 @@ import static dev.permacode.formats.text.OutputStyle.LINE_FEED;
 import static dev.permacode.formats.text.OutputStyle.NOTHING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Utf8;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /** JSON Lines. The columns are the objects' top-level fields, and a missing field is a null. */
 final class JsonDialect implements Dialect {
   private static final int MOST_NAMES_KEPT = 1000;
+
+  /** Not one at the start: _id is another field than id. */
+  private static final Pattern SEPARATORS = Pattern.compile("\\s|(?<=.)[_-]");
 
   private final TextFile file;
   private final long start;
@@ -27,12 +35,13 @@ final class JsonDialect implements Dialect {
   /** With no header to ask, every row that is read is checked for the output's new column. */
   private volatile @Nullable String newName;
 
-  private JsonDialect(TextFile file, long start, List<String> firstNames, @Nullable String column) {
+  private JsonDialect(
+      TextFile file, long start, List<String> firstNames, String column, boolean mustBeAlone) {
     this.file = file;
     this.start = start;
     this.firstNames = firstNames;
-    this.column = firstNames.get(Columns.choose(file.source(), firstNames, column));
-    mustBeAlone = column == null;
+    this.column = column;
+    this.mustBeAlone = mustBeAlone;
   }
 
   /** Reads as far as the first row that has the column. */
@@ -40,25 +49,73 @@ final class JsonDialect implements Dialect {
     int start = ByteOrderMark.skip(file.head());
     Set<String> names = new LinkedHashSet<>();
     try (Window window = file.window(Span.from(start))) {
-      Rows rows = new JsonRows(window, name -> note(name, names, column));
+      Rows rows = new JsonRows(window, file.options().kind(), name -> note(name, names, column));
       boolean hasObjects = false;
       try {
         while (rows.next()) {
-          if (column == null ? !names.isEmpty() : names.contains(column)) {
-            return new JsonDialect(file, start, List.copyOf(names), column);
-          }
           hasObjects |= rows.rowEnd > rows.rowStart;
+          if (column == null ? !names.isEmpty() : names.contains(column)) {
+            break;
+          }
         }
       } catch (BadRow e) {
         throw file.errorAt(rows.rowOffset(), 0, e);
       }
       if (!hasObjects) {
-        return PlainDialect.empty(file, window.offsetOf(window.limit));
+        return PlainDialect.withoutColumns(file, window.offsetOf(window.limit));
       }
     }
-    throw column == null || names.isEmpty()
-        ? file.source().invalid("none of its objects has a field, so the column never appears.")
-        : Columns.missing(file.source(), List.copyOf(names), column);
+    List<String> found = List.copyOf(names);
+    if (column != null) {
+      return new JsonDialect(file, start, found, column, false);
+    }
+    if (found.isEmpty()) {
+      throw noFields(file);
+    }
+    String only = found.get(Columns.choose(file.source(), found, null));
+    return new JsonDialect(file, start, found, only, true);
+  }
+
+  private static PermacodeException noFields(TextFile file) {
+    return file.source()
+        .invalid(
+            "none of its objects has a field, so the column never appears. If its rows are all"
+                + " null, give it together with the other files, and with --column.");
+  }
+
+  @Override
+  public @Nullable PermacodeException absence() {
+    if (firstNames.contains(column)) {
+      return null;
+    }
+    return firstNames.isEmpty()
+        ? noFields(file)
+        : Columns.missing(file.source(), firstNames, column);
+  }
+
+  /** A row without the field is a null, unless it has the field under another spelling. */
+  @Override
+  public Consumer<Rows> watch() {
+    Set<String> cleared = new HashSet<>();
+    return row -> {
+      for (String name : row.fieldsInsteadOfValue()) {
+        if (!cleared.contains(name) && lettersOf(name).equals(lettersOf(column))) {
+          file.raise(
+              new Suspicion(
+                  row.rowOffset(),
+                  "the row has no field %s, and would be a null, but it has %s."
+                      .formatted(Columns.show(column), Columns.show(name)),
+                  "Write the field under one name."));
+        }
+        if (cleared.size() < MOST_NAMES_KEPT) {
+          cleared.add(name);
+        }
+      }
+    };
+  }
+
+  private static String lettersOf(String name) {
+    return SEPARATORS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
   }
 
   private static boolean note(String name, Set<String> names, @Nullable String column) {
@@ -81,7 +138,7 @@ final class JsonDialect implements Dialect {
   @Override
   public Rows rows(Window window) {
     String taken = newName;
-    return new JsonRows(window, name -> isWanted(name, taken));
+    return new JsonRows(window, file.options().kind(), name -> isWanted(name, taken));
   }
 
   @Override

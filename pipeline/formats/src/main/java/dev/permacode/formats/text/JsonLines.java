@@ -1,6 +1,9 @@
 package dev.permacode.formats.text;
 
-/** Steps through lines that are known to hold one JSON object or nothing, without parsing them. */
+/**
+ * Steps through JSON objects without parsing them. A row ends with its line, or where the next
+ * object starts on the same line, as when a writer puts nothing between them.
+ */
 class JsonLines extends Rows {
   JsonLines(Window window) {
     super(window);
@@ -8,10 +11,40 @@ class JsonLines extends Rows {
 
   @Override
   boolean next() {
-    boolean found = nextLine();
-    rowEnd = trimmed(rowEnd);
+    int end;
+    while ((end = findRowEnd()) == window.limit && !window.ended) {
+      refill();
+    }
+    rowStart = window.position;
+    window.position = end < window.limit && window.bytes[end] == '\n' ? end + 1 : end;
+    rowEnd = trimmed(end);
     valueLength = NULL;
-    return found;
+    return rowStart < window.limit;
+  }
+
+  /** Outside a string, only a new object can put an opening brace after a closing one. */
+  private int findRowEnd() {
+    byte[] bytes = window.bytes;
+    int limit = window.limit;
+    int scanned = window.position;
+    boolean inString = false;
+    for (int at = window.position; ; ) {
+      at = ByteSearch.findAny(bytes, at, limit, '\n', '}', '}');
+      if (at == limit || bytes[at] == '\n') {
+        return at;
+      }
+      do {
+        at++;
+      } while (at < limit && (bytes[at] == ' ' || bytes[at] == '\t'));
+      if (at < limit && bytes[at] == '{') {
+        for (; scanned < at; scanned += bytes[scanned] == '\\' ? 2 : 1) {
+          inString ^= bytes[scanned] == '"';
+        }
+        if (!inString) {
+          return at;
+        }
+      }
+    }
   }
 
   @Override

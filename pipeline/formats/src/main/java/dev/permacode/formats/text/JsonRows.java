@@ -3,13 +3,17 @@ package dev.permacode.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Utf8;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetEncoder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -21,7 +25,7 @@ import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 
-/** Parses one JSON object a line. One parser is fed all the lines, since making one is slow. */
+/** Parses one JSON object a row. One parser is fed all the rows, since making one is slow. */
 final class JsonRows extends JsonLines {
   private static final JsonFactory JSON =
       JsonFactory.builder()
@@ -34,8 +38,10 @@ final class JsonRows extends JsonLines {
           .build();
 
   private final Predicate<String> isWanted;
+  private final Supplier<ValueKind> kind;
   private final CharsetEncoder encoder = UTF_8.newEncoder();
   private final LineFeeder feeder = new LineFeeder();
+  private final List<String> otherFields = new ArrayList<>();
   private @Nullable JsonParser parser;
 
   // Views of the parser's characters and of the value, which are kept to save garbage.
@@ -43,14 +49,16 @@ final class JsonRows extends JsonLines {
   private ByteBuffer encoded = ByteBuffer.wrap(OutputStyle.NOTHING);
 
   /** The test sees the name of each field of each row, and may refuse the row. */
-  JsonRows(Window window, Predicate<String> isWanted) {
+  JsonRows(Window window, Supplier<ValueKind> kind, Predicate<String> isWanted) {
     super(window);
     this.isWanted = isWanted;
+    this.kind = kind;
     value = OutputStyle.NOTHING;
   }
 
   @Override
   boolean next() {
+    otherFields.clear();
     if (!super.next()) {
       return false;
     }
@@ -59,7 +67,7 @@ final class JsonRows extends JsonLines {
     }
     // Jackson would take a too-long encoding of a character for the character itself.
     if (!Utf8.isValid(window.bytes, rowStart, rowEnd - rowStart)) {
-      throw new BadRow("it is not valid UTF-8, which JSON must be. Save the file as UTF-8.");
+      throw new BadRow("it is not valid UTF-8, which JSON must be. Give the file's --encoding.");
     }
     try {
       parseObject();
@@ -69,6 +77,11 @@ final class JsonRows extends JsonLines {
       throw notOneObject();
     }
     return true;
+  }
+
+  @Override
+  List<String> fieldsInsteadOfValue() {
+    return otherFields;
   }
 
   private BadRow notOneObject() {
@@ -91,16 +104,18 @@ final class JsonRows extends JsonLines {
       throw notOneObject();
     }
     boolean found = false;
-
     for (String name; (name = json.nextName()) != null; ) {
-
       JsonToken token = json.nextToken();
       if (!isWanted.test(name)) {
         json.skipChildren();
+        if (!found) {
+          otherFields.add(name);
+        }
       } else if (found) {
         throw new BadRow("the field " + Columns.show(name) + " appears twice. Remove one.");
       } else {
         found = true;
+        otherFields.clear();
         takeValue(json, token, name);
       }
     }
@@ -110,11 +125,15 @@ final class JsonRows extends JsonLines {
   }
 
   private void takeValue(JsonParser json, JsonToken token, String name) {
+    if (token == JsonToken.VALUE_NUMBER_FLOAT && kind.get() != ValueKind.INTEGER) {
+      throw new BadRow(
+          "the field %s is a floating-point number. If the ids are whole numbers, use --as integer."
+              .formatted(Columns.show(name)));
+    }
     switch (token) {
       case VALUE_NULL -> {}
-      case VALUE_STRING, VALUE_NUMBER_INT ->
+      case VALUE_STRING, VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
           encode(json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
-      case VALUE_NUMBER_FLOAT -> throw wrongType(name, "a floating-point number");
       case VALUE_TRUE, VALUE_FALSE -> throw wrongType(name, "true or false");
       default -> throw wrongType(name, "an object or an array");
     }

@@ -5,27 +5,39 @@ import java.util.regex.Pattern;
 
 /** How files start that would otherwise put nonsense in a dictionary, for good. */
 enum Misnamed {
-  UTF_16(
-      "(\\xff\\xfe|\\xfe\\xff)[^\\x00]*\\x00|\\x00\\x00\\xfe\\xff|\\x00?([\\t-~]\\x00){4}",
-      "it is in UTF-16 or UTF-32. Save it as UTF-8."),
-  GZIP("\\x1f\\x8b\\x08", "it is compressed with gzip. Add .gz to its name."),
+  GZIP("\\x1f\\x8b\\x08", compressed("gzip", ".gz")),
   // pzstd starts with a frame that is to be skipped.
-  ZSTD(
-      "\\x28\\xb5\\x2f\\xfd|[\\x50-\\x5f]\\x2a\\x4d\\x18",
-      "it is compressed with Zstandard. Add .zst to its name."),
-  OTHER_CODEC(
-      "BZh[1-9]1AY&SY|\\xfd7zXZ\\x00|\\x04\\x22\\x4d\\x18|\\xff\\x06\\x00\\x00sNaPpY",
-      "it is compressed with bzip2, xz, LZ4 or Snappy. Unpack it, or use gzip or Zstandard."),
-  TAR("(?s).{257}ustar(\\x0000|  \\x00)", "it is a tar archive. Unpack it."),
-  PARQUET("PAR1\\x15", "it is a Parquet file. End its name in .parquet."),
-  ZIP("PK\\x03\\x04", "it is a zip archive or a workbook. Unpack it, or save it as CSV.");
+  ZSTD("\\x28\\xb5\\x2f\\xfd|[\\x50-\\x5f]\\x2a\\x4d\\x18", compressed("Zstandard", ".zst")),
+  BZIP2("BZh[1-9]1AY&SY", compressed("bzip2", ".bz2")),
+  XZ("\\xfd7zXZ\\x00", compressed("xz", ".xz")),
+  LZ4("\\x04\\x22\\x4d\\x18", compressed("LZ4", ".lz4")),
+  SNAPPY("\\xff\\x06\\x00\\x00sNaPpY", compressed("Snappy", ".snappy")),
+  TAR(".{257}ustar(\\x0000|  \\x00)", "it is a tar archive. Unpack it."),
+  PARQUET("PAR1\\x15", "it is a Parquet file. End its name in .parquet, or use --format parquet."),
+  ZIP("PK\\x03\\x04", "it is a zip archive or a workbook. Unpack it, or save it as CSV."),
+  ORC("ORC.{0,16}[\\x00-\\x08]", binary("an ORC file")),
+  AVRO("Obj\\x01", binary("an Avro file")),
+  HADOOP("SEQ[\\x01-\\x06]|RCF\\x01", binary("a SequenceFile or an RCFile")),
+  ARROW("ARROW1\\x00|FEA1\\x00|\\xff\\xff\\xff\\xff..\\x00\\x00", binary("an Arrow file")),
+  WORKBOOK("\\xd0\\xcf\\x11\\xe0\\xa1\\xb1", binary("a workbook")),
+  DATABASE(
+      "SQLite format 3\\x00|.{8}DUCK.\\x00|PGCOPY\\n\\xff|PGDMP[\\x00-\\x08]",
+      binary("a database's own file"));
 
   private final Pattern start;
   private final String problem;
 
   Misnamed(String start, String problem) {
-    this.start = Pattern.compile(start);
+    this.start = Pattern.compile(start, Pattern.DOTALL);
     this.problem = problem;
+  }
+
+  private static String compressed(String codec, String ending) {
+    return "it is compressed with " + codec + ". Add " + ending + " to its name, or to --format.";
+  }
+
+  private static String binary(String kind) {
+    return "it is " + kind + ", and not text. Write it as Parquet or CSV, or use Spark.";
   }
 
   /** Refuses a file whose first bytes, one to a character, show that it is not text. */

@@ -6,27 +6,41 @@ import static dev.permacode.formats.text.OutputStyle.NOTHING;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One value a line. It also stands for a table that has neither a header nor rows.
- *
- * @param marksStartFiles whether a line that starts with a byte order mark is taken for the start
- *     of a second file, since this one starts with a mark that is not followed by another
- */
-record PlainDialect(TextFile file, long start, boolean marksStartFiles) implements Dialect {
-  /** A table that ends where its header would start. */
-  static Dialect empty(TextFile file, long end) {
-    return new PlainDialect(file, end, false);
+/** One value a line. It also stands for a table that has no columns, and so no values. */
+record PlainDialect(Table table, Rivals rivals) implements Dialect {
+  /** A table that has at most empty lines from {@code start} on. */
+  static Dialect withoutColumns(TextFile file, long start) {
+    return of(file, null, start, false);
   }
 
-  static Dialect open(TextFile file) {
+  static Dialect open(TextFile file, @Nullable String column) {
     String head = file.head();
     if (head.indexOf('\n') < 0 && head.stripTrailing().indexOf('\r') >= 0) {
       checkHasLineFeed(file);
     }
     int start = ByteOrderMark.skip(head);
-    return new PlainDialect(file, start, start > 0 && !head.startsWith(ByteOrderMark.TEXT, start));
+    boolean marked = start > 0 && !head.startsWith(ByteOrderMark.TEXT, start);
+    PlainDialect dialect = of(file, column, start, marked);
+    Checks.ofStart(dialect.table);
+    return dialect;
+  }
+
+  /**
+   * With {@code marked}, a line that starts with a byte order mark is taken for the start of a
+   * second file, since this one starts with a mark that is not followed by another.
+   */
+  private static PlainDialect of(
+      TextFile file, @Nullable String column, long start, boolean marked) {
+    CellStyle style = CellStyle.of(file.framing(), RowShape.NO_DELIMITER);
+    RowShape shape = new RowShape(RowShape.NO_DELIMITER, style, false, NOTHING, 1, 0);
+    Function<Window, Rows> parser =
+        window -> style == CellStyle.RAW ? new Lines(window, marked) : new CsvRows(window, shape);
+    Table table = new Table(file, shape, List.of(), column, start, start, parser);
+    return new PlainDialect(table, new Rivals(table));
   }
 
   /** A carriage return may be part of a value, unless the file has no other kind of line break. */
@@ -49,18 +63,26 @@ record PlainDialect(TextFile file, long start, boolean marksStartFiles) implemen
 
   @Override
   public List<Span> sections(int sectionBytes) {
-    return file.splitAtLines(start, sectionBytes);
+    return table.sections(sectionBytes);
   }
 
   @Override
   public Rows rows(Window window) {
-    return new Lines(window, marksStartFiles);
+    return table.parser().apply(window);
+  }
+
+  @Override
+  public Consumer<Rows> watch() {
+    return new Watch(table, rivals);
   }
 
   @Override
   public OutputStyle output(NewColumn column, Layout layout) {
-    return new OutputStyle(
-        NOTHING, false, NOTHING, NOTHING, LINE_FEED, LINE_FEED, PlainDialect::writeValue);
+    CellStyle style = table.shape().style();
+    CsvCells cells = new CsvCells(style, RowShape.NO_DELIMITER);
+    byte[] none = column == NewColumn.VALUE ? cells.nullCell() : NOTHING;
+    OutputStyle.ValueWriter values = style == CellStyle.RAW ? PlainDialect::writeValue : cells;
+    return new OutputStyle(NOTHING, false, NOTHING, none, LINE_FEED, LINE_FEED, values);
   }
 
   static void writeValue(byte[] bytes, int start, int end, Sink out) {
@@ -101,6 +123,20 @@ record PlainDialect(TextFile file, long start, boolean marksStartFiles) implemen
       valueStart = rowStart;
       valueLength = rowEnd > rowStart ? rowEnd - rowStart : NULL;
       return found;
+    }
+
+    /** Moves to the next line, which ends at LF, CRLF or the end of the file. */
+    private boolean nextLine() {
+      Window in = window;
+      int end;
+      while ((end = ByteSearch.find(in.bytes, in.position, in.limit, '\n')) == in.limit
+          && !in.ended) {
+        refill();
+      }
+      rowStart = in.position;
+      in.position = Math.min(end + 1, in.limit);
+      rowEnd = end > rowStart && in.bytes[end - 1] == '\r' ? end - 1 : end;
+      return rowStart < in.limit;
     }
 
     @Override

@@ -1,5 +1,9 @@
 package dev.permacode.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+
 /** A parser that steps through the rows in a window, and finds one column's value in each. */
 abstract class Rows {
   static final int NULL = -1;
@@ -18,6 +22,11 @@ abstract class Rows {
 
   /** {@link #NULL} for a null. */
   int valueLength;
+
+  boolean valueIsQuoted;
+
+  /** The styles that might read the current row otherwise, as bits. See {@link Rivals}. */
+  int rivals;
 
   Rows(Window window) {
     this.window = window;
@@ -38,22 +47,23 @@ abstract class Rows {
     return window.offsetOf(rowStart);
   }
 
+  /** The names of the current row's fields, if it has such names and lacks the wanted one. */
+  List<String> fieldsInsteadOfValue() {
+    return List.of();
+  }
+
+  /** Whether the file ends in the current row. */
+  final boolean lacksLineBreak() {
+    return rowEnd == window.limit;
+  }
+
+  /** The current value, which must not be null. */
+  final String valueText() {
+    return new String(value, valueStart, valueLength, UTF_8);
+  }
+
   final void refill() {
     rowStart = 0;
     window.refill();
-  }
-
-  /** Moves to the next line, which ends at LF, CRLF or the end of the file. */
-  final boolean nextLine() {
-    Window in = window;
-    int end;
-    while ((end = ByteSearch.find(in.bytes, in.position, in.limit, '\n')) == in.limit
-        && !in.ended) {
-      refill();
-    }
-    rowStart = in.position;
-    in.position = Math.min(end + 1, in.limit);
-    rowEnd = end > rowStart && in.bytes[end - 1] == '\r' ? end - 1 : end;
-    return rowStart < in.limit;
   }
 }

@@ -2,6 +2,7 @@ package dev.permacode.formats.text;
 
 import dev.permacode.core.PermacodeException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** A span of whole rows. It remembers how many its first pass found. */
 final class Section {
@@ -29,6 +30,10 @@ final class Section {
   /** Starts a pass. The caller closes the rows' window. */
   Rows open() {
     return dialect.rows(file.window(span));
+  }
+
+  Consumer<Rows> watch() {
+    return dialect.watch();
   }
 
   /** Like {@link #open}, for rows that another pass reads first and that are now only copied. */

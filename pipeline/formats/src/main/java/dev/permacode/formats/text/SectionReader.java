@@ -5,18 +5,29 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Decimals;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a section, which turns its rows into batches. */
 abstract class SectionReader<T> implements Batches<T> {
   private final Section section;
   final Rows rows;
+  private final Consumer<Rows> watch;
   private long rowsRead;
   private boolean ended;
 
   private SectionReader(Section section) {
     this.section = section;
+    watch = section.watch();
     rows = section.open();
+  }
+
+  final boolean nextRow() {
+    if (!rows.next()) {
+      return false;
+    }
+    watch.accept(rows);
+    return true;
   }
 
   static Batches<Strings> values(Section section) {
@@ -78,7 +89,7 @@ abstract class SectionReader<T> implements Batches<T> {
     /** False once the rows have ended, or the batch has enough bytes. */
     private boolean addStride() {
       for (int i = 0; i < STRIDE; i++) {
-        if (batch.totalBytes() >= BYTES || !rows.next()) {
+        if (batch.totalBytes() >= BYTES || !nextRow()) {
           return false;
         }
         if (rows.valueLength == Rows.NULL) {
@@ -113,7 +124,7 @@ abstract class SectionReader<T> implements Batches<T> {
 
     @Override
     int fill() {
-      for (count = 0; count < ROWS && rows.next(); count++) {
+      for (count = 0; count < ROWS && nextRow(); count++) {
         // Many programs write a null as "" when it is alone on its line.
         codes[count] = rows.valueLength <= 0 ? Codes.NONE : parseCode();
       }

@@ -1,37 +1,77 @@
 package dev.permacode.formats.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Doubt;
+import dev.permacode.core.values.Doubts;
+import dev.permacode.formats.Framing;
+import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** A file of lines, perhaps compressed. */
-record TextFile(Source source, Compression compression) {
+/**
+ * A file of lines, perhaps compressed. Whatever its encoding, it is seen as UTF-8.
+ *
+ * @param head its first bytes, one to a character
+ */
+record TextFile(
+    Source source, Compression compression, Charset encoding, ReadOptions options, String head) {
   private static final int HEAD_BYTES = 1024;
   private static final int LINE_SEARCH_BYTES = 4096;
+  private static final Pattern ONLY_RETURNS = Pattern.compile("[^\\n]*\\r[^\\r\\n]+\\r?");
 
-  Window window(Span span) {
-    return new Window(source, compression, span);
+  /** Refuses a file that is plainly not text. */
+  static TextFile open(Source source, Compression named, ReadOptions options) {
+    Compression compression = named;
+    if (named != Compression.NONE) {
+      if (source.sizeBytes() == 0) {
+        throw source.invalid("it has no bytes, so it was cut short. Copy or write it again.");
+      }
+      compression = named.variantOf(head(source, Compression.NONE, UTF_8));
+    }
+    String head = head(source, compression, UTF_8);
+    Charset encoding = Encodings.of(source, options.framing().encoding(), head);
+    Misnamed.check(source, head);
+    if (!encoding.equals(UTF_8)) {
+      head = head(source, compression, encoding);
+      Encodings.checkDecoded(source, encoding, head);
+    }
+    return new TextFile(source, compression, encoding, options, head);
   }
 
-  /** The file's first bytes, one to a character. Refuses a file that is plainly not text. */
-  String head() {
-    if (compression != Compression.NONE && source.sizeBytes() == 0) {
-      throw source.invalid("it has no bytes, so it was cut short. Copy or write it again.");
-    }
-    try (Window window = window(new Span(0, HEAD_BYTES))) {
+  private static String head(Source source, Compression compression, Charset encoding) {
+    try (Window window = new Window(source, compression, encoding, new Span(0, HEAD_BYTES))) {
       window.refill();
-      String head = new String(window.bytes, 0, window.limit, ISO_8859_1);
-      Misnamed.check(source, head);
-      return head;
+      return new String(window.bytes, 0, window.limit, ISO_8859_1);
     }
+  }
+
+  Framing framing() {
+    return options.framing();
+  }
+
+  Doubts doubts() {
+    return options.doubts();
+  }
+
+  Window window(Span span) {
+    return new Window(source, compression, encoding, span);
+  }
+
+  /** As on old Macs. Otherwise a carriage return alone may be part of a value. */
+  boolean linesEndInReturn() {
+    return ONLY_RETURNS.matcher(head).matches();
   }
 
   /** Cuts the file from {@code start} on into spans of about that size, each after a line feed. */
   List<Span> splitAtLines(long start, int spanBytes) {
-    if (compression != Compression.NONE) {
+    if (compression != Compression.NONE || !encoding.equals(UTF_8)) {
       return List.of(Span.from(start));
     }
     List<Span> spans = new ArrayList<>();
@@ -44,19 +84,33 @@ record TextFile(Source source, Compression compression) {
     return spans;
   }
 
-  /** Gives the end of the file if the line is too long, which its reader will report. */
+  /**
+   * Passes over line feeds that a backslash may escape. Gives the end of the file if the line is
+   * too long, which its reader will report.
+   */
   private long lineStartAfter(long offset) {
     for (long bytes = LINE_SEARCH_BYTES; bytes <= Window.MAX_ROW_BYTES; bytes *= 64) {
-      try (Window window = window(new Span(offset, offset + bytes))) {
+      try (Window window = window(new Span(offset - 1, offset + bytes))) {
         while (window.nextBlock()) {
-          int found = ByteSearch.find(window.bytes, 0, window.limit, '\n');
-          if (found < window.limit) {
-            return window.offsetOf(found + 1);
+          byte[] block = window.bytes;
+          for (int at = 1; (at = ByteSearch.find(block, at, window.limit, '\n')) < window.limit; ) {
+            if (block[at++ - 1] != '\\') {
+              return window.offsetOf(at);
+            }
           }
         }
       }
     }
     return source.sizeBytes();
+  }
+
+  /** Refuses the file if there is a suspicion, unless doubts are silenced. */
+  void raise(@Nullable Suspicion suspicion) {
+    if (suspicion != null && doubts().areHeard()) {
+      source.checkUnchanged();
+      String place = "line " + lineAt(suspicion.offset());
+      doubts().raise(new Doubt(source.name(), place, suspicion.cause(), suspicion.remedy()));
+    }
   }
 
   /** The error for the line that is so many lines after the one at that offset. */

@@ -6,6 +6,7 @@ import dev.permacode.formats.Destination;
 import dev.permacode.formats.Entries;
 import dev.permacode.formats.Format;
 import dev.permacode.formats.Input;
+import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
 import java.io.IOException;
 import java.util.HashMap;
@@ -50,23 +51,29 @@ public final class TextFormat implements Format {
   static Map<String, Format> byEnding(int sectionBytes) {
     Map<String, Format> formats = new HashMap<>();
     for (Compression compression : Compression.values()) {
-      SYNTAX_BY_ENDING.forEach(
-          (ending, syntax) ->
-              formats.put(
-                  ending + compression.ending, new TextFormat(syntax, compression, sectionBytes)));
+      if (compression.isChosenByName()) {
+        SYNTAX_BY_ENDING.forEach(
+            (ending, syntax) ->
+                formats.put(
+                    ending + compression.ending,
+                    new TextFormat(syntax, compression, sectionBytes)));
+      }
     }
     return formats;
   }
 
   @Override
-  public Input open(Source source, @Nullable String column) {
-    TextFile file = new TextFile(source, compression);
+  public Input open(Source source, @Nullable String column, ReadOptions options) {
+    TextFile file = TextFile.open(source, compression, options);
     Dialect dialect =
         switch (syntax) {
           case CSV -> CsvDialect.open(file, column, ",;\t");
           case TSV -> CsvDialect.open(file, column, "\t");
           case JSON_LINES -> JsonDialect.open(file, column);
-          case PLAIN -> PlainDialect.open(file);
+          case PLAIN ->
+              options.framing().delimiter() == null
+                  ? PlainDialect.open(file, column)
+                  : CsvDialect.open(file, column, "\t");
         };
     return new TextInput(file, dialect, sectionBytes);
   }

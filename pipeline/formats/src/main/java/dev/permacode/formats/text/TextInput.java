@@ -1,5 +1,8 @@
 package dev.permacode.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
@@ -9,6 +12,7 @@ import dev.permacode.formats.Input;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.text.SectionWriter.CellWriter;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -36,6 +40,16 @@ final class TextInput implements Input {
   @Override
   public boolean emptyMayBeNull() {
     return dialect instanceof CsvDialect;
+  }
+
+  @Override
+  public @Nullable String newColumnName(NewColumn column, Layout layout) {
+    return dialect.newColumnName(column, layout);
+  }
+
+  @Override
+  public @Nullable PermacodeException absence() {
+    return dialect.absence();
   }
 
   @Override
@@ -85,14 +99,19 @@ final class TextInput implements Input {
   }
 
   private <T> void write(
-      Destination to, OutputStyle style, IntFunction<Cursor<T>> cells, CellWriter<T> cellWriter)
+      Destination to, OutputStyle inUtf8, IntFunction<Cursor<T>> cells, CellWriter<T> cellWriter)
       throws IOException {
+    Charset encoding = inUtf8.copiesRows() ? file.encoding() : UTF_8;
+    OutputStyle style = encoding.equals(UTF_8) ? inUtf8 : FromUtf8.adapt(inUtf8, encoding);
     TextOutput.write(
         to,
         file.compression(),
         style.header(),
         sections.size(),
-        i -> new SectionWriter<>(sections.get(i), style, cells.apply(i), cellWriter));
+        i -> {
+          Chunks rows = new SectionWriter<>(sections.get(i), style, cells.apply(i), cellWriter);
+          return encoding.equals(UTF_8) ? rows : new FromUtf8(rows, encoding);
+        });
   }
 
   private static void writeCode(Codes codes, int row, OutputStyle style, Sink out) {

@@ -36,7 +36,15 @@ final class TextOutput {
       throws IOException {
     if (compression != Compression.NONE) {
       try (Chunks chunks = chunksOf.apply(0)) {
-        writeCompressed(to, compression, header, chunks);
+        Codec codec = compression.codec();
+        if (codec.joinsParts()) {
+          writeParts(to, codec, header, chunks);
+        } else {
+          try (OutputStream whole = codec.compress(to.out())) {
+            whole.write(header);
+            drain(chunks, whole);
+          }
+        }
       }
       return;
     }
@@ -59,8 +67,8 @@ final class TextOutput {
   }
 
   /** The last frame is written even if it is empty, so that a file without rows is valid. */
-  private static void writeCompressed(
-      Destination to, Compression compression, byte[] header, Chunks chunks) throws IOException {
+  private static void writeParts(Destination to, Codec codec, byte[] header, Chunks chunks)
+      throws IOException {
     InOrder.Tasks<Sink> tasks =
         new InOrder.Tasks<>() {
           private byte[] start = header;
@@ -75,7 +83,7 @@ final class TextOutput {
             chunk.add(start);
             start = OutputStyle.NOTHING;
             hasMore = chunks.fill(chunk);
-            return () -> compress(chunk, compression);
+            return () -> compress(chunk, codec);
           }
         };
     try (InOrder<Sink> frames = to.cores().inOrder(tasks)) {
@@ -85,9 +93,9 @@ final class TextOutput {
     }
   }
 
-  private static Sink compress(Sink chunk, Compression compression) {
+  private static Sink compress(Sink chunk, Codec codec) {
     try {
-      return compression.compress(chunk);
+      return codec.compress(chunk);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

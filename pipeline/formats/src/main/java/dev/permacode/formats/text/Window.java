@@ -1,15 +1,18 @@
 package dev.permacode.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Source;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A buffer that slides over one span of a file. Parsers work in it without copying. */
+/** A buffer that slides over one span of a file, as UTF-8. Parsers work in it without copying. */
 final class Window implements AutoCloseable {
   static final int MAX_ROW_BYTES = 16 << 20;
   private static final int FIRST_BYTES = 128 << 10;
@@ -28,15 +31,17 @@ final class Window implements AutoCloseable {
 
   private final Source source;
   private final Compression compression;
+  private final Charset encoding;
   private final Span span;
   private final SeekableByteChannel channel;
   private @Nullable InputStream in;
   private long offsetOfBytes;
   private boolean readsAhead;
 
-  Window(Source source, Compression compression, Span span) {
+  Window(Source source, Compression compression, Charset encoding, Span span) {
     this.source = source;
     this.compression = compression;
+    this.encoding = encoding;
     this.span = span;
     offsetOfBytes = span.start();
     bytes = new byte[Math.clamp(span.end() - span.start(), 1, FIRST_BYTES) + ByteSearch.SLACK];
@@ -46,7 +51,10 @@ final class Window implements AutoCloseable {
   /** Put off until the first read, so that a failure finds the window ready to be closed. */
   private InputStream stream() throws IOException {
     if (in == null) {
-      in = compression.decompress(channel);
+      in = compression.codec().decompress(Channels.newInputStream(channel), source);
+      if (!encoding.equals(UTF_8)) {
+        in = new ToUtf8(in, encoding, source);
+      }
       in.skipNBytes(span.start());
     }
     // A header or a small file isn't worth a second thread.

@@ -11,18 +11,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
+import dev.permacode.formats.Source;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +64,65 @@ class DamageTest {
       assertThatThrownBy(() -> readValues(file, "id"))
           .hasMessageContainingAll("ids.parquet", length < 4 ? "not a Parquet file" : "cut short");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 300})
+  void joinedFilesAreRefused(int firstRows) throws IOException {
+    write(file, "optional binary id", IDS.subList(0, firstRows), builder -> builder);
+    byte[] first = Files.readAllBytes(file);
+    write(file, "optional binary id", IDS.subList(200, 220), builder -> builder);
+    byte[] second = Files.readAllBytes(file);
+    Files.write(Files.write(file, first), second, StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> open(file, "id")).hasMessageContaining("joined end to end");
+  }
+
+  @Test
+  void aPageInAnEncodingThatItsChunkLacksIsRefused() throws IOException {
+    // As plain values, the positions in the dictionary would be read as other ids.
+    List<Integer> ids = IntStream.range(0, 100).mapToObj(i -> i % 50).toList();
+    write(file, "required int32 id", ids, builder -> builder);
+    ColumnMetaData chunk =
+        Footer.read(new Source(file)).metadata().row_groups.getFirst().columns.getFirst().meta_data;
+    byte[] bytes = Files.readAllBytes(file);
+    int start = (int) chunk.data_page_offset;
+    PageHeader header = Util.readPageHeader(new ByteArrayInputStream(bytes, start, 100));
+    header.data_page_header.setEncoding(Encoding.PLAIN);
+    byte[] changed = Thrift.write(header);
+    System.arraycopy(changed, 0, bytes, start, changed.length);
+    Files.write(file, bytes);
+    assertThatThrownBy(() -> readValues(file, "id"))
+        .hasMessageContainingAll("row 1", "encoded as PLAIN, which its footer doesn't list");
+  }
+
+  @Test
+  void aFooterMayLeaveOutItsTotalOfRows() throws IOException {
+    write(file, "optional binary id", IDS, builder -> builder);
+    changeFooter(footer -> footer.num_rows = 0);
+    assertThat(readValues(file, "id")).isEqualTo(IDS);
+    changeFooter(footer -> footer.num_rows = 301);
+    assertThatThrownBy(() -> open(file, "id")).hasMessageContaining("don't add up");
+  }
+
+  @Test
+  void aRawBlockMayGoByTheOldNameOfLz4() throws IOException {
+    write(
+        file, "optional binary id", IDS, b -> b.withCompressionCodec(CompressionCodecName.LZ4_RAW));
+    changeFooter(
+        footer ->
+            footer.row_groups.getFirst().columns.getFirst().meta_data.codec = CompressionCodec.LZ4);
+    assertThat(readValues(file, "id")).isEqualTo(IDS);
+  }
+
+  private void changeFooter(Consumer<FileMetaData> change) throws IOException {
+    FileMetaData footer = Footer.read(new Source(file)).metadata();
+    change.accept(footer);
+    byte[] changed = Thrift.write(footer);
+    ByteBuffer old = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+    int start = old.limit() - 8 - old.getInt(old.limit() - 8);
+    ByteBuffer bytes = ByteBuffer.allocate(start + changed.length + 8).order(old.order());
+    bytes.put(old.array(), 0, start).put(changed).putInt(changed.length).put(old.array(), 0, 4);
+    Files.write(file, bytes.array());
   }
 
   @ParameterizedTest
@@ -98,7 +167,7 @@ class DamageTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"UNCOMPRESSED", "SNAPPY", "GZIP", "ZSTD", "LZ4_RAW"})
+  @EnumSource(names = {"UNCOMPRESSED", "SNAPPY", "GZIP", "ZSTD", "LZ4_RAW", "LZ4"})
   void randomDamageToStringsIsReadOrRefused(CompressionCodecName codec) throws IOException {
     for (WriterVersion version : WriterVersion.values()) {
       write(

@@ -67,7 +67,7 @@ class ReadingTest {
 
   @SuppressWarnings("deprecation") // Writers of version 1 pages still use PLAIN_DICTIONARY.
   @ParameterizedTest
-  @EnumSource(names = {"UNCOMPRESSED", "SNAPPY", "GZIP", "ZSTD", "LZ4_RAW"})
+  @EnumSource(names = {"UNCOMPRESSED", "SNAPPY", "GZIP", "ZSTD", "LZ4_RAW", "LZ4"})
   void readsEveryEncodingOfParquetJava(CompressionCodecName codec) throws IOException {
     record Kind(String type, Function<Random, Object> value) {}
     List<Kind> kinds =
@@ -121,7 +121,8 @@ class ReadingTest {
       strings = {
         "PARQUET_VERSION V1",
         "PARQUET_VERSION V2, COMPRESSION zstd",
-        "PARQUET_VERSION V2, COMPRESSION lz4_raw"
+        "PARQUET_VERSION V2, COMPRESSION lz4_raw",
+        "PARQUET_VERSION V2, COMPRESSION brotli"
       })
   void readsEachTypeAsDuckDbPrintsIt(String options) throws Exception {
     duck(
@@ -221,12 +222,42 @@ class ReadingTest {
   }
 
   @Test
-  void refusesRepeatedColumnsAndOtherCodecs() throws Exception {
+  void refusesRepeatedColumns() throws Exception {
     write(file, "repeated binary id", List.of("a"), builder -> builder);
     assertThatThrownBy(() -> open(file, "id")).hasMessageContaining("nested");
-    duck(file, "COPY (SELECT 'a' AS id) TO $ (COMPRESSION brotli)");
-    assertThatThrownBy(() -> readValues(file, "id"))
-        .hasMessageContainingAll("ids.parquet", "BROTLI");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DECIMAL(38, 10)", "DECIMAL(18, 2)", "DECIMAL(9, 1)", "DOUBLE", "FLOAT"})
+  void wholeNumbersOfOtherTypesAreIntegersOnRequest(String type) throws Exception {
+    duck(file, "COPY (SELECT unnest([5, NULL, -16777215, 0])::" + type + " AS id) TO $");
+    assertThatThrownBy(() -> open(file, "id")).hasMessageContaining("--as integer");
+    assertThat(readValues(file, "id", "--as integer")).containsExactly("5", null, "-16777215", "0");
+    duck(file, "COPY (SELECT unnest([5, 1.5])::" + type + " AS id) TO $");
+    assertThatThrownBy(() -> readValues(file, "id", "--as integer"))
+        .hasMessageContaining("row 2: the value is not a whole number");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"16777217::FLOAT", "9007199254740993::DOUBLE", "'-inf'::DOUBLE"})
+  void refusesNumbersThatMayHaveLostDigits(String value) throws Exception {
+    duck(file, "COPY (SELECT " + value + " AS id) TO $");
+    assertThatThrownBy(() -> readValues(file, "id", "--as integer"))
+        .hasMessageContainingAll("row 1", "lost its last digits");
+  }
+
+  @Test
+  void aJsonColumnIsUnquotedOnlyOnRequest() throws IOException {
+    List<String> cells = List.of("\"ann\"", "7", "null", " \"o\\\"\\u006b\" ");
+    write(file, "required binary id (JSON)", cells, builder -> builder);
+    assertThatThrownBy(() -> open(file, "id")).hasMessageContaining("--unquote-json");
+    assertThat(readValues(file, "id", "--exact")).isEqualTo(cells);
+    assertThat(readValues(file, "id", "--unquote-json")).containsExactly("ann", "7", null, "o\"k");
+    for (String bad : List.of("1.5", "{}", "\"a\" \"b\"", "\"", "", "\"\\ud800\"", "\"\377\"")) {
+      write(file, "required binary id (JSON)", List.of("1", bad), builder -> builder);
+      assertThatThrownBy(() -> readValues(file, "id", "--unquote-json"), bad)
+          .hasMessageContaining("row 2: its JSON");
+    }
   }
 
   @ParameterizedTest

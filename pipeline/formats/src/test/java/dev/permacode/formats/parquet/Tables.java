@@ -8,6 +8,7 @@ import dev.permacode.formats.Batches;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Numbering;
+import dev.permacode.formats.Options;
 import dev.permacode.formats.Source;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,7 +47,11 @@ final class Tables {
 
   /** The column's values, a character for each byte. */
   static List<String> readValues(Path file, String column) {
-    Input input = open(file, column);
+    return readValues(file, column, "");
+  }
+
+  static List<String> readValues(Path file, String column, String options) {
+    Input input = Formats.open(new Source(file), column, Options.of(options));
     List<String> values = new ArrayList<>();
     for (int section = 0; section < input.sections(); section++) {
       try (Batches<Strings> batches = input.readValues(section)) {

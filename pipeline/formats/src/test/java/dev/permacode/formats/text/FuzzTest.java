@@ -17,6 +17,10 @@ class FuzzTest extends TextTestBase {
   private static final Pattern CSV_CELL =
       Pattern.compile("(?:\"((?:[^\"]++|\"\")*+)\"|(?!\")([^,\r\n]*))(,|\r\n|\r|\n|\\z)");
 
+  FuzzTest() {
+    options = "--exact";
+  }
+
   @Test
   void csv() throws IOException {
     List<String> pieces =
@@ -84,7 +88,9 @@ class FuzzTest extends TextTestBase {
         assertThat(shared).as("seed %d", seed).isNull();
       } else {
         accepted++;
-        assertThat(shared).as("seed %d", seed).containsExactly(alone.get(0), alone.get(0), "z");
+        List<String> expected = new ArrayList<>(alone.subList(0, alone.size() - 1));
+        expected.addAll(alone);
+        assertThat(shared).as("seed %d", seed).isEqualTo(expected);
       }
     }
     assertThat(accepted).isBetween(200, 1800);

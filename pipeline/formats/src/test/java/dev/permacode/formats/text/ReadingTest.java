@@ -71,6 +71,7 @@ class ReadingTest extends TextTestBase {
   @MethodSource
   void goodFiles(String ending, String content, String column, List<String> expected)
       throws IOException {
+    options = "--exact";
     for (String compression : List.of("", ".gz", ".zst")) {
       Input input = open(ending + compression, content, column, 4);
       assertThat(values(input)).isEqualTo(expected);
@@ -93,14 +94,14 @@ class ReadingTest extends TextTestBase {
             ".txt", BOM + "a\r\n" + BOM + "b\r\n", null, "line 2: it starts with a byte order"),
         arguments(".txt", "P*M\030\4\0\0\0", null, "Add .zst"),
         arguments(".txt", "BZh91AY&SY\n", null, "compressed with bzip2"),
-        arguments(".txt", "\3757zXZ\0\0\n", null, "compressed with bzip2, xz"),
-        arguments(".txt", "\4\"M\030d\n", null, "compressed with bzip2, xz, LZ4"),
+        arguments(".txt", "\3757zXZ\0\0\n", null, "Add .xz"),
+        arguments(".txt", "\4\"M\030d\n", null, "Add .lz4"),
         arguments(".txt", "ids.txt" + "\0".repeat(250) + "ustar  \0", null, "a tar archive"),
         arguments(".csv", "id,n\na,1\nid,n\nb,2\n", "id", "line 3: it repeats the header"),
         arguments(
             ".csv", (BOM + "\"id\"\r\na\r\n").repeat(2), "id", "line 3: it repeats the header"),
         arguments(".csv", "Report\nid,n\n", "id", "no other line comes before the header"),
-        arguments(".csv", "id\n\"a\\\"b\"\n", "id", "A backslash doesn't escape"),
+        arguments(".csv", "id\n\"a\\\"b\"\n", "id", "--escape spark"),
         arguments(".csv", utf16, "id", "UTF-16"),
         arguments(".csv", "a,b\n", "id", "no column \"id\", only \"a\", \"b\""),
         arguments(".csv", "a;b\n", null, "Choose one with --column"),
@@ -112,8 +113,7 @@ class ReadingTest extends TextTestBase {
         arguments(".csv", "id\na\n\"b\n" + endless, "id", "line 3: the row is longer"),
         arguments(".csv", "id\n\"a\"b\n", "id", "line 2: text follows a closing quote"),
         arguments(".csv", ",".repeat(200_000), "id", "columns allowed"),
-        arguments(".jsonl", "{\"a\":1}\n{\"b\":1}\n", "id", "no column \"id\", only \"a\", \"b\""),
-        arguments(".jsonl", "{}\n", "id", "never appears"),
+        arguments(".jsonl", "{}\n", null, "never appears"),
         arguments(".jsonl", row + "{\"n\":1}\n", null, "line 2: the file has the columns"),
         arguments(".jsonl", row + "{\"id\":1.0}\n", "id", "line 2: the field \"id\" is a floating"),
         arguments(".jsonl", row + "{\"id\":true}\n", "id", "true or false"),
@@ -124,7 +124,7 @@ class ReadingTest extends TextTestBase {
         arguments(
             ".jsonl", row + "{\"id\":1,\"n\":\"\351\"}\n", "id", "line 2: it is not valid UTF-8"),
         arguments(".jsonl", row + "{\"id\":\n1}\n", "id", "line 2: it is not one whole"),
-        arguments(".jsonl", row + "{\"id\":1}{\"id\":2}\n", "id", "line 2: it is not one whole"),
+        arguments(".jsonl", row + "{\"id\":1},{\"id\":2}\n", "id", "line 2: it is not one whole"),
         arguments(".jsonl", "[" + row, "id", "line 1: it starts a JSON array"),
         arguments(".jsonl", "{}\r{}\r", "id", "carriage return"),
         arguments(".jsonl", "{\"id\":NaN}", "id", "a floating-point number"),

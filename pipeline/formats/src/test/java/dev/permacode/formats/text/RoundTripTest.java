@@ -41,6 +41,7 @@ class RoundTripTest extends TextTestBase {
   @ParameterizedTest
   @MethodSource
   void valuesSurvive(String ending) throws IOException {
+    options = "--exact";
     for (int seed = 0; seed < 12; seed++) {
       Random random = new Random(seed);
       // The first is large enough for many windows, batches and chunks.

@@ -12,6 +12,7 @@ import dev.permacode.formats.Cursor;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Input.Layout;
+import dev.permacode.formats.Options;
 import dev.permacode.formats.Source;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -36,6 +37,9 @@ abstract class TextTestBase {
 
   @TempDir Path folder;
 
+  /** What files are opened with, in the command line's words. */
+  String options = "";
+
   Path file(String ending) {
     return folder.resolve("in" + ending);
   }
@@ -48,7 +52,9 @@ abstract class TextTestBase {
     try (OutputStream out = create(file(ending))) {
       out.write(content.getBytes(ISO_8859_1));
     }
-    return TextFormat.byEnding(sectionBytes).get(ending).open(new Source(file(ending)), column);
+    return TextFormat.byEnding(sectionBytes)
+        .get(ending)
+        .open(new Source(file(ending)), column, Options.of(options));
   }
 
   static OutputStream create(Path file) throws IOException {

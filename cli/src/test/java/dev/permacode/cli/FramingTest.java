@@ -1,0 +1,82 @@
+package dev.permacode.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.ZstdOutputStream;
+import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.TestCluster;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The options that say how files were written, on every command that reads them. */
+final class FramingTest extends Workbench {
+  @BeforeEach
+  void createDictionary(TestCluster cluster) throws Exception {
+    create(cluster, new Model());
+  }
+
+  private static Object[] dump(String... words) {
+    String[] how = {"--no-header", "--delimiter", "|", "--escape", "backslash", "--encoding", "l1"};
+    return Stream.concat(Stream.of(words), Stream.of(how)).toArray();
+  }
+
+  @Test
+  void aDumpIsLoadedDecodedAndCounted() throws Exception {
+    Files.writeString(folder.resolve("dump.txt"), "x|josé\nx|a\\|b\ny|\\N\n", ISO_8859_1);
+    run("load", "dump.txt").failed(1, "dump.txt, line 1", "--delimiter '|'");
+    assertThat(committedLoads()).isEmpty();
+
+    run("load", dump("dump.txt", "--column", "2", "--out", "out")).succeeded();
+    model.load(List.of("josé", "a|b"));
+    assertThat(Files.readAllLines(folder.resolve("out/dump.txt"), ISO_8859_1))
+        .containsExactly(
+            "x|josé|" + model.code("josé"), "x|a\\|b|" + model.code("a|b"), "y|\\N|\\N");
+    run("encode", dump("dump.txt", "--column", "2", "--out", "again")).succeeded();
+    assertThat(folder.resolve("again/dump.txt"))
+        .hasSameBinaryContentAs(folder.resolve("out/dump.txt"));
+
+    run("decode", dump("out", "--column", "3", "--out", "back", "--values-only")).succeeded();
+    assertThat(lines("back/dump.txt")).containsExactly("josé", "a\\|b", "\\N");
+    cli.run(dump("bitmap", "out", "--column", "3", "--by", "1", "--out", "maps")).succeeded();
+    assertThat(cli.run("count", "maps").succeeded().out()).isEqualTo("2\n");
+  }
+
+  @Test
+  void optionsThatMakeNoSenseAreRefused() throws Exception {
+    write("a.csv", "id\na\n");
+    run("load", "a.csv", "--delimiter", "||").failed(2, "--delimiter");
+    run("load", "a.csv", "--encoding", "klingon").failed(2, "--encoding");
+  }
+
+  @Test
+  void aJsonPartMayLackTheFieldIfAnotherHasIt() throws Exception {
+    write("in/part-0.json", "{\"n\":1,\"id\":\"ann\"}\n{\"n\":2,\"id\":\"bob\"}\n");
+    write("in/part-1.json", "{\"n\":3}\n{\"n\":4}\n");
+    write("in/part-2.json", "");
+    run("load", "in", "--column", "user").failed(1, "no column \"user\"");
+    assertThat(run("load", "in", "--column", "id", "--json").json().get("nulls").asLong())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void aZstandardWindowIsCountedInTheMemory() throws Exception {
+    try (OutputStream out =
+        new ZstdOutputStream(Files.newOutputStream(folder.resolve("long.csv.zst")), 1)
+            .setLong(27)) {
+      out.write("id,note\n".getBytes(ISO_8859_1));
+      byte[] row = ("a," + "x".repeat(1 << 20) + "\n").getBytes(ISO_8859_1);
+      for (int i = 0; i < 70; i++) {
+        out.write(row);
+      }
+    }
+    run("load", "long.csv.zst", "--column", "id", "--memory", "256m")
+        .failed(1, "a window of 128 MiB", "--memory 640m");
+    run("load", "long.csv.zst", "--column", "id", "--memory", "640m").succeeded();
+  }
+}

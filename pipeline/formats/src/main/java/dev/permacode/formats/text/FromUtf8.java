@@ -1,0 +1,43 @@
+package dev.permacode.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.permacode.formats.Utf8;
+import java.nio.charset.Charset;
+
+/** An output's chunks in the encoding of the table that it copies. */
+record FromUtf8(Chunks chunks, Charset encoding) implements Chunks {
+  /** The style with its header in the encoding, and refusing values that the encoding lacks. */
+  static OutputStyle adapt(OutputStyle style, Charset encoding) {
+    return new OutputStyle(
+        new String(style.header(), UTF_8).getBytes(encoding),
+        style.copiesRows(),
+        style.opening(),
+        style.none(),
+        style.closing(),
+        style.lineBreak(),
+        (bytes, start, end, out) -> {
+          if (!Utf8.isValid(bytes, start, end - start)
+              || !encoding.newEncoder().canEncode(new String(bytes, start, end - start, UTF_8))) {
+            throw new BadRow(
+                encoding + " can't hold the value. Use --values-only, which is UTF-8.");
+          }
+          style.values().write(bytes, start, end, out);
+        });
+  }
+
+  @Override
+  public boolean fill(Sink out) {
+    Sink rows = Sink.borrow();
+    boolean hasMore = chunks.fill(rows);
+    byte[] converted = new String(rows.bytes(), 0, rows.size(), UTF_8).getBytes(encoding);
+    rows.giveBack();
+    out.add(converted, 0, converted.length);
+    return hasMore;
+  }
+
+  @Override
+  public void close() {
+    chunks.close();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.permacode.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.function.Consumer;
+
+/**
+ * Watches one pass over a table's rows, and shows the {@link Checks} the few that are unusual. A
+ * check that must see other rows needs a line in {@link #accept}.
+ */
+final class Watch implements Consumer<Rows> {
+  final Table table;
+  final Rivals rivals;
+
+  /** The styles that the rows so far have given a reason to try, as bits. */
+  int rivalsTried;
+
+  /** Of the values before the current one, empty ones aside. */
+  long count;
+
+  int shortest = Integer.MAX_VALUE;
+  int longest;
+
+  /** For each last byte of a column's name, a bit for the name's length. */
+  private final long[] nameLengths = new long[256];
+
+  private final byte[] onlyName;
+
+  Watch(Table table, Rivals rivals) {
+    this.table = table;
+    this.rivals = rivals;
+    for (String name : table.names()) {
+      byte[] bytes = name.getBytes(UTF_8);
+      if (bytes.length > 0) {
+        nameLengths[bytes[bytes.length - 1] & 0xff] |= 1L << bytes.length;
+      }
+    }
+    onlyName = table.names().size() == 1 ? table.name().getBytes(UTF_8) : OutputStyle.NOTHING;
+  }
+
+  @Override
+  public void accept(Rows row) {
+    int length = row.valueLength;
+    boolean unusual =
+        (row.rivals & ~rivalsTried) != 0
+            || (length > 0 && (row.lacksLineBreak() || !isPlain(row) || mayBeHeader(row)));
+    if (unusual && table.file().doubts().areHeard()) {
+      Checks.ofRow(this, row);
+    }
+    if (length > 0) {
+      count++;
+      shortest = Math.min(shortest, length);
+      longest = Math.max(longest, length);
+    }
+  }
+
+  private static boolean isPlain(Rows row) {
+    int end = row.valueStart + row.valueLength;
+    return ByteSearch.findUnusual(row.value, row.valueStart, end) == end;
+  }
+
+  private boolean mayBeHeader(Rows row) {
+    int end = row.valueStart + row.valueLength;
+    long lengths = nameLengths[row.value[end - 1] & 0xff];
+    return (lengths >>> row.valueLength & 1) != 0
+        || (lengths != 0
+            && onlyName.length > 0
+            && onlyName.length < row.valueLength
+            && row.value[end - onlyName.length] == onlyName[0]);
+  }
+}

@@ -1,0 +1,261 @@
+package dev.permacode.formats.text;
+
+import static dev.permacode.formats.Input.Layout.NEW_COLUMN_ONLY;
+import static dev.permacode.formats.Input.Layout.WHOLE_TABLE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.Input;
+import dev.permacode.formats.NewColumn;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A file that can be read in two ways is refused until an option says which, and no other is. */
+class FramingTest extends TextTestBase {
+  private static final String ESCAPED = "--quote none --escape backslash";
+
+  private static String in(String encoding, String text) {
+    return new String(text.getBytes(Charset.forName(encoding)), ISO_8859_1);
+  }
+
+  private static List<String> thirty(IntFunction<String> value) {
+    return IntStream.range(0, 30).mapToObj(value).toList();
+  }
+
+  private static List<String> plus(List<String> values, String last) {
+    List<String> all = new ArrayList<>(values);
+    all.add(last);
+    return all;
+  }
+
+  private static Arguments table(
+      String ending, String content, int line, String options, String... expected) {
+    return arguments(ending, content, "id", line, options, "id", list(expected));
+  }
+
+  private static Arguments unnamed(
+      String ending, String content, String options, String column, List<String> expected) {
+    return arguments(ending, content, null, 1, options, column, expected);
+  }
+
+  static Stream<Arguments> anOptionSettlesIt() {
+    String query = "id\tq\nu1\tshoes\nu2\t\"smart tv\nu3\thats\nu4\t27\"\n";
+    String enclosed = "--quote double --escape backslash";
+    return Stream.of(
+        table(".tsv", query, 3, ESCAPED, "u1", "u2", "u3", "u4"),
+        table(".tsv", query, 3, "--escape backslash", "u1", "u2", "u3", "u4"),
+        table(".tsv", query, 3, "--quote double", "u1", "u2"),
+        table(".tsv", "id\nCORP\\\\ann\n\\N\n\nt\\tx\n", 2, ESCAPED, "CORP\\ann", null, "", "t\tx"),
+        table(".tsv", "n\tid\n1\ta\n2\t\"q\"\n", 3, "--quote none", "a", "\"q\""),
+        table(".tsv", "n\tid\n1\t\"o\"\"k\"\n", 2, "--quote double", "o\"k"),
+        table(".tsv", "n\tid\n1\ta\\\nb\\\tc\n", 2, ESCAPED, "a\nb\tc"),
+        table(".tsv", "id\na\rb\n", 2, ESCAPED, "a\rb"),
+        table(".csv", "id\nCORP\\tom\n", 2, "--escape none", "CORP\\tom"),
+        table(".csv", "id\no\"k\n\"q\"\n", 3, "--quote none", "o\"k", "\"q\""),
+        table(".csv", "n,id\n1,a\\,b\n", 2, "--escape backslash", "a,b"),
+        table(".csv", "n,id\n1,\"a\\\\b\"\n2,\\N\n", 2, enclosed, "a\\b", null),
+        table(".csv", "id\n\"a,\\\\b\"\nc\\tom\n", 2, "--escape spark", "a,\\b", "c\\tom"),
+        table(".csv", "id\n\"o\\\"k\"\nc\\ann\n", 2, "--escape backslash", "o\"k", "c\\ann"),
+        table(".csv", "n,id\r\n1,jos\351\r\n", 2, "--encoding windows-1252", utf8("josé")),
+        table(".jsonl", "{\"id\":\"jos\351\"}", 1, "--encoding latin1", utf8("josé")),
+        table(".jsonl", "{\"id\":7.0}", 1, "--as integer", "7.0"),
+        table(".txt", "id\tn\nann\t1\nann\t2\n", 1, "--delimiter tab", "ann", "ann"),
+        table(".txt", "id\nann\n", 1, "--delimiter tab", "ann"),
+        table(".txt", "id\nann\n", 1, "--no-header", "id", "ann"),
+        table(".txt", "a\nb\\\\c\n", 2, ESCAPED, "a", "b\\c"),
+        table(".txt", "a\n\"b,c\"\n", 2, "--quote double", "a", "b,c"),
+        unnamed(".csv", "u3\nu6\n", "--no-header", null, list("u3", "u6")),
+        unnamed(".csv", "ann\nbob\n", "--no-header", "1", list("ann", "bob")),
+        unnamed(".csv", "u3\n", "--no-header", null, list("u3")),
+        unnamed(".csv", "city\nRome\n", "--column", "city", list("Rome")),
+        unnamed(".csv", "n|id\n1|a\n", "--delimiter |", "id", list("a")),
+        unnamed(".tsv", "n,id\n1,a\n", "--delimiter ,", "id", list("a")),
+        unnamed(".txt", "a\0011\nb\0012\n", "--delimiter \1 --no-header", "1", list("a", "b")));
+  }
+
+  @ParameterizedTest(name = "{index} {0} {4}")
+  @MethodSource
+  void anOptionSettlesIt(
+      String ending,
+      String content,
+      String firstColumn,
+      int line,
+      String settling,
+      String column,
+      List<String> expected)
+      throws IOException {
+    for (String name : List.of(ending, ending + ".gz")) {
+      options = "";
+      assertThatThrownBy(() -> values(open(name, content, firstColumn, 4)))
+          .hasMessageStartingWith(file(name) + ", line " + line + ": ")
+          .hasMessageContaining(settling.split(" ", 2)[0]);
+      options = settling;
+      assertThat(values(open(name, content, column, 4))).isEqualTo(expected);
+    }
+  }
+
+  static Stream<Arguments> onlyExactTakesIt() {
+    List<String> uuids = thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i));
+    List<String> mails = thirty(i -> "x".repeat(1 + i) + "@example.com");
+    List<String> block = plus(List.of("a", "b".repeat(4090)), "ccc");
+    return Stream.of(
+        arguments(".txt", plus(uuids.subList(0, 2), "dadb1380-"), "line 3", "cut short"),
+        arguments(".csv", plus(mails, "bo"), "line 32", "cut short"),
+        arguments(".txt", plus(mails, "a-long-local-part@exam"), "line 31", "cut short"),
+        arguments(".txt", block, "line 3", "cut short"),
+        arguments(".csv", list("a", "id", "b"), "line 3", "repeats the header"),
+        arguments(".csv", list("u1", "u2", "u3id", "u4"), "line 4", "repeats the header"),
+        arguments(".csv", list("a", "(1 row)"), "line 3", "count of the rows"),
+        arguments(".txt", list("a", BOM + "b"), "line 2", "byte order mark"),
+        arguments(".txt", list("a\0b", "\0"), "line 1", "control character 0x00"),
+        arguments(".txt", list("a", "\032"), "line 2", "control character 0x1a"),
+        arguments(".txt", list("\377\376", "\376"), "line 1", "not UTF-8"),
+        arguments(".txt", list("{\"id\":1}", "{\"id\":2}"), "line 1", ".jsonl"));
+  }
+
+  @ParameterizedTest(name = "{index} {3}")
+  @MethodSource
+  void onlyExactTakesIt(String ending, List<String> values, String place, String cause)
+      throws IOException {
+    String content = (ending.equals(".csv") ? "id\n" : "") + String.join("\n", values);
+    assertThatThrownBy(() -> values(open(ending, content, "id")))
+        .hasMessageContainingAll(place + ": ", cause, "--exact");
+    options = "--exact";
+    assertThat(values(open(ending, content, "id"))).isEqualTo(values);
+  }
+
+  static Stream<List<String>> realColumnsNeedNoOption() {
+    return Stream.of(
+        list("CORP\\tom", "CORP\\nancy", "CORP\\ann"),
+        list("5\" disk", "o'neil", "Null", "David", "(x)", "ORC"),
+        list("David", "a b", utf8("José 😀")),
+        thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i)),
+        thirty(i -> Integer.toString(30 - i)),
+        thirty(i -> "x".repeat(1 + i % 7) + "@example.com"),
+        thirty(i -> "1234567890.17000000" + (10 + i)));
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void realColumnsNeedNoOption(List<String> values) throws IOException {
+    String lines = String.join("\n", values);
+    assertThat(values(open(".txt", lines, null))).isEqualTo(values);
+    for (String name : List.of("id", "user_id", "visitorId", "value")) {
+      assertThat(values(open(".csv", name + "\n" + lines, null))).isEqualTo(values);
+      assertThat(values(open(".tsv", "n\t" + name + ("\n" + lines).replace("\n", "\n1\t"), name)))
+          .isEqualTo(values);
+    }
+  }
+
+  static Stream<Arguments> theRestOfTheFileCanSettleIt() {
+    return Stream.of(
+        arguments(".tsv", "\"id\"\n\"a\"\n", "id", list("a")),
+        arguments(".tsv", "id\tq\na\t\"two\nlines\"\n", "id", list("a")),
+        arguments(".csv", "id,q\nc\\tom,\"x\"\"y,\"\n", "id", list("c\\tom")),
+        arguments(".csv", "id,q\na,\"{\"\"k\"\":\"\"\\\"\"\"\"}\"\n", "id", list("a")),
+        arguments(".csv", "account\n17\n4711\n", null, list("17", "4711")),
+        arguments(".csv", "id\nauth0|1\nauth0|2\n", null, list("auth0|1", "auth0|2")),
+        arguments(".tsv", "n\tid\n1\t\\N\n2\t\"\"\n", "id", list("\\N", "")),
+        arguments(".jsonl", "{\"ID\":1,\"id\":2}\n{\"_id\":3}", "id", list("2", null)));
+  }
+
+  @ParameterizedTest(name = "{index} {0}")
+  @MethodSource
+  void theRestOfTheFileCanSettleIt(
+      String ending, String content, String column, List<String> expected) throws IOException {
+    assertThat(values(open(ending, content, column))).isEqualTo(expected);
+  }
+
+  static Stream<Arguments> isRefused() {
+    String bare = "--no-header";
+    return Stream.of(
+        arguments(".csv", "id,n\na,1\nn,id\n2,b\n", "id", "", "line 3: it repeats the header"),
+        arguments(".csv", "id,n\na,1\n\"id\",n\n", "id", "", "line 3: it repeats the header"),
+        arguments(".csv", "a,1\nb,2\n", "id", "", "use --no-header"),
+        arguments(".csv", "1,2\n3,4\n", "2", "", "line 1: the first row may be"),
+        arguments(".csv", "a,1\n", "id", bare, "a position from 1"),
+        arguments(".csv", "a,1\nb\n", "1", bare, "line 2: the row has 1 cell but the first has 2"),
+        arguments(".csv", "1;2,5\n3;4,5\n", "1", bare, "--delimiter ';'"),
+        arguments(".tsv", "id\na\\q\n", "id", "--escape backslash", "line 2: a backslash"),
+        arguments(".tsv", "id\n\"a\"\n", "id", "--escape backslash", "--quote double"),
+        arguments(".csv", "id\nc\\tom\n", "id", "--escape backslash", "--escape spark"),
+        arguments(".jsonl", "{\"userId\":1}\n{\"userid\":2}", "userId", "", "line 2: the row has"),
+        arguments(".jsonl", "{\"userId\":1}\n{\"user_id\":2}", "userId", "", "has \"user_id\""),
+        arguments(".csv", "id\na\n\201\n", "id", "--encoding windows-1252", "line 3: it is not"),
+        arguments(".csv", utf8("id\né\n"), "id", "--encoding latin1", "looks like UTF-8"),
+        arguments(".csv", BOM + "id\n", "id", "--encoding latin1", "the mark of UTF-8"),
+        arguments(".txt", "ann\nbob\n", null, "--encoding utf-16", "doesn't seem to be in"),
+        arguments(".txt", in("UTF-16", "ab\n") + "\0", null, "--encoding utf-16", "cut short"),
+        arguments(".txt", in("UTF-16", "ab\n"), null, "--exact", "--encoding"),
+        arguments(".txt", "ORC\n\6\022\4", null, "--exact", "an ORC file"),
+        arguments(".txt", "Obj\1\4\026avro", null, "--exact", "an Avro file"),
+        arguments(".csv", "SEQ\6\031org", null, "--exact", "a SequenceFile"),
+        arguments(".txt", "ARROW1\0\0", null, "--exact", "an Arrow file"));
+  }
+
+  @ParameterizedTest(name = "{index} {4}")
+  @MethodSource
+  void isRefused(String ending, String content, String column, String given, String message) {
+    options = given;
+    assertThatThrownBy(() -> values(open(ending, content, column)))
+        .isInstanceOf(PermacodeException.class)
+        .hasMessageStartingWith(file(ending).toString())
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void objectsNeedNoLineBreakBetweenThem() throws IOException {
+    Input input = open(".json", "{\"id\":\"}{\\\"}{\"}{\"n\":[{},{}]} {\"id\":7}\n{}{}", "id");
+    assertThat(values(input)).containsExactly("}{\"}{", null, "7", null, null);
+    assertThat(encode(".json", input, WHOLE_TABLE, String::length).lines())
+        .hasSize(5)
+        .contains("{\"id\":7,\"id_code\":1}");
+
+    int objects = Window.MAX_ROW_BYTES / 1000;
+    String object = "{\"id\":\"a\",\"n\":\"" + "x".repeat(1000) + "\"}";
+    assertThat(values(open(".json", object.repeat(objects), "id"))).hasSize(objects);
+  }
+
+  @Test
+  void aJsonPartWithoutTheFieldHasNullsAndSaysSo() throws IOException {
+    Input input = open(".json", "{\"n\":3}\n{}\n", "id");
+    assertThat(values(input)).containsExactly(null, null);
+    assertThat(input.absence()).hasMessageContaining("no column \"id\", only \"n\"");
+    assertThat(open(".json", "{}\n", "id").absence()).hasMessageContaining("never appears");
+    assertThat(open(".json", "{}\n{\"id\":null}\n", "id").absence()).isNull();
+  }
+
+  @Test
+  void anOutputIsWrittenAsItsInputWas() throws IOException {
+    options = "--no-header --escape backslash";
+    Input bare = open(".tsv", "a\\\nb\t1\n\\N\t2\n", "1");
+    assertThat(encode(".tsv", bare, WHOLE_TABLE, String::length))
+        .isEqualTo("a\\\nb\t1\t3\n\\N\t2\t\\N\n");
+    assertThat(encode(".tsv", bare, NEW_COLUMN_ONLY, String::length)).isEqualTo("3\n\n");
+    assertThat(bare.newColumnName(NewColumn.CODE, WHOLE_TABLE)).isEqualTo("3");
+
+    for (String encoding : List.of("UTF-16", "x-UTF-16LE-BOM", "UTF-32LE", "cp1252", "GB18030")) {
+      options = "--encoding " + encoding.replace("x-UTF-16LE-BOM", "UTF-16");
+      String rows = "é€;1\r\n".repeat(50_000);
+      Input input = open(".csv.gz", in(encoding, "clé;n\r\n" + rows), "clé");
+      assertThat(encode(".csv.gz", input, WHOLE_TABLE, String::length))
+          .isEqualTo(in(encoding, "clé;n;clé_code\r\n" + rows.replace("1", "1;5")));
+    }
+    options = "--encoding latin1";
+    Input codes = open(".csv", "code\n1\n", null);
+    assertThatThrownBy(() -> decode(".csv", codes, WHOLE_TABLE, _ -> utf8("€")))
+        .hasMessageContaining("line 2: ISO-8859-1 can't hold the value");
+  }
+}

@@ -1,5 +1,7 @@
 # The stored format: what it must leave room for
 
+This is how 0.1.0 was judged. [records.md](records.md) tells how messages and records have been able to change since.
+
 ## The problem
 
 Whatever the first release stores must open forever, and four things are likely to come later: importing a dictionary with its own codes,

@@ -1,6 +1,7 @@
 package dev.permacode.core.protocol;
 
 import dev.permacode.core.env.Address;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.core.wire.Tag;
 import java.time.Duration;
 import java.util.List;
@@ -136,10 +137,16 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
 
   /** A node starts. With an empty folder its id is {@link Envelope#ANY_NODE}. */
   @Tag(15)
-  record Join(@Tag(1) int node, @Tag(2) Address address, @Tag(3) String rack)
+  record Join(
+      @Tag(1) int node, @Tag(2) Address address, @Tag(3) String rack, @Tag(4) int newestFormatLevel)
       implements CatalogRequest<Reply.Joined> {
     /** For a folder that has strings but has lost its id. As a new node it would delete them. */
     public static final int FORGOTTEN_NODE = -2;
+
+    /** From a node of this release. */
+    public Join(int node, Address address, String rack) {
+      this(node, address, rack, FormatLevel.newest());
+    }
   }
 
   /** The whole topology: at least at this revision, or else the leader's. */

@@ -44,6 +44,12 @@ final class Admissions {
     // The node will delete what is not placed on it, so it must get the newest placement.
     office.barrier();
     Topology before = catalog.topology();
+    if (join.newestFormatLevel() < before.level()) {
+      throw new PermacodeException(
+          Kind.TOO_OLD,
+          "The cluster is at format level %d, and this node's release knows only up to %d. Use a later release."
+              .formatted(before.level(), join.newestFormatLevel()));
+    }
     Optional<Member> former = formerSelf(join, before);
     if (former.filter(member -> isUnchanged(member, join)).isEmpty()) {
       former

@@ -81,9 +81,7 @@ public final class Membership {
   void join() {
     heardAtNanos = scheduler.nanoTime();
     Reply.Joined joined = askToJoin();
-    FormatLevel.requireKnown("The cluster", joined.topology().level());
-    // An identity in format 1 is replaced before all else, so that release 0.1.0 refuses the
-    // folder.
+    // An identity in format 1 is replaced at once, so that release 0.1.0 refuses the folder.
     int level = Math.max(identity.level(), FormatLevel.OLDEST);
     // Whatever the answer: under another id the node would delete every replica that it has.
     int id = identity.node() >= 0 ? identity.node() : joined.node();
@@ -127,6 +125,7 @@ public final class Membership {
   }
 
   private synchronized void learn(Topology fetched) {
+    FormatLevel.requireKnown("The cluster", fetched.level());
     if (topology == null || fetched.revision() > topology.revision()) {
       topology = fetched;
     }

@@ -113,8 +113,12 @@ final class Upkeep implements AutoCloseable {
     if (pulse != null) {
       machine.throttle().note(pulse.progress());
       membership.catchUpWith(pulse.revision());
-      membership.noteFormatLevel();
-      forEach(pulse.progress(), progress -> replicas.of(progress.dictionary()).keepUp(progress));
+      try {
+        membership.noteFormatLevel();
+      } finally {
+        // On a full disk, this is what makes room.
+        forEach(pulse.progress(), progress -> replicas.of(progress.dictionary()).keepUp(progress));
+      }
     }
   }
 

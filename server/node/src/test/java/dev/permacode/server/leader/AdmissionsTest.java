@@ -11,6 +11,7 @@ import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Command;
 import dev.permacode.server.ManualClock;
 import java.nio.file.Path;
@@ -81,6 +82,13 @@ class AdmissionsTest {
     assertThat(start(1, 7)).isEqualTo(1);
     assertChangesNothing(join(0, 7), Kind.UNAVAILABLE, "another node at node:8");
     assertChangesNothing(join(0, 8), Kind.UNAVAILABLE, "can't reach this node at node:9");
+  }
+
+  @Test
+  void aNodeThatDoesNotKnowTheFormatLevelIsNotAdmitted() {
+    Join earlier = new Join(EMPTY, FakeNodes.address(2), "", FormatLevel.newest() - 1);
+    running.put(earlier.address(), earlier);
+    assertChangesNothing(earlier, Kind.TOO_OLD, "later release");
   }
 
   @Test

@@ -88,7 +88,7 @@ class BenchTest {
   private int run(String command) {
     out = new StringWriter();
     err = new StringWriter();
-    Stream<String> common = Stream.of("--json", "--permacode", "..", "--dir", folder.toString());
+    Stream<String> common = Stream.of("--json", "--permacode", "../..", "--dir", folder.toString());
     return Bench.commandLine()
         .setOut(new PrintWriter(out, true))
         .setErr(new PrintWriter(err, true))

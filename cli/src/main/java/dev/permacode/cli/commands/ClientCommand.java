@@ -6,6 +6,7 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.security.Credential;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +41,24 @@ abstract class ClientCommand implements Callable<Integer> {
     checkUsage();
     Preload.awaitNetwork();
     try (Permacode permacode =
-        Permacode.connect(cluster.addresses(), clientOptions().withCredential(credential()))) {
+        Permacode.connect(
+            cluster.addresses(),
+            clientOptions().withCredential(credential()).withStateFolder(stateFolder()))) {
       run(permacode);
     }
     return Exit.DONE;
+  }
+
+  /** None for a user without a home that can be written to. */
+  private static @Nullable Path stateFolder() {
+    Path named = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
+    Path home = Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home")));
+    Path folder = (named.isAbsolute() ? named : home.resolve(".local/state")).resolve("permacode");
+    try {
+      return home.isAbsolute() || named.isAbsolute() ? Files.createDirectories(folder) : null;
+    } catch (IOException e) {
+      return null;
+    }
   }
 
   private @Nullable Credential credential() {

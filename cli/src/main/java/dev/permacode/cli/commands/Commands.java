@@ -60,6 +60,7 @@ public final class Commands {
     all.put("status", StatusCommand::new);
     all.put("drain", DrainCommand::new);
     all.put("upgrade", UpgradeCommand::new);
+    all.put("resume", ResumeCommand::new);
     all.put("create", CreateCommand::new);
     all.put("load", () -> new LoadCommand(exit));
     all.put("encode", EncodeCommand::new);

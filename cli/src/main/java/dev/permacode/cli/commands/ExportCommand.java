@@ -51,7 +51,7 @@ final class ExportCommand extends DictionaryCommand {
   void run(Permacode permacode) throws IOException, InterruptedException {
     Dictionary dictionary = dictionary(permacode);
     Snapshot snapshot = version.of(dictionary);
-    long rows = snapshot.size() - snapshot.firstCode() + 1;
+    long rows = snapshot.count();
     long target =
         Math.clamp(Math.ceilDiv(rows, FILES_WANTED), LEAST_ROWS_PER_FILE, MOST_ROWS_PER_FILE);
     int files = output.isStandardOutput() ? 1 : (int) Math.max(1, Math.ceilDiv(rows, target));
@@ -69,10 +69,8 @@ final class ExportCommand extends DictionaryCommand {
       out.write(
           snapshot.version(),
           (file, stream) -> {
-            long first = snapshot.firstCode() + file * rowsPerFile;
-            long end = Math.min(first + rowsPerFile, snapshot.size() + 1);
-            try (var entries =
-                new EntriesOfCodes(snapshot, LongStream.range(first, end), stream.cores(), done)) {
+            LongStream codes = snapshot.codes(file * rowsPerFile, (file + 1) * rowsPerFile);
+            try (var entries = new EntriesOfCodes(snapshot, codes, stream.cores(), done)) {
               Formats.export(names.get(file), stream, entries);
             }
           });

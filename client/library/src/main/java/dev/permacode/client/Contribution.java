@@ -31,7 +31,7 @@ public final class Contribution implements AutoCloseable {
     this.shardMap = shardMap;
     this.router = Router.forBulk(shardMap);
     long id = shardMap.context.scheduler().randomLong();
-    Run.Start start = new Run.Start(id, open.head(), false, wantCodes);
+    Run.Start start = new Run.Start(id, open.lineage().head(), false, wantCodes);
     this.run = new Run(shardMap, router, spool, start, () -> attempt);
     follow(open);
   }

@@ -8,7 +8,8 @@ import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
-import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lineage;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Strings;
 import java.time.Duration;
@@ -50,42 +51,43 @@ public final class Dictionary {
 
   /** The newest version: it includes every load that had committed when this was called. */
   public Snapshot latest() {
-    return new Snapshot(shardMap, lookups, latestHead());
+    return new Snapshot(shardMap, lookups, newest());
   }
 
-  private Head latestHead() {
-    List<Version> newest =
-        shardMap.context.ask(new CatalogRequest.Latest(shardMap.spec.id())).versions();
-    return newest.isEmpty() ? shardMap.spec.emptyHead() : newest.get(0).head();
+  private Lineage newest() {
+    return ask(new CatalogRequest.Latest(shardMap.spec.id())).lineage();
+  }
+
+  private Reply.Versions ask(CatalogRequest<Reply.Versions> request) {
+    Reply.Versions answer = shardMap.context.ask(request);
+    shardMap.seen.note(answer.lineage());
+    return answer;
   }
 
   /** A committed version. Reading it needs only one replica of each shard that is touched. */
   public Snapshot at(long version) {
-    return new Snapshot(shardMap, lookups, head(version));
+    return new Snapshot(shardMap, lookups, lineage(version));
   }
 
-  private Head head(long version) {
+  private Lineage lineage(long version) {
     if (version < 0) {
       throw PermacodeException.invalid("Versions count from 0.");
     }
-    return version == 0 ? shardMap.spec.emptyHead() : list(version, version).get(0).head();
+    return version == 0 ? Lineage.empty(shardMap.spec) : list(version, version).lineage();
   }
 
-  /** Every committed load, oldest first. */
+  /** Every version, oldest first. */
   public List<Version> versions() {
-    long newest = latestHead().version();
+    long newest = newest().head().version();
     List<Version> versions = new ArrayList<>();
     while (versions.size() < newest) {
-      versions.addAll(list(versions.size() + 1L, newest));
+      versions.addAll(list(versions.size() + 1L, newest).versions());
     }
     return versions;
   }
 
-  private List<Version> list(long from, long to) {
-    return shardMap
-        .context
-        .ask(new CatalogRequest.ListVersions(shardMap.spec.id(), from, to))
-        .versions();
+  private Reply.Versions list(long from, long to) {
+    return ask(new CatalogRequest.ListVersions(shardMap.spec.id(), from, to));
   }
 
   /** Starts one writer's run of a load. Close it when its codes have been read. */
@@ -130,6 +132,6 @@ public final class Dictionary {
   /** Rereads every replica, and checks everything about the version that can be checked at rest. */
   public Verification verify(long version) {
     shardMap.catchUpWith(Long.MAX_VALUE);
-    return new Verifier(shardMap, head(version)).run();
+    return new Verifier(shardMap, lineage(version)).run();
   }
 }

@@ -11,7 +11,6 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
-import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Strikes;
@@ -49,7 +48,8 @@ public final class Load implements AutoCloseable {
     this.participation = new Participation(shardMap, router, options);
     this.committedBefore = participation.committed().isPresent();
     Run.Start start =
-        new Run.Start(participation.run, participation.base, committedBefore, options.wantCodes());
+        new Run.Start(
+            participation.run, participation.base.head(), committedBefore, options.wantCodes());
     this.run =
         new Run(shardMap, router, shardMap.context.newSpool(), start, participation::attempt);
     this.waves = run.waves;
@@ -96,9 +96,10 @@ public final class Load implements AutoCloseable {
   /** What other processes need to {@linkplain Dictionary#contribute contribute} to this part. */
   public Ticket ticket() {
     long revision = shardMap.topology().revision();
-    Head base = participation.base;
+
     LoadState open =
-        new LoadState.Open(participation.attempt(), base, router.choice.strikes(), revision, 0, "");
+        new LoadState.Open(
+            participation.attempt(), participation.base, router.choice.strikes(), revision, 0, "");
     return Ticket.of(
         shardMap.spec, participation.committed().map(LoadState.class::cast).orElse(open));
   }
@@ -158,7 +159,7 @@ public final class Load implements AutoCloseable {
         version.size(),
         Arrays.stream(router.choice.strikes().counts()).sum(),
         Collections.unmodifiableMap(phases),
-        new Mark(shardMap.spec.identity(), version.version(), version.size(), List.of()));
+        Mark.of(shardMap.spec, committed.lineage()));
   }
 
   private void awaitCommit(Crew crew) {

@@ -1,6 +1,8 @@
 package dev.permacode.client;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Lineage;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -31,6 +33,14 @@ public record Mark(String dictionary, long version, long size, List<Era> eras)
 
   public Mark {
     eras = List.copyOf(eras);
+  }
+
+  static Mark of(DictionarySpec spec, Lineage lineage) {
+    return new Mark(
+        spec.identity(),
+        lineage.head().version(),
+        lineage.head().size(),
+        lineage.eras().stream().map(era -> new Era(era.id(), era.firstVersion())).toList());
   }
 
   /** For codes that release 0.1.0 gave, which had no eras. An unknown version is 0. */

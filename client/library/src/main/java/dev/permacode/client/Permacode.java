@@ -4,6 +4,7 @@ import dev.permacode.client.routing.ClientContext;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
@@ -14,13 +15,16 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Tree;
+import dev.permacode.core.protocol.Version;
 import dev.permacode.net.NettyTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -42,12 +46,14 @@ public final class Permacode implements AutoCloseable {
       Scheduler scheduler,
       Transport transport,
       Disk spill,
+      Optional<Disk> state,
       List<Address> addresses,
       ClientOptions options,
       int fanOut,
       Runnable disconnect) {
     CatalogClient catalog = new CatalogClient(scheduler, transport, addresses);
-    this.context = new ClientContext(scheduler, transport, spill, catalog, options, fanOut);
+    this.context =
+        new ClientContext(scheduler, transport, spill, state, addresses, catalog, options, fanOut);
     this.disconnect = disconnect;
   }
 
@@ -65,7 +71,14 @@ public final class Permacode implements AutoCloseable {
     List<Address> inTurn = new ArrayList<>(addresses);
     Collections.rotate(inTurn, addresses.size() < SEEDS_SHARED ? 0 : (int) scheduler.randomLong());
     return new Permacode(
-        scheduler, transport, spill, inTurn, options, Tree.FAN_OUT, transport::close);
+        scheduler,
+        transport,
+        spill,
+        Optional.ofNullable(options.stateFolder()).map(LocalDisk::new),
+        inTurn,
+        options,
+        Tree.FAN_OUT,
+        transport::close);
   }
 
   /** A client on the caller's own clock, network and disk. */
@@ -86,7 +99,8 @@ public final class Permacode implements AutoCloseable {
       List<Address> addresses,
       ClientOptions options,
       int fanOut) {
-    return new Permacode(scheduler, transport, spill, addresses, options, fanOut, () -> {});
+    return new Permacode(
+        scheduler, transport, spill, Optional.empty(), addresses, options, fanOut, () -> {});
   }
 
   public Dictionary create(String name) {
@@ -150,6 +164,22 @@ public final class Permacode implements AutoCloseable {
    */
   public int upgrade() {
     return context.ask(new CatalogRequest.Upgrade()).formatLevel();
+  }
+
+  /**
+   * Lets a dictionary that may have lost versions take loads again, and gives those versions up for
+   * good. Unused codes up to {@code after} are retired. Calling it again changes nothing.
+   */
+  public Version resume(String dictionary, long after) {
+    Deadline deadline = context.newDeadline();
+    Reply.Resumed answer = Reply.Resumed.askAgainWith(0);
+    while (answer.version().isEmpty()) {
+      if (deadline.passed()) {
+        throw PermacodeException.unavailable("The catalog keeps changing. Try again.");
+      }
+      answer = context.ask(new CatalogRequest.Resume(dictionary, after, answer.token()));
+    }
+    return answer.version().get();
   }
 
   @Override

@@ -4,37 +4,51 @@ import dev.permacode.client.read.Lookups;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 
 /** One version of a dictionary: all of it, and nothing later. Thread-safe. */
 public final class Snapshot {
   private final ShardMap shardMap;
   private final Lookups lookups;
+  private final Lineage lineage;
   private final Head head;
 
-  Snapshot(ShardMap shardMap, Lookups lookups, Head head) {
+  Snapshot(ShardMap shardMap, Lookups lookups, Lineage lineage) {
     this.shardMap = shardMap;
     this.lookups = lookups;
-    this.head = head;
+    this.lineage = lineage;
+    this.head = lineage.head();
   }
 
   public long version() {
     return head.version();
   }
 
-  /** The highest code. Every code from {@link #firstCode} to it is in use. */
+  /** The highest code. Every code from {@link #firstCode} to it is in use, or retired. */
   public long size() {
     return head.size();
   }
 
+  /** How many strings it has. */
+  public long count() {
+    return size() - firstCode() + 1 - lineage.retired();
+  }
+
+  /** The codes in use, rising: those from the one at index {@code from} up to {@code to}. */
+  public LongStream codes(long from, long to) {
+    return LongStream.range(from, Math.min(to, count()))
+        .map(index -> lineage.passRetired(firstCode() + index));
+  }
+
   /** What to keep with this version's codes, so that they are never mixed with others. */
   public Mark mark() {
-    return new Mark(shardMap.spec.identity(), version(), size(), List.of());
+    return Mark.of(shardMap.spec, lineage);
   }
 
   /**
@@ -75,7 +89,7 @@ public final class Snapshot {
   }
 
   public boolean holds(long code) {
-    return code >= firstCode() && code <= size();
+    return code >= firstCode() && code <= size() && !lineage.isRetired(code);
   }
 
   /** The first row whose code is not in use here. */
@@ -95,8 +109,11 @@ public final class Snapshot {
     if (row.isPresent()) {
       throw new PermacodeException(
           PermacodeException.Kind.MISSING,
-          "Code %d, at %s, is not in %s, whose highest is %d. Check the dictionary and version."
-              .formatted(codes.get(row.getAsInt()), place.apply(row.getAsInt()), this, size()));
+          "Code %d, at %s, %s"
+              .formatted(
+                  codes.get(row.getAsInt()),
+                  place.apply(row.getAsInt()),
+                  whyUnused(codes.get(row.getAsInt()))));
     }
   }
 
@@ -119,7 +136,15 @@ public final class Snapshot {
   /** Like {@link #decode}, but gives up as soon as the strings exceed {@code maxBytes} in all. */
   public Optional<Strings> decodeWithin(Codes codes, long maxBytes) {
     checkCodes(codes, Snapshot::atIndex);
-    return lookups.decode(head, codes.array(), maxBytes);
+    return lookups.decode(lineage, codes.array(), maxBytes);
+  }
+
+  private String whyUnused(long code) {
+    return lineage.isRetired(code)
+        ? "is retired in %s. If it was ever given out, that was by a version since lost."
+            .formatted(this)
+        : "is not in %s, whose highest is %d. Check the dictionary and version."
+            .formatted(this, size());
   }
 
   /** For more rows than fit in memory, or than are worth asking about a batch at a time. */

@@ -12,6 +12,7 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
@@ -37,8 +38,10 @@ class OutcomeTest {
   private static final Address NODE = new Address("node", 1);
   private static final DictionarySpec SPEC = new DictionarySpec(1, "users", 1, 1, 1, 64, 1);
   private static final Reply TROUBLE = new Reply.Failure(Kind.DISK_FULL, "A disk is full.");
+  private static final Version VERSION = new Version(1, "id", 1, 1, 1, 1, 0);
   private static final Reply COMMITTED =
-      new LoadState.Committed(new Version(1, "id", 1, 1, 1), 7, new long[] {0});
+      new LoadState.Committed(
+          VERSION, 7, new long[] {0}, Lineage.empty(SPEC).then(VERSION.head(), false));
 
   @TempDir Path folder;
 
@@ -50,7 +53,7 @@ class OutcomeTest {
   private long withdrawnFrom;
 
   private static LoadState open(long attempt) {
-    return new LoadState.Open(attempt, SPEC.emptyHead(), Strikes.NONE, 1, 0, "");
+    return new LoadState.Open(attempt, Lineage.empty(SPEC), Strikes.NONE, 1, 0, "");
   }
 
   private static Reply noCode() {

@@ -8,10 +8,12 @@ import java.util.List;
  * dictionary.
  *
  * @param heads the newest version of each of the topology's dictionaries
+ * @param halted only from format 1, which closed all dictionaries at once
  */
 public record CatalogSnapshot(
     @Tag(1) StoredTopology topology,
     @Tag(2) long[] heads,
     @Tag(3) long lastAttempt,
     @Tag(4) List<Attempt> attempts,
-    @Tag(5) String halted) {}
+    @Tag(5) String halted,
+    @Tag(30) List<Closure> closures) {}

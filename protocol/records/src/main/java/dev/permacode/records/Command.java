@@ -65,7 +65,8 @@ public sealed interface Command {
       @Tag(5) long rebase,
       @Tag(6) int[] shards,
       @Tag(7) int[] counts,
-      @Tag(8) long[] segmentDigests)
+      @Tag(8) long[] segmentDigests,
+      @Tag(9) long era)
       implements Command {
     public Commit(
         long attempt,
@@ -75,8 +76,10 @@ public sealed interface Command {
         long rebase,
         int[] shards,
         int[] counts,
-        long[] segmentDigests) {
-      this(attempt, StoredHead.of(parent), epoch, runs, rebase, shards, counts, segmentDigests);
+        long[] segmentDigests,
+        long era) {
+      this(
+          attempt, StoredHead.of(parent), epoch, runs, rebase, shards, counts, segmentDigests, era);
     }
 
     public Head parent() {
@@ -109,7 +112,15 @@ public sealed interface Command {
   @Tag(10)
   record Upgrade(@Tag(1) int level) implements Command {}
 
-  /** Stops all commits for good. */
+  /** Closes every dictionary, since any of them may have lost versions. */
   @Tag(9)
   record Halt(@Tag(1) String reason) implements Command {}
+
+  /** Closes one dictionary, unless the codes that it tells of are accounted for. */
+  @Tag(30)
+  record Close(@Tag(1) Closure closure) implements Command {}
+
+  /** Opens a dictionary with a version that retires the codes up to this one, if none is higher. */
+  @Tag(31)
+  record Resume(@Tag(1) long dictionary, @Tag(2) long after, @Tag(3) long era) implements Command {}
 }

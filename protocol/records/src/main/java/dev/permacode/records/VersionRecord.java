@@ -3,7 +3,6 @@ package dev.permacode.records;
 import dev.permacode.core.Digests;
 import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.Head;
-import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.protocol.Version;
@@ -29,29 +28,50 @@ public record VersionRecord(
     @Tag(7) long epoch,
     @Tag(8) int[] shards,
     @Tag(9) int[] counts,
-    @Tag(10) long[] shardDigests) {
+    @Tag(10) long[] shardDigests,
+    @Tag(11) long era,
+    @Tag(12) long retired) {
 
   public enum Kind {
     @Tag(0)
-    LOAD
+    LOAD,
+    @Tag(1)
+    RESUME
+  }
+
+  /** An operator's word: the codes after the parent's, so many, are never given out. */
+  public static VersionRecord resume(Head parent, long retired, long era) {
+    return new VersionRecord(
+        Kind.RESUME,
+        StoredHead.of(parent),
+        "",
+        0,
+        new long[0],
+        0,
+        0,
+        new int[0],
+        new int[0],
+        new long[0],
+        era,
+        retired);
   }
 
   public Version version() {
     long added = 0;
     long digest = Digests.fold(parent.digest(), attempt, rebase);
+    if (kind == Kind.RESUME) {
+      digest = Digests.fold(digest, era, retired);
+    }
     for (int i = 0; i < shards.length; i++) {
       added += counts[i];
       digest = Digests.fold(digest, shardDigests[i]);
     }
-    return new Version(parent.version() + 1, loadId, added, parent.size() + added, digest);
-  }
-
-  public LoadState.Committed committed() {
-    return new LoadState.Committed(version(), attempt, runs);
+    return new Version(
+        parent.version() + 1, loadId, added, parent.size() + added + retired, digest, era, retired);
   }
 
   public Reply.Spread spread() {
-    return new Reply.Spread(parent.size() + 1, shards, counts);
+    return new Reply.Spread(parent.size() + 1, shards, counts, version().head());
   }
 
   /** The prefix sum, for some shards in rising order. */

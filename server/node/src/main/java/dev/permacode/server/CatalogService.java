@@ -13,12 +13,15 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.catalog.Facts;
+import dev.permacode.server.catalog.LostHistory;
 import dev.permacode.server.leader.Leader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogService implements AutoCloseable {
   private static final Duration VOTER_TICK = Duration.ofMillis(50);
+  private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration BYSTANDER_TICK = Duration.ofSeconds(1);
 
   private final NodeOptions options;
@@ -36,6 +40,7 @@ final class CatalogService implements AutoCloseable {
   private final Consensus consensus;
   private final Facts facts;
   private final LeaderlessDrain leaderlessDrain;
+  private final AtomicLong lossToken;
   private @Nullable Leader leader;
   private volatile boolean closed;
 
@@ -51,6 +56,7 @@ final class CatalogService implements AutoCloseable {
     this.catalog = catalog;
     this.consensus = consensus;
     this.facts = new Facts(catalog);
+    this.lossToken = new AtomicLong(scheduler.randomLong());
     this.leaderlessDrain = new LeaderlessDrain(options, scheduler, catalog, consensus);
   }
 
@@ -83,7 +89,10 @@ final class CatalogService implements AutoCloseable {
   Reply answer(Envelope envelope, CatalogRequest<?> request) {
     long cluster = catalog.topology().cluster();
     boolean ours = envelope.cluster() == cluster || envelope.cluster() == Envelope.ANY_CLUSTER;
-    Optional<Reply> known = ours && consensus.rejoined() ? localFact(request) : Optional.empty();
+    Optional<Reply> known =
+        ours && (consensus.rejoined() || consensus.awaitsWordOnLoss())
+            ? localFact(request)
+            : Optional.empty();
     if (known.isPresent()) {
       return known.get();
     }
@@ -92,7 +101,7 @@ final class CatalogService implements AutoCloseable {
       if (ours) {
         leaderlessDrain.notice(request);
       }
-      return elsewhere();
+      return ours && consensus.awaitsWordOnLoss() ? inDoubt(request) : elsewhere();
     } else if (!ours) {
       throw new PermacodeException(
           Kind.WRONG_NODE,
@@ -109,6 +118,39 @@ final class CatalogService implements AutoCloseable {
       office.barrier();
       FormatLevel.requireAllowed(Envelope.class, envelope, catalog.topology().level());
     }
+  }
+
+  /** While the voters can't prove their history, only an operator's word brings a leader. */
+  private Reply inDoubt(CatalogRequest<?> request) {
+    return switch (request) {
+      case CatalogRequest.Resume resume -> acceptLoss(resume);
+      case CatalogRequest.Begin _,
+          CatalogRequest.Latest _,
+          CatalogRequest.Create _,
+          CatalogRequest.Join _ ->
+          throw new PermacodeException(Kind.HALTED, whyNoLeader());
+      default -> elsewhere();
+    };
+  }
+
+  /** The leader that follows finds every dictionary closed, and is asked to resume this one. */
+  private Reply acceptLoss(CatalogRequest.Resume resume) {
+    long token = lossToken.get();
+    if (resume.token() != token) {
+      return Reply.Resumed.askAgainWith(token);
+    }
+    Command halt =
+        new Command.Halt(
+            "The catalog went on without some of its voters' disks, on an operator's word.");
+    if (scheduler.await(consensus.acceptLoss(Catalog.encode(halt)), LOSS_TIMEOUT)) {
+      lossToken.compareAndSet(token, scheduler.randomLong());
+    }
+    return elsewhere();
+  }
+
+  private String whyNoLeader() {
+    String reason = consensus.waitingFor().orElse("");
+    return consensus.awaitsWordOnLoss() ? reason + " " + LostHistory.lastResort("DICT") : reason;
   }
 
   private Optional<Reply> localFact(CatalogRequest<?> request) {
@@ -151,6 +193,8 @@ final class CatalogService implements AutoCloseable {
         office.drain(drain.node());
         yield new Reply.Done();
       }
+      case CatalogRequest.Resume resume ->
+          office.resume(newest(office).describe(resume.name()).layouts().getFirst(), resume);
       case CatalogRequest.Latest latest -> newest(office).latest(latest.dictionary());
       case CatalogRequest.Describe describe -> newest(office).describe(describe.name());
       case CatalogRequest.DescribeAll _ -> newest(office).describeAll();
@@ -190,7 +234,7 @@ final class CatalogService implements AutoCloseable {
     List<Address> voters =
         Stream.concat(consensus.leader().stream(), consensus.voters().stream()).distinct().toList();
     boolean votes = voters.contains(options.address());
-    return new Reply.Elsewhere(voters, votes ? consensus.waitingFor().orElse("") : "");
+    return new Reply.Elsewhere(voters, votes ? whyNoLeader() : "");
   }
 
   @Override

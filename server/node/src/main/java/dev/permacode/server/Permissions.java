@@ -38,6 +38,7 @@ final class Permissions {
       case CatalogRequest.Create _,
           CatalogRequest.Drain _,
           CatalogRequest.Upgrade _,
+          CatalogRequest.Resume _,
           NodeRequest.Verify _,
           NodeRequest.ListFiles _,
           NodeRequest.CheckFile _ ->

@@ -65,7 +65,7 @@ class BadRequestTest {
     long id = rebase.dictionary();
     remember(
         addressed(new NodeRequest.Copy(id, staging, new int[] {0, 1}, new int[] {0, 0}, 1 << 20)));
-    remember(addressed(new NodeRequest.Salvage(id, 0, new long[] {1, 5}, new int[] {2, 2})));
+    remember(addressed(new NodeRequest.Salvage(id, 0, new long[] {1, 5}, new int[] {2, 2}, false)));
     remember(addressed(new NodeRequest.Prove(id, rebase.parent(), new int[] {0, 1})));
   }
 

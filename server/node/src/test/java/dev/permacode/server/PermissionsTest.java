@@ -41,7 +41,7 @@ class PermissionsTest {
       "Describe Revision Latest ListVersions Locate Status Probe Encode Decode";
   private static final String LOADS = READS + " Begin Report Queue Withdraw Offer Resolve Bundle";
   private static final String ADMINISTERS =
-      LOADS + " Create Drain Upgrade Verify ListFiles CheckFile";
+      LOADS + " Create Drain Resume Upgrade Verify ListFiles CheckFile";
 
   private static final Map<Class<?>, Object> PLAIN_VALUES =
       Map.of(
@@ -81,7 +81,7 @@ class PermissionsTest {
       }
       assertThat(letThrough).containsExactlyInAnyOrder(allowed.split(" ", -1));
 
-      var large = new NodeRequest.Salvage(1, 1, new long[100_000], new int[100_000]);
+      var large = new NodeRequest.Salvage(1, 1, new long[100_000], new int[100_000], false);
       assertThat(isDenied(client, at, large)).isTrue();
       for (byte service : new byte[] {RatisConsensus.SERVICE, 99}) {
         assertThatThrownBy(client.call(at, new byte[] {service, 0, 0})::get)

@@ -162,11 +162,26 @@ public final class Holdings implements AutoCloseable {
     return unconfirmed.stream().map(Slab::header).toList();
   }
 
-  /** Takes in the merged slabs that were found on disk and match the catalog. */
-  public synchronized void confirm(Predicate<SlabHeader> matchesCatalog) {
-    unconfirmed.stream().filter(slab -> matchesCatalog.test(slab.header())).forEach(this::link);
-    unconfirmed.clear();
+  /**
+   * Takes in the merged slabs that were found on disk and match the catalog. Those that end in a
+   * version that it doesn't know stay unconfirmed.
+   */
+  public synchronized void confirm(Predicate<SlabHeader> isKnown, Predicate<SlabHeader> matches) {
+    unconfirmed.stream().filter(slab -> matches.test(slab.header())).forEach(this::link);
+    discard(isKnown);
     shards().forEach(ShardHolding::linkSpares);
+  }
+
+  /** Lets go of unconfirmed slabs. */
+  public synchronized void discard(Predicate<SlabHeader> chosen) {
+    unconfirmed.removeIf(slab -> chosen.test(slab.header()));
+  }
+
+  synchronized List<Link> unconfirmedOf(int shard) {
+    return unconfirmed.stream()
+        .filter(slab -> slab.header().shard() == shard)
+        .map(Link::merged)
+        .toList();
   }
 
   /** Takes in staged segments, once the file that holds them, if there is one, is durable. */

@@ -3,6 +3,7 @@ package dev.permacode.storage;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads committed strings for a repair from whatever slabs a node has, complete or not (R9). */
@@ -21,19 +22,30 @@ public final class Salvage {
    * The strings of the ranges of codes, up to the first that can't be read or one block's worth.
    */
   public static Strings read(Holdings holdings, int shard, long[] firstCodes, int[] counts) {
-    Salvage salvage =
-        new Salvage(
-            holdings.find(shard).map(ShardHolding::committed).orElse(List.of()),
-            holdings.spec().shards());
+    List<Link> links = holdings.find(shard).map(ShardHolding::committed).orElse(List.of());
+    return new Salvage(links, holdings.spec().shards()).read(firstCodes, counts);
+  }
+
+  /**
+   * The same from slabs that end in a lost version. They start with surviving ones, and nothing
+   * here tells where those end, so this is a last resort, and reads only the first range.
+   */
+  public static Strings readUnconfirmed(
+      Holdings holdings, int shard, long[] firstCodes, int[] counts) {
+    return new Salvage(holdings.unconfirmedOf(shard), holdings.spec().shards())
+        .read(Arrays.copyOf(firstCodes, Math.min(1, counts.length)), counts);
+  }
+
+  private Strings read(long[] firstCodes, int[] counts) {
     for (int range = 0; range < firstCodes.length; range++) {
-      salvage.readAhead(firstCodes[range], counts[range]);
+      readAhead(firstCodes[range], counts[range]);
       for (int i = 0; i < counts[range]; i++) {
-        if (PackedBlock.isFull(salvage.strings) || !salvage.add(firstCodes[range] + i)) {
-          return salvage.strings;
+        if (PackedBlock.isFull(strings) || !add(firstCodes[range] + i)) {
+          return strings;
         }
       }
     }
-    return salvage.strings;
+    return strings;
   }
 
   /** Asks for the blocks that hold the range's first strings, which are as many as fit a reply. */

@@ -82,7 +82,7 @@ final class Reference {
 
   Progress progress() {
     long[] open = openAttempts.stream().mapToLong(Long::longValue).toArray();
-    return new Progress(spec.id(), head(), lastAttempt, open);
+    return new Progress(spec.id(), head(), lastAttempt, open, false);
   }
 
   long codeAt(Head version, String value) {

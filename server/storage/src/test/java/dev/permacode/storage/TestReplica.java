@@ -39,6 +39,7 @@ final class TestReplica {
     holdings.close();
     holdings = open();
     holdings.confirm(
+        _ -> true,
         header ->
             reference.steps(header.shard()).stream()
                 .map(step -> step.segment().shardDigest())

@@ -65,7 +65,10 @@ record Plant(String name, Edit... edits) {
           new Plant(
               "R9 a move doesn't wait for its copy",
               new Edit("server.leader.Mover", "!health.isBehind(dictionary, move.shard())", "true"),
-              new Edit("server.replica.Replica", "h.chain().through().equals(prove.at())", "true")),
+              new Edit(
+                  "server.replica.Replica",
+                  "!Shards.lacks(h, prove.at().version()) && shards.history.contains(prove.at())",
+                  "true")),
           new Plant(
               "R10 a wiped node at an old address counts twice",
               new Edit(

@@ -25,6 +25,10 @@ public record Cli(List<String> program, Path folder, Map<String, String> environ
 
   public static final Path LAUNCHER = CHECKOUT.resolve("bin/permacode");
 
+  /** Tests open copies of one cluster, which a command that remembered another run would refuse. */
+  private static final Path STATE =
+      CHECKOUT.resolve("target/state/" + ProcessHandle.current().pid() + "-" + System.nanoTime());
+
   /** The first command also builds the product, perhaps on two cores. */
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
@@ -60,6 +64,7 @@ public record Cli(List<String> program, Path folder, Map<String, String> environ
     ProcessBuilder builder = new ProcessBuilder(flatten(List.of(program, List.of(args))));
     builder.environment().remove("PERMACODE_CLUSTER");
     builder.environment().remove("PERMACODE_CREDENTIAL");
+    builder.environment().put("XDG_STATE_HOME", STATE.toString());
     builder.environment().putAll(environment);
     builder.directory(folder.toFile()).redirectOutput(out.toFile()).redirectError(err.toFile());
     return new Running(builder.command(), builder.start(), out, err);

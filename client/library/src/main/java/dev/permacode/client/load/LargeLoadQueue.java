@@ -44,7 +44,7 @@ public final class LargeLoadQueue {
     Deadline standstill =
         new Deadline(
             scheduler, Collections.min(List.of(scheduler.since(startNanos), LONGEST_STANDSTILL)));
-    Head head = participation.base;
+    Head head = participation.base.head();
     try {
       Reply.Line line = ask(FIRST_ANSWER);
       for (int ahead = line.ahead(); ; line = ask(LATER_ANSWERS)) {

@@ -9,7 +9,7 @@ import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.CatalogRequest.Phase;
-import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Tree;
 import java.time.Duration;
@@ -29,8 +29,8 @@ public final class Participation {
 
   public final long run;
 
-  /** The head when this run began. */
-  public final Head base;
+  /** The history when this run began. */
+  public final Lineage base;
 
   /** Completes if another part ends the load. */
   public final CompletableFuture<PermacodeException> refusedElsewhere = new CompletableFuture<>();
@@ -59,15 +59,14 @@ public final class Participation {
     this.beginning = new Permits(scheduler, 1);
     LoadState state = begin(shardMap.context.options().timeout());
     this.base =
-        state instanceof LoadState.Open open
-            ? open.head()
-            : committed().orElseThrow().version().head();
+        state instanceof LoadState.Open open ? open.lineage() : committed().orElseThrow().lineage();
     scheduler.execute(this::keepAlive);
   }
 
   private LoadState begin(Duration timeout) {
     CatalogRequest.Begin request =
-        new CatalogRequest.Begin(shardMap.spec.id(), options.id(), options.parts());
+        new CatalogRequest.Begin(
+            shardMap.spec.id(), options.id(), options.parts(), shardMap.seen.heads());
     LoadState state = ask(request, timeout);
     if (state instanceof LoadState.Open open) {
       // A replaced leader may name an earlier one, and withdrawing from that would stop nothing.
@@ -89,6 +88,7 @@ public final class Participation {
   private LoadState learn(LoadState state) {
     if (state instanceof LoadState.Committed outcome) {
       committed = outcome;
+      shardMap.seen.note(outcome.lineage());
       stopped.complete(true);
     } else if (state instanceof LoadState.Open open) {
       router.choice.merge(open.strikes());

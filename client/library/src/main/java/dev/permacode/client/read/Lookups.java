@@ -3,6 +3,7 @@ package dev.permacode.client.read;
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Deduplicator;
@@ -111,7 +112,7 @@ public final class Lookups {
   }
 
   /** The codes must all be in the version, or none. Empty if the strings exceed the limit. */
-  public Optional<Strings> decode(Head version, long[] codes, long maxBytes) {
+  public Optional<Strings> decode(Lineage version, long[] codes, long maxBytes) {
     try {
       return Optional.of(decode(version, codes, new AnswerLimit(maxBytes)));
     } catch (AnswerLimit.Exceeded e) {
@@ -119,7 +120,7 @@ public final class Lookups {
     }
   }
 
-  private Strings decode(Head version, long[] codes, AnswerLimit allowance) {
+  private Strings decode(Lineage version, long[] codes, AnswerLimit allowance) {
     Strings[] parts = new Strings[Math.max(1, (codes.length + (1 << ROW_BITS) - 1) >> ROW_BITS)];
     shardMap
         .context
@@ -140,7 +141,7 @@ public final class Lookups {
     return parts[0];
   }
 
-  private Strings decode(Head version, long[] codes, int from, int to, AnswerLimit allowance) {
+  private Strings decode(Lineage version, long[] codes, int from, int to, AnswerLimit allowance) {
     long[] keys = new long[to - from];
     int count = 0;
     for (int row = from; row < to; row++) {
@@ -163,10 +164,10 @@ public final class Lookups {
         new Strings(ranks, (int) Math.min(MAX_RESERVED_BYTES, (long) ranks * usualStringBytes));
     int[] indexOfRank = new int[ranks];
     router.deliver(
-        codeMap.stretches(distinct, ranks),
+        codeMap.stretches(version, distinct, ranks),
         some -> {
           allowance.check(found.totalBytes());
-          return decoding(version, some, distinct, found, indexOfRank);
+          return decoding(version.head(), some, distinct, found, indexOfRank);
         });
     usualStringBytes = found.totalBytes() / Math.max(1, ranks) + 1;
     int[] indexOfRow = new int[to - from];

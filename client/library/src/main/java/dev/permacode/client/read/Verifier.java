@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.NodeStatus;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import java.time.Duration;
@@ -56,11 +57,11 @@ public final class Verifier {
 
   private record Replica(int node, int shard) {}
 
-  public Verifier(ShardMap shardMap, Head version) {
+  public Verifier(ShardMap shardMap, Lineage lineage) {
     this.shardMap = shardMap;
     this.scheduler = shardMap.context.scheduler();
-    this.version = version;
-    this.strings = version.size() - shardMap.spec.emptyHead().size();
+    this.version = lineage.head();
+    this.strings = version.size() - shardMap.spec.emptyHead().size() - lineage.retired();
   }
 
   public Verification run() {

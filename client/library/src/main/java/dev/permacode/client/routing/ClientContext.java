@@ -1,6 +1,7 @@
 package dev.permacode.client.routing;
 
 import dev.permacode.client.ClientOptions;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
@@ -9,6 +10,8 @@ import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Reply;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What all of a client's dictionaries share. */
@@ -16,6 +19,8 @@ public record ClientContext(
     Scheduler scheduler,
     Transport transport,
     Disk spill,
+    Optional<Disk> state,
+    List<Address> addresses,
     CatalogClient catalog,
     ClientOptions options,
     int fanOut) {

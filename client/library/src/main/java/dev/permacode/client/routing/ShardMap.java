@@ -25,6 +25,7 @@ public final class ShardMap {
   public final ClientContext context;
   public final DictionarySpec spec;
   public final KeyedHash hash;
+  public final SeenHistory seen;
   private final RelayedCatalog relayed;
   private final AtomicBoolean refreshing = new AtomicBoolean();
   private volatile Topology topology;
@@ -34,6 +35,7 @@ public final class ShardMap {
     this.topology = topology;
     this.spec = topology.layouts().get(0).spec();
     this.hash = spec.hash();
+    this.seen = new SeenHistory(context, spec.emptyHead(), spec.identity());
     this.relayed = new RelayedCatalog(context.scheduler(), context.transport(), context.catalog());
   }
 

@@ -19,6 +19,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
@@ -30,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -113,7 +115,8 @@ class LargeClusterTest implements Transport {
     int[] moved = holders.clone();
     moved[0] = 30;
     topology = topology(2, moved);
-    Verification found = new Verifier(before, new Head(1, 10 * NODES, 0)).run();
+    Verification found =
+        new Verifier(before, new Lineage(new Head(1, 10 * NODES, 0), List.of(), List.of())).run();
     assertThat(found).isEqualTo(new Verification(1, 3 * NODES, 30 * NODES, List.of()));
   }
 
@@ -155,6 +158,8 @@ class LargeClusterTest implements Transport {
             scheduler,
             this,
             new LocalDisk(folder),
+            Optional.empty(),
+            List.of(),
             catalog,
             ClientOptions.defaults(),
             Tree.FAN_OUT),

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,14 @@ class PatienceTest extends InlineScheduler implements Transport {
     ShardMap shardMap =
         new ShardMap(
             new ClientContext(
-                this, this, new LocalDisk(folder), catalog, ClientOptions.defaults(), Tree.FAN_OUT),
+                this,
+                this,
+                new LocalDisk(folder),
+                Optional.empty(),
+                List.of(),
+                catalog,
+                ClientOptions.defaults(),
+                Tree.FAN_OUT),
             new Topology(1, 1, members, List.of(layout), FormatLevel.newest()));
     Patience patience = new Patience(shardMap, Strikes.pauseAllowed(3));
     Call<?> call = shardMap.call(0, new NodeRequest.Encode(1, SPEC.emptyHead(), List.of()));

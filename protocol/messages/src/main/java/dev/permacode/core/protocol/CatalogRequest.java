@@ -1,5 +1,6 @@
 package dev.permacode.core.protocol;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.core.wire.Tag;
@@ -49,9 +50,10 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
   record History(@Tag(1) long dictionary, @Tag(2) long[] versions, @Tag(3) int[] shards)
       implements CatalogRequest<Reply.Changes> {}
 
-  /** Opens an attempt at a load, or joins its open one. */
+  /** Opens an attempt at a load, or joins its open one, unless a version {@code seen} is lost. */
   @Tag(8)
-  record Begin(@Tag(1) long dictionary, @Tag(2) String loadId, @Tag(3) int parts)
+  record Begin(
+      @Tag(1) long dictionary, @Tag(2) String loadId, @Tag(3) int parts, @Tag(4) List<Head> seen)
       implements CatalogRequest<LoadState> {}
 
   /** One run of one part of an attempt. */
@@ -134,6 +136,23 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
 
   @Tag(14)
   record Drain(@Tag(1) Address node) implements CatalogRequest<Reply.Done> {}
+
+  /**
+   * An operator's word that new codes start above this one. It counts only with the token that an
+   * answer has just given, so that a late copy can't give up what was lost since.
+   */
+  @Tag(30)
+  record Resume(@Tag(1) String name, @Tag(2) long after, @Tag(3) long token)
+      implements CatalogRequest<Reply.Resumed> {
+    public Resume {
+      if (after < 0 || after >= Lineage.CODE_LIMIT - 1) {
+        throw PermacodeException.invalid(
+            "Codes stay below 2^47, so resume after one from 0 to "
+                + (Lineage.CODE_LIMIT - 2)
+                + ".");
+      }
+    }
+  }
 
   /** A node starts. With an empty folder its id is {@link Envelope#ANY_NODE}. */
   @Tag(15)

@@ -8,13 +8,13 @@ public sealed interface LoadState extends Reply {
   /**
    * The attempt is open.
    *
-   * @param head the version that new runs check their strings against
+   * @param lineage ends at the version that new runs check their strings against
    * @param steps changes whenever the load, or one that it waits for, gets further
    */
   @Tag(21)
   record Open(
       @Tag(1) long attempt,
-      @Tag(2) Head head,
+      @Tag(2) Lineage lineage,
       @Tag(3) Strikes strikes,
       @Tag(4) long revision,
       @Tag(5) long steps,
@@ -23,7 +23,8 @@ public sealed interface LoadState extends Reply {
 
   /** The load is committed, with the strings of these runs of this attempt. */
   @Tag(22)
-  record Committed(@Tag(1) Version version, @Tag(2) long attempt, @Tag(3) long[] runs)
+  record Committed(
+      @Tag(1) Version version, @Tag(2) long attempt, @Tag(3) long[] runs, @Tag(4) Lineage lineage)
       implements LoadState {
     public boolean includes(long run) {
       return Arrays.stream(runs).anyMatch(id -> id == run);

@@ -13,6 +13,9 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
     long dictionary();
   }
 
+  /** A read of committed strings, which an old placement can make fail but never make wrong. */
+  sealed interface Pinned extends Scoped<Reply.Blocks> {}
+
   /** A request that every writer of a load makes of every node. */
   sealed interface Shuffled extends Scoped<Reply.Blocks> {}
 
@@ -71,13 +74,13 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
   /** Answers each block of strings with a block of codes. */
   @Tag(105)
   record Encode(@Tag(1) long dictionary, @Tag(2) Head at, @Tag(3) List<byte[]> blocks)
-      implements Scoped<Reply.Blocks> {}
+      implements Pinned {}
 
   /** Answers with blocks of strings: for all of the codes, or for as many of the first as fit. */
   @Tag(106)
   record Decode(
       @Tag(1) long dictionary, @Tag(2) Head at, @Tag(3) int[] shards, @Tag(4) long[] codes)
-      implements Scoped<Reply.Blocks> {
+      implements Pinned {
     public Decode {
       require(shards.length == codes.length);
     }
@@ -133,8 +136,12 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
   /** For repair: the strings of ranges of codes, as far as this node's files can be read. */
   @Tag(110)
   record Salvage(
-      @Tag(1) long dictionary, @Tag(2) int shard, @Tag(3) long[] firstCodes, @Tag(4) int[] counts)
-      implements Scoped<Reply.Blocks> {
+      @Tag(1) long dictionary,
+      @Tag(2) int shard,
+      @Tag(3) long[] firstCodes,
+      @Tag(4) int[] counts,
+      @Tag(5) boolean unconfirmed)
+      implements Pinned {
     public Salvage {
       require(firstCodes.length == counts.length);
     }
@@ -167,9 +174,13 @@ public sealed interface NodeRequest<R extends Reply> extends Request<R> {
   @Tag(140)
   record Identify() implements NodeRequest<Reply.Identified> {}
 
-  /** The leader's heartbeat. */
+  /** The leader's heartbeat. It names the lost versions that an operator has given up. */
   @Tag(114)
-  record Pulse(@Tag(1) List<Address> voters, @Tag(2) List<Progress> progress, @Tag(3) Tree tree)
+  record Pulse(
+      @Tag(1) List<Address> voters,
+      @Tag(2) List<Progress> progress,
+      @Tag(3) Tree tree,
+      @Tag(30) List<Reply.Witnessed> abandoned)
       implements Broadcast<Reply.Health> {}
 
   /** A node that a relay is to ask, unless it has that question open already. */

@@ -3,12 +3,17 @@ package dev.permacode.core.protocol;
 import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
 
-/** A dictionary's head and open attempts at one moment of the catalog. */
+/**
+ * A dictionary's head and open attempts at one moment of the catalog.
+ *
+ * @param inDoubt whether the catalog may have lost some of its history, and so can't be gone by
+ */
 public record Progress(
     @Tag(1) long dictionary,
     @Tag(2) Head head,
     @Tag(3) long lastAttempt,
-    @Tag(4) long[] openAttempts) {
+    @Tag(4) long[] openAttempts,
+    @Tag(5) boolean inDoubt) {
 
   public boolean isClosedThrough(long attempt) {
     return attempt <= lastAttempt && Arrays.stream(openAttempts).allMatch(id -> id > attempt);

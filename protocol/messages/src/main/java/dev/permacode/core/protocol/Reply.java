@@ -5,6 +5,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** The answer to a {@link Request}. */
 public sealed interface Reply
@@ -31,6 +32,7 @@ public sealed interface Reply
         Reply.Gathered,
         Reply.Revised,
         Reply.Upgraded,
+        Reply.Resumed,
         Reply.Health {
 
   @Tag(1)
@@ -49,11 +51,25 @@ public sealed interface Reply
   @Tag(24)
   record Upgraded(@Tag(1) int formatLevel) implements Reply {}
 
+  /** The lineage ends at the last of them. */
   @Tag(5)
-  record Versions(@Tag(1) List<Version> versions) implements Reply {}
+  record Versions(@Tag(1) List<Version> versions, @Tag(2) Lineage lineage) implements Reply {}
 
   /** How one version's codes, from {@code firstCode} on, are spread over shards. */
-  record Spread(@Tag(1) long firstCode, @Tag(2) int[] shards, @Tag(3) int[] counts) {}
+  record Spread(
+      @Tag(1) long firstCode, @Tag(2) int[] shards, @Tag(3) int[] counts, @Tag(4) Head version) {}
+
+  /** The version that resumed the dictionary, or else the token to ask again with. */
+  @Tag(30)
+  record Resumed(@Tag(1) Optional<Version> version, @Tag(2) long token) implements Reply {
+    public static Resumed as(Version version) {
+      return new Resumed(Optional.of(version), 0);
+    }
+
+    public static Resumed askAgainWith(long token) {
+      return new Resumed(Optional.empty(), token);
+    }
+  }
 
   @Tag(6)
   record Located(@Tag(1) List<Spread> versions) implements Reply {}
@@ -62,8 +78,9 @@ public sealed interface Reply
   @Tag(7)
   record Line(@Tag(1) int ahead, @Tag(2) Head head) implements Reply {}
 
+  /** The lineage ends at the last of them, or at the newest version if none was asked for. */
   @Tag(8)
-  record Changes(@Tag(1) List<Change> changes) implements Reply {}
+  record Changes(@Tag(1) List<Change> changes, @Tag(2) Lineage lineage) implements Reply {}
 
   /** No file in the node's folder is from an attempt after {@code lastAttempt}. */
   @Tag(9)
@@ -142,7 +159,7 @@ public sealed interface Reply
   @Tag(17)
   record Gathered(@Tag(1) List<Answer> answers) implements Reply {}
 
-  /** The newest version of a dictionary that a node has ever seen committed. */
+  /** A version that a node has seen committed: its newest, or one that the catalog lacks. */
   record Witnessed(@Tag(1) long dictionary, @Tag(2) Head head) {}
 
   /** The shards that a node should hold but is still repairing. */

@@ -22,6 +22,10 @@ public record Topology(
     @Tag(5) int level)
     implements Reply {
 
+  public Topology withRevision(long value) {
+    return new Topology(cluster, value, members, layouts, level);
+  }
+
   public Member member(int id) {
     return members.get(id);
   }

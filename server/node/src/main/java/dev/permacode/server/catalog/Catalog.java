@@ -9,13 +9,16 @@ import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.protocol.Version;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.CatalogSnapshot;
+import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.records.Frame;
 import dev.permacode.records.StoredTopology;
@@ -40,13 +43,17 @@ import java.util.stream.LongStream;
 public final class Catalog implements StateMachine, AutoCloseable {
   private static final byte[] NO_RESULT = new byte[0];
 
+  /** Takes counters past any value that they had in a lost history, which nodes may still hold. */
+  private static final long LEAP = 1L << 32;
+
   private final Supplier<Spool> newSpool;
   private final Map<Long, VersionLog> logs = new LinkedHashMap<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private final Map<Long, Closure> closures = new LinkedHashMap<>();
   private Spool spool;
   private long lastAttempt;
   private volatile boolean damaged;
-  private volatile String halted = "";
+
   private volatile Topology topology =
       new Topology(Envelope.ANY_CLUSTER, 0, List.of(), List.of(), FormatLevel.newest());
 
@@ -71,7 +78,10 @@ public final class Catalog implements StateMachine, AutoCloseable {
       case Command.Commit commit -> commit(commit);
       case Command.Place place -> place(place);
       case Command.Upgrade upgrade -> upgrade(upgrade.level());
-      case Command.Halt halt -> halted = halted.isEmpty() ? halt.reason() : halted;
+
+      case Command.Halt halt -> closeAll(halt.reason());
+      case Command.Close close -> close(close.closure());
+      case Command.Resume resume -> resume(resume);
     }
     return NO_RESULT;
   }
@@ -141,7 +151,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
   /** R1. A load id has at most one open attempt and none once committed, so it commits once. */
   private void commit(Command.Commit commit) {
     Attempt attempt = attempts.get(commit.attempt());
-    if (attempt == null || !halted.isEmpty()) {
+    if (attempt == null || closures.containsKey(attempt.dictionary())) {
       return;
     }
     VersionLog log = log(attempt.dictionary());
@@ -170,8 +180,41 @@ public final class Catalog implements StateMachine, AutoCloseable {
             commit.epoch(),
             commit.shards(),
             commit.counts(),
-            shardDigests));
+            shardDigests,
+            commit.era(),
+            0));
     attempts.remove(attempt.id());
+  }
+
+  private void closeAll(String evidence) {
+    logs.keySet().forEach(id -> closures.putIfAbsent(id, new Closure(id, evidence, 0)));
+  }
+
+  private void close(Closure closure) {
+    if (!lineage(closure.dictionary()).isResumedAfter(closure.highestCode())) {
+      closures.merge(
+          closure.dictionary(),
+          closure,
+          (old, now) -> old.highestCode() > now.highestCode() ? old : now);
+    }
+  }
+
+  private void resume(Command.Resume resume) {
+    VersionLog log = log(resume.dictionary());
+    Closure closure = closures.get(resume.dictionary());
+    if (closure == null
+        ? log.lineage().isResumedAfter(resume.after())
+        : resume.after() < closure.highestCode()) {
+      return;
+    }
+    closures.remove(resume.dictionary());
+    log.append(
+        VersionRecord.resume(
+            log.head(), Math.max(0, resume.after() - log.head().size()), resume.era()));
+    // Their candidates may have been checked against lost versions (R6).
+    attempts.values().removeIf(attempt -> attempt.dictionary() == resume.dictionary());
+    lastAttempt += LEAP;
+    topology = topology.withRevision(topology.revision() + LEAP);
   }
 
   private void place(Command.Place place) {
@@ -202,15 +245,38 @@ public final class Catalog implements StateMachine, AutoCloseable {
     return topology;
   }
 
-  /** Why nothing more may be committed; empty if all is well. */
-  public String halted() {
-    return halted;
+  public synchronized Optional<Closure> closure(long dictionary) {
+    return Optional.ofNullable(closures.get(dictionary));
   }
 
-  public void refuseIfHalted() {
-    if (!halted.isEmpty()) {
-      throw new PermacodeException(Kind.HALTED, halted);
+  /** What to tell those who would load into the dictionary, if it is closed. */
+  public synchronized Optional<PermacodeException> refusal(long dictionary) {
+    return closure(dictionary)
+        .map(
+            closure ->
+                LostHistory.refusal(
+                    topology.layout(dictionary).spec().name(),
+                    head(dictionary),
+                    closure.evidence()));
+  }
+
+  public void refuseIfClosed(long dictionary) {
+    Optional<PermacodeException> refusal = refusal(dictionary);
+    if (refusal.isPresent()) {
+      throw refusal.get();
     }
+  }
+
+  public synchronized boolean has(long dictionary) {
+    return logs.containsKey(dictionary);
+  }
+
+  public synchronized Lineage lineage(long dictionary) {
+    return log(dictionary).lineage();
+  }
+
+  public synchronized Version version(long dictionary, long version) {
+    return read(dictionary, log -> log.read(version).version());
   }
 
   public Optional<Member> memberAt(Address address) {
@@ -247,7 +313,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
   }
 
   public synchronized Optional<LoadState.Committed> committed(long dictionary, String loadId) {
-    return read(dictionary, log -> log.find(loadId).map(VersionRecord::committed));
+    return read(dictionary, log -> log.committed(loadId));
   }
 
   public synchronized List<Attempt> attempts() {
@@ -273,7 +339,11 @@ public final class Catalog implements StateMachine, AutoCloseable {
         .map(
             log ->
                 new Progress(
-                    log.getKey(), log.getValue().head(), lastAttempt, openIn(log.getKey())))
+                    log.getKey(),
+                    log.getValue().head(),
+                    lastAttempt,
+                    openIn(log.getKey()),
+                    closures.containsKey(log.getKey())))
         .toList();
   }
 
@@ -331,7 +401,13 @@ public final class Catalog implements StateMachine, AutoCloseable {
   private synchronized CatalogSnapshot saved() {
     long[] heads =
         topology.layouts().stream().mapToLong(each -> head(each.spec().id()).version()).toArray();
-    return new CatalogSnapshot(StoredTopology.of(topology), heads, lastAttempt, attempts(), halted);
+    return new CatalogSnapshot(
+        StoredTopology.of(topology),
+        heads,
+        lastAttempt,
+        attempts(),
+        "",
+        List.copyOf(closures.values()));
   }
 
   @Override
@@ -344,7 +420,8 @@ public final class Catalog implements StateMachine, AutoCloseable {
     damaged = false;
     topology = saved.topology().toTopology();
     lastAttempt = saved.lastAttempt();
-    halted = saved.halted();
+    closures.clear();
+    saved.closures().forEach(closure -> closures.put(closure.dictionary(), closure));
     attempts.clear();
     saved.attempts().forEach(attempt -> attempts.put(attempt.id(), attempt));
     logs.clear();
@@ -355,6 +432,9 @@ public final class Catalog implements StateMachine, AutoCloseable {
       for (long version = 1; version <= saved.heads()[i]; version++) {
         log.append(readFrame(in, VersionRecord.class));
       }
+    }
+    if (!saved.halted().isEmpty()) {
+      closeAll(saved.halted());
     }
   }
 

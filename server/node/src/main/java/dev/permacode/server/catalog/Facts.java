@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Version;
@@ -48,7 +49,7 @@ public final class Facts {
 
   /** The newest version, or none while it is empty. A catalog that lost history can't tell. */
   public Reply.Versions latest(long dictionary) {
-    catalog.refuseIfHalted();
+    catalog.refuseIfClosed(dictionary);
     long version = catalog.head(dictionary).version();
     return versions(new CatalogRequest.ListVersions(dictionary, Math.max(1, version), version));
   }
@@ -63,7 +64,13 @@ public final class Facts {
       versions.add(record.version());
       entries += record.shards().length;
     }
-    return new Reply.Versions(versions);
+    Lineage lineage = catalog.lineage(request.dictionary());
+    return new Reply.Versions(
+        versions,
+        lineage.through(
+            versions.isEmpty()
+                ? catalog.read(request.dictionary(), log -> log.head(0))
+                : versions.getLast().head()));
   }
 
   public Reply.Located locate(CatalogRequest.Locate request) {
@@ -91,7 +98,9 @@ public final class Facts {
       changes.add(record.change(head, request.shards()));
       entries += record.shards().length;
     }
-    return new Reply.Changes(changes);
+    Lineage lineage = catalog.lineage(request.dictionary());
+    return new Reply.Changes(
+        changes, changes.isEmpty() ? lineage : lineage.through(changes.getLast().head()));
   }
 
   private static boolean hasRoom(List<?> versions, int entries) {

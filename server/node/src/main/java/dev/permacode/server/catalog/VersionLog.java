@@ -5,6 +5,9 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lineage;
+import dev.permacode.core.protocol.LoadState;
+import dev.permacode.core.protocol.Version;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.VersionRecord;
 import java.util.ArrayList;
@@ -20,6 +23,7 @@ final class VersionLog {
   private final List<Supplier<byte[]>> records = new ArrayList<>();
   private final long[] shardDigests;
   private final long[] shardSizes;
+  private Lineage lineage;
   private long[] sizes = new long[16];
   private long[] digests = new long[16];
   private long[] loadIdHashes = new long[16];
@@ -28,16 +32,21 @@ final class VersionLog {
     this.spool = spool;
     this.shardSizes = new long[spec.shards()];
     this.shardDigests = new long[spec.shards()];
+    lineage = Lineage.empty(spec);
     sizes[0] = spec.emptyHead().size();
     digests[0] = spec.emptyHead().digest();
   }
 
   Head head() {
-    return head(records.size());
+    return lineage.head();
+  }
+
+  Lineage lineage() {
+    return lineage;
   }
 
   Head head(long version) {
-    return new Head(version, sizes[(int) version], digests[(int) version]);
+    return new Head(version, sizes[(int) version], digests[(int) version], lineage.eraOf(version));
   }
 
   long shardDigest(int shard) {
@@ -63,6 +72,7 @@ final class VersionLog {
       loadIdHashes = Arrays.copyOf(loadIdHashes, 2 * version);
     }
     Head head = record.version().head();
+    lineage = lineage.then(head, record.kind() == VersionRecord.Kind.RESUME);
     sizes[version] = head.size();
     digests[version] = head.digest();
     loadIdHashes[version] = hash(record.loadId());
@@ -76,7 +86,17 @@ final class VersionLog {
     return Codec.decode(VersionRecord.class, records.get((int) version - 1).get());
   }
 
-  Optional<VersionRecord> find(String loadId) {
+  Optional<LoadState.Committed> committed(String loadId) {
+    return find(loadId)
+        .map(
+            record -> {
+              Version version = record.version();
+              return new LoadState.Committed(
+                  version, record.attempt(), record.runs(), lineage.through(version.head()));
+            });
+  }
+
+  private Optional<VersionRecord> find(String loadId) {
     long hash = hash(loadId);
     for (int version = records.size(); version > 0; version--) {
       if (loadIdHashes[version] == hash && read(version).loadId().equals(loadId)) {

@@ -9,10 +9,13 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.Phase;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.records.Attempt;
+import dev.permacode.records.Command;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,6 +45,7 @@ final class Coordinator {
   private volatile String waitingFor = "";
   private volatile Optional<String> outOfRoom = Optional.empty();
   private volatile long stagingWork;
+  private volatile boolean outOfCodes;
   private Duration turnLength = FIRST_TURN;
 
   Coordinator(Office office, Pulses pulses, Attempt attempt, Strikes strikes) {
@@ -68,6 +72,10 @@ final class Coordinator {
     if (reports.hold()) {
       long theirs = reports.reports().getFirst().routing();
       forWriters.await(() -> !isActive() || routing() != theirs, Call.HOLD);
+    }
+    if (outOfCodes) {
+      throw PermacodeException.invalid(
+          "The dictionary has too few codes left for this load: they stay below 2^47.");
     }
     Optional<String> refusal = outOfRoom;
     if (refusal.isPresent() && isActive()) {
@@ -128,7 +136,13 @@ final class Coordinator {
       while (isActive()) {
         CompletableFuture<Boolean> change = news.next();
         if (round.advance()) {
-          office.propose(round.commit());
+          Command.Commit commit = round.commit();
+          outOfCodes =
+              commit.parent().size() + Arrays.stream(commit.counts()).asLongStream().sum()
+                  >= Lineage.CODE_LIMIT;
+          if (!outOfCodes) {
+            office.propose(commit);
+          }
           forWriters.raise();
           pulses.hurry();
           return;
@@ -154,8 +168,9 @@ final class Coordinator {
 
   private boolean isActive() {
     return office.isHeld()
+        && !outOfCodes
         && office.catalog.isOpen(attempt.id())
-        && office.catalog.halted().isEmpty();
+        && office.catalog.closure(attempt.dictionary()).isEmpty();
   }
 
   private Layout layout() {
@@ -171,7 +186,7 @@ final class Coordinator {
     LoadState.Open open =
         new LoadState.Open(
             attempt.id(),
-            office.catalog.head(attempt.dictionary()),
+            office.catalog.lineage(attempt.dictionary()),
             roster.strikes(),
             office.catalog.topology().revision(),
             roster.signsOfWork() + stagingWork,

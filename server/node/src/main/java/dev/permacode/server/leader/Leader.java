@@ -11,6 +11,7 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Reply;
@@ -87,7 +88,7 @@ public final class Leader {
       try {
         loads.abortAbandoned(options.abandonAfter());
         for (Layout layout : catalog.topology().layouts()) {
-          if (office.isHeld() && catalog.halted().isEmpty()) {
+          if (office.isHeld() && catalog.closure(layout.spec().id()).isEmpty()) {
             mover.step(layout.spec().id());
           }
         }
@@ -112,6 +113,15 @@ public final class Leader {
       if (catalog.topology().layouts().size() >= MAX_DICTIONARIES) {
         throw PermacodeException.invalid(
             "A cluster has at most " + MAX_DICTIONARIES + " dictionaries.");
+      }
+      // It may be the lost one's name, whose values would all get second codes.
+      pulses.awaitFirstRound();
+      List<String> lost = pulses.witnesses.lostDictionaries();
+      if (!lost.isEmpty()) {
+        throw new PermacodeException(Kind.HALTED, lost.getFirst());
+      }
+      if (wanted.firstCode() >= Lineage.CODE_LIMIT) {
+        throw PermacodeException.invalid("Codes stay below 2^47.");
       }
       List<Member> members = membersFor(wanted);
       DictionarySpec spec =
@@ -188,6 +198,11 @@ public final class Leader {
     Reply.Upgraded upgraded = Upgrades.raise(office, status(true));
     pulses.hurry();
     return upgraded;
+  }
+
+  /** The layout must have been read after a barrier. */
+  public Reply.Resumed resume(Layout layout, CatalogRequest.Resume request) {
+    return new Resumptions(office, pulses).resume(layout, request);
   }
 
   public LoadState begin(CatalogRequest.Begin request) {

@@ -12,7 +12,9 @@ import dev.permacode.core.protocol.Strikes;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.LostHistory;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +54,7 @@ final class Loads {
 
   LoadState begin(CatalogRequest.Begin request) {
     check(request);
+    checkHistory(request);
     return state(request).orElseGet(() -> open(request));
   }
 
@@ -69,6 +72,30 @@ final class Loads {
     }
   }
 
+  /** A writer may be all that remembers the versions that a restored cluster has lost. */
+  private void checkHistory(CatalogRequest.Begin request) {
+    if (lostOf(request).isPresent()) {
+      office.barrier();
+      Optional<Head> lost = lostOf(request);
+      if (lost.isPresent()) {
+        catalog.refuseIfClosed(request.dictionary());
+        throw LostHistory.refusal(
+            catalog.topology().layout(request.dictionary()).spec().name(),
+            catalog.head(request.dictionary()),
+            ("This client has seen a version %d at this address, with codes up to %d, which the"
+                    + " cluster lacks. If it was restored from an old copy and the newer folders"
+                    + " still exist, stop it and put those back, which loses nothing.")
+                .formatted(lost.get().version(), lost.get().size()));
+      }
+    }
+  }
+
+  private Optional<Head> lostOf(CatalogRequest.Begin request) {
+    return request.seen().stream()
+        .filter(seen -> !catalog.lineage(request.dictionary()).accountsFor(seen))
+        .max(Comparator.comparingLong(Head::size));
+  }
+
   private Optional<LoadState> state(CatalogRequest.Begin request) {
     Optional<Attempt> attempt = catalog.attempt(request.dictionary(), request.loadId());
     if (attempt.isPresent() && attempt.get().parts() != request.parts()) {
@@ -82,7 +109,7 @@ final class Loads {
   }
 
   private LoadState open(CatalogRequest.Begin request) {
-    catalog.refuseIfHalted();
+    catalog.refuseIfClosed(request.dictionary());
     if (catalog.attempts().size() >= MAX_OPEN_ATTEMPTS) {
       throw PermacodeException.unavailable(MAX_OPEN_ATTEMPTS + " loads are open already.");
     }
@@ -105,7 +132,7 @@ final class Loads {
     }
     Optional<Coordinator> coordinator = coordinatorOf(writer);
     if (coordinator.isPresent()) {
-      catalog.refuseIfHalted();
+      catalog.refuseIfClosed(writer.dictionary());
       Optional<String> refusal =
           refusals.newsFor(reports.reports().stream().map(CatalogRequest.Report::writer).toList());
       if (refusal.isPresent()) {
@@ -204,7 +231,8 @@ final class Loads {
   void abortAbandoned(Duration abandonAfter) {
     retireCoordinators();
     for (Attempt attempt : catalog.attempts()) {
-      if (coordinator(attempt).roster().silence().compareTo(abandonAfter) > 0) {
+      if (catalog.closure(attempt.dictionary()).isEmpty()
+          && coordinator(attempt).roster().silence().compareTo(abandonAfter) > 0) {
         office.propose(new Command.Abort(attempt.id()));
       }
     }

@@ -29,6 +29,10 @@ final class Office {
   final Catalog catalog;
   final Consensus consensus;
   final Relays relays;
+
+  /** The id of the era of every version that is committed from this office. */
+  final long era;
+
   private final Transport transport;
   private final long term;
   private final Map<Long, Permits> turns = new ConcurrentHashMap<>();
@@ -46,6 +50,7 @@ final class Office {
     this.catalog = catalog;
     this.consensus = consensus;
     this.term = term;
+    this.era = scheduler.randomLong() | 1;
     this.relays = new Relays(scheduler, fanOut);
   }
 

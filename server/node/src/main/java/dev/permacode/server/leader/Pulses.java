@@ -2,15 +2,12 @@ package dev.permacode.server.leader;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Tree;
-import dev.permacode.records.Command;
-import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +23,6 @@ import java.util.stream.IntStream;
  * health and the newest versions that it has seen.
  */
 final class Pulses implements Poll.Listener<Reply.Health> {
-  private static final System.Logger LOG = System.getLogger(Pulses.class.getName());
   private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(250);
 
   private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(1);
@@ -38,6 +34,7 @@ final class Pulses implements Poll.Listener<Reply.Health> {
 
   private record Heard(Reply.Health health, long atNanos, boolean failedSince) {}
 
+  final Witnesses witnesses;
   private final Office office;
   private final Signal news;
   private final long startNanos;
@@ -47,6 +44,7 @@ final class Pulses implements Poll.Listener<Reply.Health> {
 
   Pulses(Office office) {
     this.office = office;
+    this.witnesses = new Witnesses(office);
     this.news = new Signal(office.scheduler);
     this.startNanos = office.scheduler.nanoTime();
   }
@@ -68,7 +66,8 @@ final class Pulses implements Poll.Listener<Reply.Health> {
           roundNanos = office.scheduler.nanoTime();
           tree = office.relays.tree(topology, voters);
         }
-        NodeRequest.Pulse pulse = new NodeRequest.Pulse(voters, office.catalog.progress(), tree);
+        NodeRequest.Pulse pulse =
+            new NodeRequest.Pulse(voters, office.catalog.progress(), tree, witnesses.abandoned());
         poll.ask(topology, due ? everyone(topology) : IntStream.empty(), pulse, Duration.ZERO);
         office.scheduler.await(change, SHORTEST_INTERVAL.dividedBy(4));
         change = news.next();
@@ -105,41 +104,12 @@ final class Pulses implements Poll.Listener<Reply.Health> {
   @Override
   public void answered(int node, Reply.Health health) {
     heard.put(node, new Heard(health, office.scheduler.nanoTime(), false));
-    for (Reply.Witnessed witnessed : health.witnessed()) {
-      if (office.catalog.halted().isEmpty() && !isKnown(witnessed)) {
-        haltIfLost(node, witnessed);
-      }
-    }
+    witnesses.hear(node, health.witnessed());
   }
 
   @Override
   public void failed(int node, String why) {
     heard.computeIfPresent(node, (id, last) -> new Heard(last.health(), last.atNanos(), true));
-  }
-
-  private boolean isKnown(Reply.Witnessed witnessed) {
-    return office.catalog.knows(witnessed.dictionary(), witnessed.head());
-  }
-
-  private void haltIfLost(int node, Reply.Witnessed witnessed) {
-    try {
-      office.barrier();
-      if (!isKnown(witnessed)) {
-        String reason =
-            ("The catalog has lost committed history: %s has seen version %d of dictionary %016x,"
-                    + " which the catalog lacks. Loads are stopped so that no code is issued twice."
-                    + " Stop the voters, and give them back their newest catalog folders.")
-                .formatted(
-                    office.catalog.topology().member(node),
-                    witnessed.head().version(),
-                    witnessed.dictionary());
-        LOG.log(Level.ERROR, reason);
-        office.propose(new Command.Halt(reason));
-      }
-    } catch (PermacodeException e) {
-      // Unable to tell, or to record it: either way this leader must not commit.
-      office.leave();
-    }
   }
 
   /** The node's health, if it is up. */

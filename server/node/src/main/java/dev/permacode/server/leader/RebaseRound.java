@@ -106,7 +106,8 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
         request.rebase(),
         added.stream().mapToInt(Acknowledgement::shard).toArray(),
         added.stream().mapToInt(Acknowledgement::count).toArray(),
-        added.stream().mapToLong(Acknowledgement::digest).toArray());
+        added.stream().mapToLong(Acknowledgement::digest).toArray(),
+        office.era);
   }
 
   String waitingFor() {

@@ -44,8 +44,8 @@ final class StatusReport {
   }
 
   ClusterStatus build(Loads loads, Address self) {
-    if (!office.catalog.halted().isEmpty()) {
-      problems.add(office.catalog.halted());
+    for (Layout layout : topology.layouts()) {
+      office.catalog.refusal(layout.spec().id()).ifPresent(why -> problems.add(why.getMessage()));
     }
     List<DictionaryStatus> dictionaries = topology.layouts().stream().map(this::describe).toList();
     boolean ready = problems.isEmpty() && health.stream().anyMatch(Optional::isPresent);
@@ -55,6 +55,7 @@ final class StatusReport {
             .filter(member -> !hasLeft(member, voters))
             .map(member -> describe(member, voters))
             .toList();
+    problems.addAll(pulses.witnesses.lostDictionaries());
     noteProblemsOf(nodes);
     return new ClusterStatus(
         "%016x".formatted(topology.cluster()),

@@ -4,7 +4,10 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Change;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lineage;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.Step;
@@ -17,6 +20,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Reads one dictionary's version records, as far as they concern some shards. */
 final class History {
@@ -34,9 +38,27 @@ final class History {
   private final Machine machine;
   private final long dictionary;
 
-  History(Machine machine, long dictionary) {
+  /** The history that every chain here is part of. It only ever grows. */
+  private volatile Lineage lineage;
+
+  History(Machine machine, DictionarySpec spec) {
     this.machine = machine;
-    this.dictionary = dictionary;
+    this.dictionary = spec.id();
+    this.lineage = Lineage.empty(spec);
+  }
+
+  /** For a version that some chain has reached: whether it is the one that the caller means. */
+  boolean contains(Head version) {
+    return lineage.contains(version);
+  }
+
+  private synchronized List<Change> learn(Reply.Changes answer) {
+    if (answer.lineage().contains(lineage.head())) {
+      lineage = answer.lineage();
+    } else if (!lineage.contains(answer.lineage().head())) {
+      throw forked(lineage.head());
+    }
+    return answer.changes();
   }
 
   /** The next stretch of versions after {@code from}, up to the target at most. */
@@ -46,7 +68,7 @@ final class History {
     Map<Integer, List<Step>> steps = new HashMap<>();
     Head parent = from;
     for (Change change :
-        follow(LongStream.rangeClosed(from.version() + 1, last).toArray(), numbers)) {
+        learn(follow(LongStream.rangeClosed(from.version() + 1, last).toArray(), numbers))) {
       if (change.parentDigest() != parent.digest()) {
         throw forked(parent);
       }
@@ -62,33 +84,44 @@ final class History {
   }
 
   /**
-   * The changes of versions that this node has seen committed, which the catalog must still have.
+   * The changes of those versions, seen committed by this node, that the catalog still has. The
+   * others become its witness's doubts.
    */
-  Map<Long, Change> recall(List<Head> seen, int[] shards) {
-    long[] versions = seen.stream().mapToLong(Head::version).distinct().sorted().toArray();
-    Map<Long, Change> changes = new HashMap<>();
+  Map<Head, Change> recall(List<Head> seen, int[] shards) {
+    Map<Head, Change> changes = new HashMap<>();
+    Consumer<Change> keep = change -> changes.put(change.head(), change);
+    boolean asked = false;
     try {
-      askAll(versions, shards, change -> changes.put(change.head().version(), change));
+      // Without a leader nobody can say that a version doesn't exist.
+      if (machine.membership().hasJoined()) {
+        askAll(numbers(seen.stream()), shards, keep);
+        asked = true;
+      }
     } catch (PermacodeException e) {
-      if (e.kind() != Kind.NOT_FOUND) {
-        throw e;
-      }
+      e.rethrowUnless(Kind.NOT_FOUND);
     }
-    for (Head head :
-        seen.stream().sorted((a, b) -> Long.compare(b.version(), a.version())).toList()) {
-      Change change = changes.get(head.version());
-      if (change == null || !change.head().equals(head)) {
-        machine.witness().saw(dictionary, head);
-        throw forked(head);
-      }
+    if (!asked) {
+      Lineage surviving = ask(new long[0], NO_SHARDS).lineage();
+      askAll(numbers(seen.stream().filter(surviving::contains)), shards, keep);
     }
+    Witness witness = machine.witness();
+    witness.doubt(
+        dictionary, seen.stream().filter(head -> !changes.containsKey(head)).distinct().toList());
+    witness.saw(dictionary, lineage.head());
     return changes;
+  }
+
+  private static long[] numbers(Stream<Head> versions) {
+    return versions.mapToLong(Head::version).distinct().sorted().toArray();
   }
 
   /** The stagings of the versions up to the head that have a code above {@code size}, at least. */
   Set<StagingId> committedAbove(long size, Head head) {
     // A catalog that has lost history would call a committed load aborted.
-    recall(machine.witness().newest(dictionary).stream().toList(), NO_SHARDS);
+    Head seen = lineage.head();
+    if (seen.version() > 0) {
+      askAll(new long[] {seen.version()}, NO_SHARDS, _ -> {});
+    }
     List<Change> changes = new ArrayList<>();
     for (long last = head.version();
         last > 0 && changes.stream().allMatch(change -> change.head().size() > size); ) {
@@ -102,29 +135,24 @@ final class History {
   private void askAll(long[] versions, int[] shards, Consumer<Change> each) {
     for (int done = 0; done < versions.length; ) {
       int end = Math.min(versions.length, done + VERSIONS_PER_WINDOW);
-      List<Change> some = ask(Arrays.copyOfRange(versions, done, end), shards);
+      List<Change> some = learn(ask(Arrays.copyOfRange(versions, done, end), shards));
       some.forEach(each);
       done += some.size();
     }
   }
 
   /** After a commit every node wants the same few versions. One that is far behind asks alone. */
-  private List<Change> follow(long[] versions, int[] shards) {
+  private Reply.Changes follow(long[] versions, int[] shards) {
     if (versions.length > VERSIONS_SHARED) {
       return ask(versions, shards);
     }
     Membership membership = machine.membership();
     int[] wanted = membership.withShardsOfGroup(dictionary, shards);
-    return membership
-        .askWithGroup(new CatalogRequest.History(dictionary, versions, wanted))
-        .changes();
+    return membership.askWithGroup(new CatalogRequest.History(dictionary, versions, wanted));
   }
 
-  private List<Change> ask(long[] versions, int[] shards) {
-    return machine
-        .membership()
-        .ask(new CatalogRequest.History(dictionary, versions, shards))
-        .changes();
+  private Reply.Changes ask(long[] versions, int[] shards) {
+    return machine.membership().ask(new CatalogRequest.History(dictionary, versions, shards));
   }
 
   private static PermacodeException forked(Head seen) {

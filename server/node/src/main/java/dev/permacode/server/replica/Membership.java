@@ -50,6 +50,7 @@ public final class Membership {
   private volatile long heardAtNanos;
   private volatile long lastAttemptAtJoin;
   private volatile NodeIdentity identity;
+  private volatile boolean joined;
   private volatile Tree tree = Tree.NONE;
   private volatile @Nullable Topology topology;
 
@@ -92,7 +93,19 @@ public final class Membership {
       catalog.pin(given.cluster());
     }
     lastAttemptAtJoin = joined.lastAttempt();
-    learn(joined.topology());
+    if (hasJoined()) {
+      learn(joined.topology());
+    } else {
+      topology = joined.topology();
+      this.joined = true;
+    }
+  }
+
+  /** While the catalog may have lost history no node can join, but pinned reads go on. */
+  void borrowTopology() {
+    if (topology == null && id() >= 0) {
+      learn(ask(new CatalogRequest.DescribeAll(0)));
+    }
   }
 
   private Reply.Joined askToJoin() {
@@ -157,7 +170,7 @@ public final class Membership {
   }
 
   boolean hasJoined() {
-    return topology != null;
+    return joined;
   }
 
   int id() {
@@ -166,6 +179,13 @@ public final class Membership {
 
   /** Refuses a request that is meant for another cluster or node, or comes before the join. */
   public void checkAddressee(Envelope envelope) {
+    if (!hasJoined()) {
+      throw starting();
+    }
+    checkIdentity(envelope);
+  }
+
+  void checkIdentity(Envelope envelope) {
     if (envelope.cluster() != topology().cluster() || envelope.node() != id()) {
       throw new PermacodeException(
           Kind.WRONG_NODE, "Another node now has the address " + options.address() + ".");
@@ -187,9 +207,13 @@ public final class Membership {
   Topology topology() {
     Topology known = topology;
     if (known == null) {
-      throw PermacodeException.unavailable("It is starting, and waits for the catalog.");
+      throw starting();
     }
     return known;
+  }
+
+  private static PermacodeException starting() {
+    return PermacodeException.unavailable("It is starting, and waits for the catalog.");
   }
 
   public void catchUpWith(long revision) {

@@ -12,7 +12,6 @@ import dev.permacode.storage.PackCheck;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.PackWriter;
 import dev.permacode.storage.RepairWriter;
-import dev.permacode.storage.Salvage;
 import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.SlabCheck;
 import java.time.Duration;
@@ -122,7 +121,10 @@ final class Repair {
     List<Integer> sources = sourcesOf(gap.shard());
     try {
       for (int source = 0, misses = 0; !writer.isComplete(); ) {
-        Strings strings = read(sources.get(source), gap.shard(), writer);
+        Strings strings = read(sources.get(source), gap.shard(), writer, false);
+        if (strings.count() == 0 && misses + 1 == sources.size()) {
+          strings = readUnconfirmed(sources, gap.shard(), writer);
+        }
         if (strings.count() > 0) {
           long code = writer.wantedFirstCodes()[0];
           long start = machine.scheduler().nanoTime();
@@ -157,16 +159,24 @@ final class Repair {
     return sources.stream().distinct().toList();
   }
 
-  private Strings read(int node, int shard, RepairWriter writer) {
-    long[] firstCodes = writer.wantedFirstCodes();
-    int[] counts = writer.wantedCounts();
+  private Strings readUnconfirmed(List<Integer> sources, int shard, RepairWriter writer) {
+    return sources.stream()
+        .map(node -> read(node, shard, writer, true))
+        .filter(strings -> strings.count() > 0)
+        .findFirst()
+        .orElseGet(Strings::new);
+  }
+
+  private Strings read(int node, int shard, RepairWriter writer, boolean unconfirmed) {
+    NodeRequest.Salvage request =
+        new NodeRequest.Salvage(
+            shards.spec.id(), shard, writer.wantedFirstCodes(), writer.wantedCounts(), unconfirmed);
     if (node == machine.membership().id()) {
-      return Salvage.read(shards.holdings, shard, firstCodes, counts);
+      return shards.salvage(request);
     }
     if (!unreachable.contains(node)) {
       try {
-        NodeRequest.Salvage request =
-            new NodeRequest.Salvage(shards.spec.id(), shard, firstCodes, counts);
+
         return PackedBlock.unpack(
             machine.membership().call(node, request).await(PATIENCE).blocks().getFirst());
       } catch (PermacodeException e) {

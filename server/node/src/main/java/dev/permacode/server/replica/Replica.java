@@ -18,7 +18,6 @@ import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Chain;
 import dev.permacode.storage.ChainReader;
-import dev.permacode.storage.Salvage;
 import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.SlabCheck;
 import java.time.Duration;
@@ -39,6 +38,10 @@ final class Replica implements AutoCloseable {
   private static final byte[] UNKNOWN = new byte[0];
 
   final Shards shards;
+
+  /** Opened on some voter's placement, to serve reads while there is no leader to join. */
+  final boolean provisional;
+
   private final DictionarySpec spec;
   private final KeyedHash hash;
   private final Lookups lookups;
@@ -51,6 +54,7 @@ final class Replica implements AutoCloseable {
   private volatile long lastServed = Long.MAX_VALUE;
 
   Replica(Machine machine, long dictionary) {
+    this.provisional = !machine.membership().hasJoined();
     this.shards = new Shards(machine, dictionary);
     this.spec = shards.spec;
     this.hash = spec.hash();
@@ -98,7 +102,11 @@ final class Replica implements AutoCloseable {
             STAGING_WAIT);
       }
     }
-    return holding.provenThrough(version);
+    Chain chain = holding.provenThrough(version);
+    if (!shards.history.contains(version)) {
+      throw version.notInThisHistory();
+    }
+    return chain;
   }
 
   private Reply.Blocks offer(NodeRequest.Offer offer) {
@@ -186,7 +194,7 @@ final class Replica implements AutoCloseable {
     }
     // A shard that is behind may stand just where a catalog that has lost history does.
     long seen = shards.machine.witness().newest(spec.id()).map(Head::version).orElse(0L);
-    if (seen > rebase.parent().version()) {
+    if (seen > rebase.parent().version() || shards.isInDoubt()) {
       throw PermacodeException.unavailable("It has seen version " + seen + " already.");
     }
     shards.catchUp(rebase.parent().version());
@@ -229,8 +237,7 @@ final class Replica implements AutoCloseable {
 
   private Reply.Blocks salvage(NodeRequest.Salvage salvage, Layout layout) {
     long start = shards.machine.scheduler().nanoTime();
-    Strings strings =
-        Salvage.read(shards.holdings, salvage.shard(), salvage.firstCodes(), salvage.counts());
+    Strings strings = shards.salvage(salvage);
     byte[] block = Packer.pack(strings);
     if (strings.count() > 0) {
       shards.machine.throttle().rest(layout, salvage.shard(), salvage.firstCodes()[0], start);
@@ -252,7 +259,10 @@ final class Replica implements AutoCloseable {
                 shards
                     .holdings
                     .find(s)
-                    .filter(h -> h.chain().through().equals(prove.at()))
+                    .filter(
+                        h ->
+                            !Shards.lacks(h, prove.at().version())
+                                && shards.history.contains(prove.at()))
                     .isPresent())
         .toArray();
   }
@@ -270,14 +280,17 @@ final class Replica implements AutoCloseable {
   }
 
   /** Follows the catalog, and lets go of what its recorded outcomes make needless (R8). */
-  void keepUp(Progress progress) {
+  void keepUp(Progress progress, List<Head> abandoned) {
     shards.layout();
     shards.aimAt(progress.head().version());
     noteOutcomes(progress);
     shards.catchUp(progress.head().version());
     settledVersion = progress.head().version();
     shards.retryUnreadable();
-    shards.sweep(progress);
+    shards.discard(abandoned, progress.head());
+    if (!progress.inDoubt() && !shards.isInDoubt()) {
+      shards.sweep(progress);
+    }
   }
 
   private synchronized void noteOutcomes(Progress progress) {

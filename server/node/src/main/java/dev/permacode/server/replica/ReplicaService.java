@@ -86,6 +86,10 @@ public final class ReplicaService implements AutoCloseable {
   }
 
   public Reply answer(Envelope envelope, NodeRequest.Scoped<?> request) {
+    if (!membership.hasJoined() && request instanceof NodeRequest.Pinned) {
+      membership.checkIdentity(envelope);
+      return replicas.of(request.dictionary()).answer(request);
+    }
     return replica(envelope, request.dictionary()).answer(request);
   }
 
@@ -116,14 +120,14 @@ public final class ReplicaService implements AutoCloseable {
     membership.checkAddressee(envelope);
     Topology topology = membership.topology();
     membership.notePulse(pulse.tree());
-    upkeep.notePulse(envelope.revision(), pulse.progress());
+    upkeep.notePulse(envelope.revision(), pulse);
     Stock stock = stock(topology.layouts());
     String trouble = stock.trouble().isEmpty() ? catalogTrouble : stock.trouble();
     return new Reply.Health(
         topology.revision(),
         stock.bytes(),
         stock.behind(),
-        machine.witness().all(),
+        replicas.evidence(),
         replicas.isStopping() ? STOPPING : trouble,
         unready().isEmpty(),
         stock.checked().map(this::secondsSince).orElse(ClusterStatus.NodeStatus.NEVER),

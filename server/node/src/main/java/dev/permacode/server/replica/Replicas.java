@@ -1,10 +1,14 @@
 package dev.permacode.server.replica;
 
 import dev.permacode.core.env.Permits;
+import dev.permacode.core.protocol.Reply.Witnessed;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 
 /** This node's replica of each dictionary, opened when it is first needed. */
 final class Replicas implements AutoCloseable {
@@ -20,10 +24,47 @@ final class Replicas implements AutoCloseable {
 
   Replica of(long dictionary) {
     Replica replica = open.get(dictionary);
-    return replica != null ? replica : opening.call(() -> open(dictionary));
+    return replica != null && !isOutdated(replica) ? replica : opening.call(() -> open(dictionary));
+  }
+
+  private boolean isOutdated(Replica replica) {
+    return replica.provisional && machine.membership().hasJoined();
+  }
+
+  /** Gives up a lost version on the leader's word. The replica starts again from its files. */
+  void abandon(Witnessed version) {
+    if (machine.witness().newest(version.dictionary()).equals(Optional.of(version.head()))) {
+      opening.run(
+          () -> {
+            ifOpen(version.dictionary()).ifPresent(this::close);
+            machine.witness().forget(version);
+          });
+    }
+  }
+
+  /** What this node has seen, less the lost dictionaries whose files an operator has deleted. */
+  List<Witnessed> evidence() {
+    Set<Long> listed =
+        machine.membership().topology().layouts().stream()
+            .map(layout -> layout.spec().id())
+            .collect(Collectors.toSet());
+    return machine.witness().evidence().stream()
+        .filter(seen -> listed.contains(seen.dictionary()) || hasFiles(seen.dictionary()))
+        .toList();
+  }
+
+  private boolean hasFiles(long dictionary) {
+    return machine.disk().list().stream()
+        .anyMatch(name -> name.startsWith("%016x".formatted(dictionary)));
+  }
+
+  private void close(Replica replica) {
+    open.remove(replica.shards.spec.id());
+    replica.close();
   }
 
   private Replica open(long dictionary) {
+    ifOpen(dictionary).filter(this::isOutdated).ifPresent(this::close);
     Replica opened = open.computeIfAbsent(dictionary, id -> new Replica(machine, id));
     if (stopping) {
       opened.stopTakingLoads();

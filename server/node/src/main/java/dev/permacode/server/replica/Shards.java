@@ -7,11 +7,14 @@ import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Chain;
 import dev.permacode.storage.Holdings;
+import dev.permacode.storage.Salvage;
 import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.SlabHeader;
 import dev.permacode.storage.StagedSegment;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One dictionary's shards on this node, kept in step with the catalog as far as this disk allows.
@@ -58,8 +62,8 @@ final class Shards {
     this.revision = topology.revision();
     this.layout = topology.layout(dictionary);
     this.spec = layout.spec();
-    this.history = new History(machine, dictionary);
-    this.target = machine.witness().newest(dictionary).map(Head::version).orElse(0L);
+    this.history = new History(machine, spec);
+
     this.advanced = new Signal(machine.scheduler());
     this.following = new Permits(machine.scheduler(), 1);
     int[] placed = placed(layout, machine.membership().id());
@@ -84,7 +88,7 @@ final class Shards {
   /** Takes in files that could not be read at the start, if they now can be. */
   void retryUnreadable() {
     holdings.retryUnreadable();
-    if (!holdings.unconfirmed().isEmpty()) {
+    if (!holdings.unconfirmed().isEmpty() || isInDoubt()) {
       confirmWhatWasFound(placed(layout, machine.membership().id()));
     }
   }
@@ -92,17 +96,38 @@ final class Shards {
   private void confirmWhatWasFound(int[] placed) {
     List<Head> seen = new ArrayList<>(machine.witness().newest(spec.id()).stream().toList());
     holdings.unconfirmed().forEach(header -> seen.add(merged(header).last()));
-    Map<Long, Change> changes = history.recall(seen, placed);
+    Map<Head, Change> changes = history.recall(seen, placed);
+    changes.keySet().forEach(head -> aimAt(head.version()));
     holdings.confirm(
-        header -> {
-          Change change = changes.get(merged(header).last().version());
-          return change != null
-              && change.segments().stream()
-                  .anyMatch(
-                      s ->
-                          s.shard() == header.shard()
-                              && s.shardDigest() == merged(header).digest());
-        });
+        header -> changes.containsKey(merged(header).last()),
+        header ->
+            Stream.ofNullable(changes.get(merged(header).last()))
+                .flatMap(change -> change.segments().stream())
+                .anyMatch(
+                    s ->
+                        s.shard() == header.shard() && s.shardDigest() == merged(header).digest()));
+  }
+
+  Strings salvage(NodeRequest.Salvage wanted) {
+    return wanted.unconfirmed()
+        ? Salvage.readUnconfirmed(holdings, wanted.shard(), wanted.firstCodes(), wanted.counts())
+        : Salvage.read(holdings, wanted.shard(), wanted.firstCodes(), wanted.counts());
+  }
+
+  /** Whether this node has seen versions that the catalog seems to lack. */
+  boolean isInDoubt() {
+    return !machine.witness().doubts(spec.id()).isEmpty();
+  }
+
+  /** Such a slab may also hold the only copy of earlier versions, until its shard is repaired. */
+  void discard(List<Head> abandoned, Head head) {
+    holdings.discard(
+        header ->
+            abandoned.contains(merged(header).last())
+                && holdings
+                    .find(header.shard())
+                    .filter(shard -> shard.isBehind() || lacks(shard, head.version()))
+                    .isEmpty());
   }
 
   private static SlabHeader.Merged merged(SlabHeader header) {

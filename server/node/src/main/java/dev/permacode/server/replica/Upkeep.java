@@ -4,7 +4,10 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Signal;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Progress;
+import dev.permacode.core.protocol.Reply.Witnessed;
 import dev.permacode.storage.Compaction;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -40,7 +43,8 @@ final class Upkeep implements AutoCloseable {
   private volatile @Nullable Pulse lastPulse;
   private volatile boolean closed;
 
-  private record Pulse(long revision, List<Progress> progress, long atNanos) {}
+  private record Pulse(
+      long revision, List<Progress> progress, List<Witnessed> abandoned, long atNanos) {}
 
   Upkeep(Machine machine, Replicas replicas, Scrub scrub) {
     this.machine = machine;
@@ -83,8 +87,8 @@ final class Upkeep implements AutoCloseable {
   }
 
   /** Doesn't wait for the work that the leader's news calls for. */
-  void notePulse(long revision, List<Progress> progress) {
-    lastPulse = new Pulse(revision, progress, scheduler.nanoTime());
+  void notePulse(long revision, NodeRequest.Pulse pulse) {
+    lastPulse = new Pulse(revision, pulse.progress(), pulse.abandoned(), scheduler.nanoTime());
     pulsed.raise();
   }
 
@@ -102,10 +106,21 @@ final class Upkeep implements AutoCloseable {
         .orElse("");
   }
 
+  private void joinFirst() {
+    try {
+      membership.join();
+    } catch (PermacodeException e) {
+      if (e.kind() == PermacodeException.Kind.HALTED) {
+        membership.borrowTopology();
+      }
+      throw e;
+    }
+    LOG.log(Level.INFO, "Joined the cluster.");
+  }
+
   private void keepUp() {
     if (!membership.hasJoined()) {
-      membership.join();
-      LOG.log(Level.INFO, "Joined the cluster.");
+      joinFirst();
     } else if (membership.mayBeDisplaced()) {
       membership.join();
     }
@@ -113,13 +128,23 @@ final class Upkeep implements AutoCloseable {
     if (pulse != null) {
       machine.throttle().note(pulse.progress());
       membership.catchUpWith(pulse.revision());
+      pulse.abandoned().forEach(replicas::abandon);
       try {
         membership.noteFormatLevel();
       } finally {
         // On a full disk, this is what makes room.
-        forEach(pulse.progress(), progress -> replicas.of(progress.dictionary()).keepUp(progress));
+        forEach(pulse.progress(), progress -> keepUp(progress, pulse.abandoned()));
       }
     }
+  }
+
+  private void keepUp(Progress progress, List<Witnessed> abandoned) {
+    List<Head> its =
+        abandoned.stream()
+            .filter(version -> version.dictionary() == progress.dictionary())
+            .map(Witnessed::head)
+            .toList();
+    replicas.of(progress.dictionary()).keepUp(progress, its);
   }
 
   private <T> void forEach(Iterable<T> items, Consumer<T> work) {

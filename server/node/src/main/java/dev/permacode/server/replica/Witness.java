@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The newest committed version of each dictionary that this node has seen. If every voter that held
@@ -21,6 +22,9 @@ final class Witness {
   private final Map<Long, Witnessed> seen = new TreeMap<>();
   private volatile List<Witnessed> saved;
 
+  /** By dictionary, the versions that this node's files tell of and the catalog seems to lack. */
+  private final Map<Long, List<Head>> doubts = new TreeMap<>();
+
   Witness(Scheduler scheduler, Disk disk) {
     this.file = new RecordFile<>(scheduler, disk, "witness", WitnessRecord.class);
     this.saved = file.read().map(WitnessRecord::toWitnessed).orElse(List.of());
@@ -31,17 +35,41 @@ final class Witness {
     return file;
   }
 
+  /** A version in doubt is evidence, and no later one of another history replaces it. */
   synchronized void saw(long dictionary, Head head) {
-    if (newest(dictionary).filter(known -> known.version() >= head.version()).isEmpty()) {
+    Optional<Head> known = newest(dictionary);
+    if (head.version() > known.map(Head::version).orElse(0L)
+        && known.filter(doubts(dictionary)::contains).isEmpty()) {
       seen.put(dictionary, new Witnessed(dictionary, head));
     }
+  }
+
+  synchronized void doubt(long dictionary, List<Head> versions) {
+    doubts.put(dictionary, versions);
+  }
+
+  synchronized List<Head> doubts(long dictionary) {
+    return doubts.getOrDefault(dictionary, List.of());
+  }
+
+  synchronized void forget(Witnessed abandoned) {
+    seen.remove(abandoned.dictionary(), abandoned);
+  }
+
+  /** All that the leader must hold against the catalog. */
+  synchronized List<Witnessed> evidence() {
+    Stream<Witnessed> doubted =
+        doubts.entrySet().stream()
+            .flatMap(
+                each -> each.getValue().stream().map(head -> new Witnessed(each.getKey(), head)));
+    return Stream.concat(seen.values().stream(), doubted).distinct().toList();
   }
 
   synchronized Optional<Head> newest(long dictionary) {
     return Optional.ofNullable(seen.get(dictionary)).map(Witnessed::head);
   }
 
-  synchronized List<Witnessed> all() {
+  private synchronized List<Witnessed> all() {
     return List.copyOf(seen.values());
   }
 

@@ -19,6 +19,7 @@ import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Attempt;
+import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -93,7 +94,8 @@ class CatalogTest {
         99,
         new int[] {0, 2},
         new int[] {2, 3},
-        new long[] {20, 30});
+        new long[] {20, 30},
+        0);
   }
 
   private Command.Place place(long epoch, int firstHolder, List<Layout.Move> moves) {
@@ -196,6 +198,22 @@ class CatalogTest {
     Command.Commit commit = prepare(USERS, "a");
     apply(new Command.Halt("History is lost."));
     assertChangesNothing(commit);
+  }
+
+  @Test
+  void aDictionaryOpensOnlyAboveTheHighestCodeThatAnyNodeHasSeen() throws IOException {
+    Command.Commit commit = prepare(USERS, "a");
+    apply(new Command.Close(new Closure(USERS, "A node has seen more.", 50)));
+    assertChangesNothing(new Command.Close(new Closure(USERS, "Another has seen less.", 40)));
+    assertChangesNothing(commit);
+    assertChangesNothing(new Command.Resume(USERS, 49, 7));
+    apply(new Command.Resume(USERS, 50, 7));
+    assertThat(catalog.head(USERS).size()).isEqualTo(50);
+    assertThat(catalog.isOpen(commit.attempt())).isFalse();
+    assertChangesNothing(new Command.Resume(USERS, 50, 8));
+    assertChangesNothing(new Command.Close(new Closure(USERS, "It comes late.", 50)));
+    apply(prepare(USERS, "a"));
+    assertThat(catalog.head(USERS).size()).isEqualTo(55);
   }
 
   @Test

@@ -30,7 +30,7 @@ class ThrottleTest {
     Throttle throttle = new Throttle(clock);
     DictionarySpec spec = new DictionarySpec(1, "users", 1, 2, 1, 64, 1);
     Layout layout = new Layout(spec, 1, new int[] {0, 0}, List.of(new Layout.Move(0, 0, 1)));
-    throttle.note(List.of(new Progress(1, new Head(9, 1000, 0), 1, new long[openLoads])));
+    throttle.note(List.of(new Progress(1, new Head(9, 1000, 0), 1, new long[openLoads], false)));
 
     throttle.rest(layout, shard, code, -Duration.ofMillis(work).toNanos());
 

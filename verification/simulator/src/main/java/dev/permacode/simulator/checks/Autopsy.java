@@ -48,7 +48,7 @@ final class Autopsy {
     holdings = new Holdings(examiner, disk, spec, IntStream.range(0, spec.shards()).toArray());
     hasMerged = !holdings.unconfirmed().isEmpty();
     // A merged slab that the catalog would disown fails to link with the steps around it.
-    holdings.confirm(header -> true);
+    holdings.confirm(_ -> true, header -> true);
   }
 
   int member() {

@@ -1,0 +1,106 @@
+package dev.permacode.core.protocol;
+
+import dev.permacode.core.wire.Tag;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One history of a dictionary, up to a head, in a few words.
+ *
+ * @param eras oldest first. Versions before the first are in era 0.
+ * @param resumptions oldest first
+ */
+public record Lineage(
+    @Tag(1) Head head, @Tag(2) List<Era> eras, @Tag(3) List<Resumption> resumptions) {
+  /** Codes stay below this, so that one fits a word with 16 bits to spare. */
+  public static final long CODE_LIMIT = 1L << 47;
+
+  /**
+   * Consecutive versions that one leader committed. A leader never goes back, so two histories that
+   * have a version in the same era are the same up to it.
+   */
+  public record Era(@Tag(1) long id, @Tag(2) long firstVersion) {}
+
+  /** A version by which an operator retired the codes above {@code sizeBefore}, up to its size. */
+  public record Resumption(@Tag(1) long version, @Tag(2) long sizeBefore, @Tag(3) long size) {
+    public long retired() {
+      return size - sizeBefore;
+    }
+  }
+
+  public static Lineage empty(DictionarySpec spec) {
+    return new Lineage(spec.emptyHead(), List.of(), List.of());
+  }
+
+  public long eraOf(long version) {
+    for (int i = eras.size() - 1; i >= 0; i--) {
+      if (eras.get(i).firstVersion() <= version) {
+        return eras.get(i).id();
+      }
+    }
+    return 0;
+  }
+
+  /** Whether the version is the head, or leads to it. */
+  public boolean contains(Head version) {
+    return version.version() < head.version()
+        ? version.era() == eraOf(version.version())
+        : version.equals(head);
+  }
+
+  /** Whether an operator has said that codes up to this one may be in use elsewhere. */
+  public boolean isResumedAfter(long code) {
+    return !resumptions.isEmpty() && code <= resumptions.get(resumptions.size() - 1).size();
+  }
+
+  /** Whether the version is in this history, or was given up on an operator's word. */
+  public boolean accountsFor(Head version) {
+    return contains(version) || isResumedAfter(version.size());
+  }
+
+  public long retired() {
+    return resumptions.stream().mapToLong(Resumption::retired).sum();
+  }
+
+  public boolean isRetired(long code) {
+    for (int i = 0; i < resumptions.size(); i++) {
+      if (code > resumptions.get(i).sizeBefore() && code <= resumptions.get(i).size()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The code in use that would be this one, if none had been retired. */
+  public long passRetired(long dense) {
+    long code = dense;
+    for (int i = 0; i < resumptions.size() && code > resumptions.get(i).sizeBefore(); i++) {
+      code += resumptions.get(i).retired();
+    }
+    return code;
+  }
+
+  /** This history with one more version. */
+  public Lineage then(Head next, boolean resumes) {
+    return new Lineage(
+        next,
+        next.era() == head.era() ? eras : plus(eras, new Era(next.era(), next.version())),
+        resumes
+            ? plus(resumptions, new Resumption(next.version(), head.size(), next.size()))
+            : resumptions);
+  }
+
+  private static <T> List<T> plus(List<T> list, T last) {
+    return Stream.concat(list.stream(), Stream.of(last)).toList();
+  }
+
+  /** This history as it was at one of its versions. */
+  public Lineage through(Head version) {
+    return version.equals(head)
+        ? this
+        : new Lineage(
+            version,
+            eras.stream().filter(era -> era.firstVersion() <= version.version()).toList(),
+            resumptions.stream().filter(each -> each.version() <= version.version()).toList());
+  }
+}

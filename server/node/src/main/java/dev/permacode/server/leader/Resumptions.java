@@ -1,0 +1,110 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.Digests;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.protocol.Call;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Topology;
+import dev.permacode.records.Closure;
+import dev.permacode.records.Command;
+import dev.permacode.server.catalog.Catalog;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/** Takes an operator's word that a dictionary is to go on above some code. */
+final class Resumptions {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private final Office office;
+  private final Catalog catalog;
+  private final Pulses pulses;
+
+  Resumptions(Office office, Pulses pulses) {
+    this.office = office;
+    this.catalog = office.catalog;
+    this.pulses = pulses;
+  }
+
+  /** The catalog must be current. */
+  Reply.Resumed resume(Layout layout, CatalogRequest.Resume request) {
+    if (!pulses.awaitFirstRound()) {
+      throw PermacodeException.unavailable("The catalog's leader has yet to hear from the nodes.");
+    }
+    long dictionary = layout.spec().id();
+    Optional<Closure> closure = catalog.closure(dictionary);
+    Lineage before = catalog.lineage(dictionary);
+    if (closure.isPresent() || !before.isResumedAfter(request.after())) {
+      long highest = closure.map(Closure::highestCode).orElse(0L);
+      if (request.after() < highest) {
+        throw PermacodeException.invalid(
+            "A node has seen codes of '%s' up to %d. Resume after that code, or a higher one."
+                .formatted(request.name(), highest));
+      }
+      long token =
+          Digests.fold(office.era, dictionary, before.resumptions().size(), closure.hashCode());
+      if (request.token() != token) {
+        return Reply.Resumed.askAgainWith(token);
+      } else if (closure.isPresent()) {
+        requireEveryShard(layout, before.head());
+      }
+      office.propose(new Command.Resume(dictionary, request.after(), office.era));
+      pulses.hurry();
+      awaitNodes(dictionary);
+    }
+    if (catalog.closure(dictionary).isPresent()) {
+      throw PermacodeException.unavailable("A node has just told of higher codes.");
+    }
+    List<Lineage.Resumption> all = catalog.lineage(dictionary).resumptions();
+    return Reply.Resumed.as(catalog.version(dictionary, all.getLast().version()));
+  }
+
+  /**
+   * Moves of replicas may be lost too. Nodes would then delete the only copies, as not being
+   * theirs.
+   */
+  private void requireEveryShard(Layout layout, Head head) {
+    Topology topology = catalog.topology();
+    List<Call<Reply.Proved>> calls =
+        Arrays.stream(layout.nodes())
+            .filter(pulses::isUp)
+            .mapToObj(
+                node ->
+                    office.call(
+                        topology,
+                        node,
+                        new NodeRequest.Prove(layout.spec().id(), head, layout.shardsOf(node))))
+            .toList();
+    Deadline deadline = new Deadline(office.scheduler, PATIENCE);
+    BitSet proved = new BitSet();
+    for (Call<Reply.Proved> call : calls) {
+      try {
+        Arrays.stream(call.await(deadline.left()).shards()).forEach(proved::set);
+      } catch (PermacodeException anotherHolderMayHaveIt) {
+        // The message below names the shard.
+      }
+    }
+    if (proved.cardinality() < layout.spec().shards()) {
+      throw PermacodeException.unavailable(
+          "No running holder of shard %d of '%s' has version %d whole. Start its nodes."
+              .formatted(proved.nextClearBit(0), layout.spec().name(), head.version()));
+    }
+  }
+
+  /** So that the operator's next command finds no node that still holds the abandoned versions. */
+  private void awaitNodes(long dictionary) {
+    Deadline deadline = new Deadline(office.scheduler, PATIENCE);
+    while (!deadline.passed()
+        && pulses.witnesses.abandoned().stream().anyMatch(v -> v.dictionary() == dictionary)) {
+      office.scheduler.sleep(pulses.interval().dividedBy(4));
+    }
+  }
+}

@@ -1,0 +1,269 @@
+package dev.permacode.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Loaded;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.Lineage;
+import dev.permacode.core.protocol.Version;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clusters go back in time, and each piece of advice that they then give is followed. */
+class LostHistoryTest {
+  private static final int[] ALL = {0, 1, 2};
+
+  @TempDir Path folder;
+  private LocalNodes nodes;
+  private Permacode admin;
+  private Loaded first;
+
+  @BeforeEach
+  void start() {
+    nodes = new LocalNodes(folder, 3);
+    admin = nodes.client();
+    first = admin.create("users", DictionaryOptions.defaults().withShards(3)).load(ids(0, 100));
+  }
+
+  @AfterEach
+  void stop() {
+    nodes.close();
+  }
+
+  private static Strings ids(int from, int to) {
+    return Strings.of(IntStream.range(from, to).mapToObj(id -> "user-" + id).toList());
+  }
+
+  /** Of a client that has seen nothing yet. */
+  private Dictionary users() {
+    return nodes.client().dictionary("users");
+  }
+
+  private static PermacodeException refused(Kind kind, ThrowingCallable call) {
+    PermacodeException failure = catchThrowableOfType(PermacodeException.class, call);
+    assertThat(failure).isNotNull();
+    assertThat(failure.kind()).as(failure.getMessage()).isEqualTo(kind);
+    return failure;
+  }
+
+  private interface Change {
+    void to(int node) throws IOException;
+  }
+
+  private void whileStopped(int[] some, Change change) throws IOException {
+    IntStream.of(some).forEach(nodes::stop);
+    for (int node : some) {
+      change.to(node);
+    }
+    IntStream.of(some).forEach(nodes::start);
+  }
+
+  private void save(int node, String name) throws IOException {
+    copy(nodes.folderOf(node), folder.resolve(name + node));
+  }
+
+  private void putBack(int node, String name, String part) throws IOException {
+    delete(nodes.folderOf(node).resolve(part));
+    copy(folder.resolve(name + node).resolve(part), nodes.folderOf(node).resolve(part));
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  private static void delete(Path tree) throws IOException {
+    try (Stream<Path> files = Files.walk(tree)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private List<Path> packs(int node) {
+    try (Stream<Path> files = Files.list(nodes.folderOf(node).resolve("data"))) {
+      return files.filter(file -> file.toString().endsWith(".pack")).toList();
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private void awaitProblem(String words) {
+    LocalNodes.await(() -> admin.status().problems().stream().anyMatch(p -> p.contains(words)));
+  }
+
+  private void awaitWhole() {
+    LocalNodes.await(() -> admin.status().problems().isEmpty());
+    LocalNodes.await(() -> users().verify(users().latest().version()).problems().isEmpty());
+  }
+
+  private void assertFirstVersionReads() {
+    assertThat(users().at(1).decode(first.codes()).text(7)).isEqualTo("user-7");
+    assertThat(users().at(1).encode(ids(0, 100)).array()).isEqualTo(first.codes().array());
+  }
+
+  /** The surviving version is by then only in files that it shares with lost ones. */
+  @Test
+  void nodesCloseOnlyTheDictionaryThatLostVersionsUntilItIsResumed() throws IOException {
+    admin.create("devices");
+    whileStopped(ALL, node -> save(node, "old"));
+    Dictionary before = users();
+    IntStream.range(1, 12).forEach(i -> before.load(ids(100 * i, 100 * i + 100)));
+    Snapshot lost = before.latest();
+    LocalNodes.await(() -> IntStream.of(ALL).allMatch(node -> packs(node).size() < 8));
+    whileStopped(ALL, node -> putBack(node, "old", "catalog"));
+
+    awaitProblem("with codes up to 1200");
+    assertThat(refused(Kind.HALTED, () -> users().load(ids(5000, 5001))))
+        .hasMessageContainingAll("up to version 1 and code 100", "resume users --after CODE");
+    refused(Kind.HALTED, () -> users().latest());
+    assertFirstVersionReads();
+    assertThat(admin.dictionary("devices").load(ids(0, 1)).result().version()).isOne();
+    assertThat(refused(Kind.INVALID, () -> admin.resume("users", 1199)))
+        .hasMessageContaining("1200");
+
+    Version resumed = admin.resume("users", 1200);
+    assertThat(List.of(resumed.version(), resumed.retired(), resumed.size()))
+        .containsExactly(2L, 1100L, 1200L);
+    Loaded after = before.load(ids(50, 150));
+    assertThat(after.codes().get(0)).isEqualTo(first.codes().get(50));
+    assertThat(after.codes().get(50)).isBetween(1201L, 1250L);
+    assertThat(admin.resume("users", 1200)).isEqualTo(resumed);
+    assertThat(after.result().mark().mixesWith(first.result().mark())).isTrue();
+    assertThat(after.result().mark().mixesWith(lost.mark())).isFalse();
+    assertThat(refused(Kind.MISSING, () -> users().latest().decode(new Codes(new long[] {101}))))
+        .hasMessageContaining("retired");
+    awaitWhole();
+    whileStopped(ALL, _ -> {});
+    awaitWhole();
+    assertFirstVersionReads();
+  }
+
+  @Test
+  void theNewestCatalogsEndTheDoubtWithNothingLost() throws IOException {
+    whileStopped(ALL, node -> save(node, "old"));
+    Loaded second = users().load(ids(100, 200));
+    awaitWhole();
+    whileStopped(
+        ALL,
+        node -> {
+          save(node, "new");
+          putBack(node, "old", "catalog");
+        });
+    awaitProblem("newest catalog folders");
+    whileStopped(ALL, node -> putBack(node, "new", "catalog"));
+    assertThat(users().load(ids(100, 201)).codes().array())
+        .startsWith(second.codes().array())
+        .endsWith(201);
+  }
+
+  @Test
+  void whenEveryFolderIsRestoredClientsAndMarksCanStillTell() throws IOException {
+    ClientOptions remembering =
+        ClientOptions.defaults().withStateFolder(Files.createDirectory(folder.resolve("state")));
+    whileStopped(ALL, node -> save(node, "old"));
+    Dictionary before = nodes.client(remembering).dictionary("users");
+    Loaded lost = before.load(ids(100, 200));
+    Snapshot open = before.latest();
+    assertThat(open.decode(lost.codes()).text(0)).isEqualTo("user-100");
+    whileStopped(ALL, node -> putBack(node, "old", ""));
+
+    Loaded reissued = users().load(ids(200, 320));
+    assertThat(reissued.result().mark().mixesWith(lost.result().mark())).isFalse();
+    assertThat(refused(Kind.HALTED, () -> open.decode(lost.codes())))
+        .hasMessageContaining("not in this cluster's history");
+    refused(Kind.HALTED, () -> open.find(ids(200, 201)));
+    assertThat(before.latest().decode(reissued.codes()).text(119)).isEqualTo("user-319");
+    refused(Kind.HALTED, () -> before.load(ids(400, 401)));
+    Dictionary later = nodes.client(remembering).dictionary("users");
+    assertThat(later.latest().size()).isEqualTo(220);
+    assertThat(refused(Kind.HALTED, () -> later.load(ids(400, 401))))
+        .hasMessageContaining("This client has seen a version 2");
+
+    assertThat(admin.resume("users", 200).retired()).isZero();
+    assertThat(later.load(ids(400, 401)).codes().get(0)).isEqualTo(221);
+  }
+
+  @Test
+  void aNodeThatReturnsWithHigherCodesClosesTheDictionaryAgain() throws IOException {
+    whileStopped(ALL, node -> save(node, "old"));
+    users().load(ids(100, 200));
+    awaitWhole();
+    whileStopped(
+        ALL,
+        node -> {
+          save(node, "new");
+          putBack(node, "old", "");
+        });
+    admin.resume("users", 150);
+    Loaded reissued = users().load(ids(200, 210));
+    whileStopped(new int[] {2}, node -> putBack(node, "new", "data"));
+    awaitProblem("with codes up to 200");
+    refused(Kind.HALTED, () -> users().load(ids(300, 301)));
+    admin.resume("users", 200);
+    assertThat(users().load(ids(200, 211)).codes().array())
+        .startsWith(reissued.codes().array())
+        .endsWith(201);
+    awaitWhole();
+  }
+
+  @Test
+  void noDictionaryIsCreatedWhileOneIsLostWhole() throws IOException {
+    whileStopped(ALL, node -> save(node, "old"));
+    Dictionary devices = admin.create("devices");
+    devices.load(ids(0, 100));
+    LocalNodes.await(() -> devices.verify(1).problems().isEmpty());
+    whileStopped(ALL, node -> putBack(node, "old", "catalog"));
+    awaitProblem("has lost dictionary " + devices.identity());
+    refused(Kind.HALTED, () -> admin.create("devices"));
+    assertThat(users().load(ids(100, 101)).codes().get(0)).isEqualTo(101);
+    for (int node : ALL) {
+      for (Path pack : packs(node)) {
+        if (pack.getFileName().toString().startsWith(devices.identity())) {
+          Files.delete(pack);
+        }
+      }
+    }
+    awaitWhole();
+    admin.create("devices");
+  }
+
+  @Test
+  void codesWorkUpToTheLimitAndNeverPassIt() {
+    refused(Kind.INVALID, () -> admin.resume("users", Lineage.CODE_LIMIT - 1));
+    admin.resume("users", 5L << 32);
+    Dictionary users = users();
+    IntStream.range(1, 10).forEach(i -> users.load(ids(100 * i, 100 * i + 100)));
+    admin.resume("users", Lineage.CODE_LIMIT - 101);
+    assertThat(refused(Kind.INVALID, () -> users.load(ids(0, 1101)))).hasMessageContaining("2^47");
+    Codes codes = users.load(ids(0, 1100)).codes();
+    LocalNodes.await(() -> IntStream.of(ALL).allMatch(node -> packs(node).size() < 8));
+    Snapshot full = users.latest();
+    assertThat(full.size()).isEqualTo(Lineage.CODE_LIMIT - 1);
+    assertThat(full.codes(0, Long.MAX_VALUE).toArray()).containsExactlyInAnyOrder(codes.array());
+    assertThat(full.encode(full.decode(codes)).array()).isEqualTo(codes.array());
+    awaitWhole();
+  }
+}

@@ -42,7 +42,7 @@ class GatewayTest(unittest.TestCase):
 
 class Values(GatewayTest):
     def assert_values(self, column: pa.Array, expected: list[bytes | None]) -> None:
-        codes = self.call("load", column)
+        codes = self.call("load", column, exact=True)
         self.assertEqual(codes.schema.types, [pa.int64()])
         self.assertEqual(rows(self.call("decode", rows(codes), binary=True)), expected)
         self.assertEqual(rows(self.call("encode", column)), rows(codes))
@@ -132,6 +132,51 @@ class Values(GatewayTest):
         wide = new_dictionary("--test-first-code", first)
         self.assertEqual(rows(self.call("load", ["a"], dictionary=wide)), [first])
         self.assertEqual(rows(self.call("decode", [first], dictionary=wide)), ["a"])
+
+
+class Doubts(GatewayTest):
+    def test_another_spelling_is_refused_until_a_field_settles_it(self) -> None:
+        ids = [str(uuid.uuid5(uuid.NAMESPACE_OID, str(number))) for number in range(50)]
+        upper = [each.upper() for each in ids]
+        codes = rows(self.call("load", ids))
+        with self.assertRaisesRegex(pa.ArrowInvalid, 'index 0: .*"as": "uuid".*"exact": true'):
+            self.call("load", upper)
+        for op in ("load", "encode"):
+            self.assertEqual(rows(self.call(op, upper, **{"as": "uuid"})), codes)
+            with self.assertRaisesRegex(pa.ArrowInvalid, "index 50: .* not a UUID"):
+                self.call(op, upper, ["ann"], **{"as": "uuid"})
+        self.assertEqual(report(self.call("load", upper, exact=True))["new"], "50")
+
+    def test_a_rerun_raises_no_doubts(self) -> None:
+        with self.assertRaisesRegex(pa.ArrowInvalid, '"as": "integer"'):
+            self.call("load", ["1.0", "2.0"], id="floats")
+        first = self.call("load", ["1.0", "2.0"], id="floats", exact=True)
+        self.assertEqual(rows(self.call("load", ["1.0", "2.0"], id="floats")), rows(first))
+
+    def test_a_part_that_refuses_ends_the_others(self) -> None:
+        with ThreadPoolExecutor() as threads:
+            good = threads.submit(self.call, "load", ["ann"], id="parts", part=0, parts=2)
+            with self.assertRaisesRegex(pa.ArrowInvalid, "index 1: the value NULL"):
+                self.call("load", ["bob", "NULL"], id="parts", part=1, parts=2)
+            with self.assertRaisesRegex(pa.ArrowInvalid, "Part 1 refused.*the value NULL"):
+                good.result()
+
+    def test_a_column_of_codes_has_a_mark(self) -> None:
+        codes = self.call("load", ["marked"])
+        mark = codes.schema.field(0).metadata[b"permacode.mark"].decode()
+        self.assertEqual(mark, report(codes)["permacode.mark"])
+
+        def send(op: str, dictionary: str) -> pa.Table:
+            writer, reader = begin(self.client, op=op, dictionary=dictionary)
+            writer.begin(codes.schema)
+            writer.write_table(codes)
+            return finish(writer, reader)
+
+        self.assertEqual(rows(send("decode", self.dictionary)), ["marked"])
+        with self.assertRaisesRegex(pa.ArrowInvalid, "different dictionaries"):
+            send("decode", new_dictionary())
+        with self.assertRaisesRegex(pa.ArrowInvalid, "holds codes already"):
+            send("load", self.dictionary)
 
 
 class Versions(GatewayTest):

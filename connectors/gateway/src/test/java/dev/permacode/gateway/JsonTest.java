@@ -81,6 +81,23 @@ final class JsonTest {
   }
 
   @Test
+  void aSmallCallRaisesNoDoubts() throws Exception {
+    assertThat(answer("load", "'values': ['NULL', '1.0']").get("new").intValue()).isEqualTo(2);
+  }
+
+  @Test
+  void codesAreCheckedAgainstTheirMark() throws Exception {
+    JsonNode loaded = answer("load", "'values': ['marked']");
+    String codes = "'codes': " + loaded.get("codes") + ", 'permacode.mark': ";
+    assertThat(answer("decode", codes + loaded.get("permacode.mark")).get("values"))
+        .isEqualTo(json("['marked']"));
+    assertThat(
+            post("decode", "{'dictionary': 'wide', " + codes + loaded.get("permacode.mark") + "}"))
+        .contains("different dictionaries")
+        .endsWith("400");
+  }
+
+  @Test
   void codesThatNoDoubleHoldsStayExact() throws Exception {
     assertThat(post("load", "{'dictionary': 'wide', 'values': ['a']}"))
         .contains("\"codes\":[9007199254740993]");

@@ -26,7 +26,9 @@ final class PageTest {
               .replacing("5c1f0e6a9b2d7c43", identity);
       page.section("From pandas").run("python", gateway.python());
       Page curl = page.section("From curl");
-      assertThat(curl.runShell(cli).out()).endsWith(curl.examples("json").getFirst());
+      // The eras in a mark are random.
+      assertThat(curl.runShell(cli).out().replaceAll(",[0-9a-f]{16}@[0-9]+", ""))
+          .endsWith(curl.examples("json").getFirst());
     }
   }
 }

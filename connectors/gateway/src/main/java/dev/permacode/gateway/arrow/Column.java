@@ -34,6 +34,9 @@ final class Column {
     }
     this.type = type;
     this.rows = Objects.checkIndex(toIntExact(batch.length()), Integer.MAX_VALUE);
+    if (batch.nodesLength() != 1 || batch.nodes(0).length() != rows) {
+      throw new IllegalArgumentException("The batch and its column differ in length.");
+    }
     this.hasNulls = batch.nodes(0).nullCount() != 0;
     this.buffers = new ByteBuffer[Objects.checkIndex(batch.buffersLength(), Short.MAX_VALUE)];
     for (int i = 0; i < buffers.length; i++) {

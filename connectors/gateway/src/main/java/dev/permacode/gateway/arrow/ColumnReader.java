@@ -1,5 +1,6 @@
 package dev.permacode.gateway.arrow;
 
+import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
@@ -7,6 +8,7 @@ import dev.permacode.gateway.arrow.ColumnType.Form;
 import dev.permacode.gateway.service.Rules;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.arrow.flatbuf.DictionaryBatch;
 import org.apache.arrow.flatbuf.Endianness;
@@ -25,6 +27,7 @@ public final class ColumnReader {
 
   private final Supplier<@Nullable IpcMessage> messages;
   private final long maxDictionaryBytes;
+  private final Consumer<Mark> marks;
   private @Nullable ColumnType type;
   private @Nullable ColumnType entryType;
   private final Strings entries = new Strings();
@@ -32,8 +35,15 @@ public final class ColumnReader {
   private int row;
   private long rowsBefore;
 
-  /** {@code messages} gives null at the stream's end, and whenever it is asked again. */
-  public ColumnReader(Supplier<@Nullable IpcMessage> messages, long maxDictionaryBytes) {
+  /**
+   * Reads nothing yet.
+   *
+   * @param messages gives null at the stream's end, and whenever it is asked again
+   * @param marks is shown the column's mark, if it has one, before any of its rows are read
+   */
+  public ColumnReader(
+      Supplier<@Nullable IpcMessage> messages, long maxDictionaryBytes, Consumer<Mark> marks) {
+    this.marks = marks;
     this.messages = messages;
     this.maxDictionaryBytes = maxDictionaryBytes;
   }
@@ -165,6 +175,7 @@ public final class ColumnReader {
       throw PermacodeException.invalid("The table is big-endian. Send it little-endian.");
     }
     Field field = schema.fields(0);
+    ColumnType.metadata(field, Mark.KEY).map(Mark::parse).ifPresent(marks);
     entries.clear();
     if (field.dictionary() == null) {
       type = ColumnType.of(field);

@@ -3,11 +3,13 @@ package dev.permacode.gateway.arrow;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.values.Uuids;
 import dev.permacode.formats.Columns;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.FixedSizeBinary;
 import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.KeyValue;
 import org.apache.arrow.flatbuf.Type;
 
 /**
@@ -56,13 +58,16 @@ record ColumnType(Form form, int width) {
   private static ColumnType fixed(Field field, int width) {
     boolean uuid =
         width == Uuids.BYTES
-            && IntStream.range(0, field.customMetadataLength())
-                .mapToObj(field::customMetadata)
-                .anyMatch(
-                    pair ->
-                        "ARROW:extension:name".equals(pair.key())
-                            && "arrow.uuid".equals(pair.value()));
+            && metadata(field, "ARROW:extension:name").equals(Optional.of("arrow.uuid"));
     return new ColumnType(uuid ? Form.UUID : Form.FIXED_BYTES, width);
+  }
+
+  static Optional<String> metadata(Field field, String key) {
+    return IntStream.range(0, field.customMetadataLength())
+        .mapToObj(field::customMetadata)
+        .filter(pair -> key.equals(pair.key()))
+        .findFirst()
+        .map(KeyValue::value);
   }
 
   private static ColumnType decimal(Field field, Decimal type) {

@@ -1,6 +1,7 @@
 package dev.permacode.gateway.arrow;
 
 import com.google.flatbuffers.FlatBufferBuilder;
+import dev.permacode.client.Mark;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.nio.ByteBuffer;
@@ -25,9 +26,10 @@ import org.apache.arrow.flatbuf.Utf8;
 public final class ColumnWriter {
   private ColumnWriter() {}
 
-  public static IpcMessage codeSchema(Map<String, ?> metadata) {
+  public static IpcMessage codeSchema(Mark mark, Map<String, ?> metadata) {
     FlatBufferBuilder header = new FlatBufferBuilder();
-    return schema(header, "code", Type.Int, Int.createInt(header, Long.SIZE, true), metadata);
+    int type = Int.createInt(header, Long.SIZE, true);
+    return schema(header, field(header, "code", Type.Int, type, Map.of(Mark.KEY, mark)), metadata);
   }
 
   public static IpcMessage valueSchema(boolean binary, Map<String, ?> metadata) {
@@ -35,29 +37,36 @@ public final class ColumnWriter {
     // Both types are an empty table.
     Utf8.startUtf8(header);
     int type = Utf8.endUtf8(header);
-    return schema(header, "value", binary ? Type.Binary : Type.Utf8, type, metadata);
+    byte typeTag = binary ? Type.Binary : Type.Utf8;
+    return schema(header, field(header, "value", typeTag, type, Map.of()), metadata);
   }
 
-  private static IpcMessage schema(
+  private static int field(
       FlatBufferBuilder header, String name, byte typeTag, int type, Map<String, ?> metadata) {
     int children = Field.createChildrenVector(header, new int[0]);
-    int field =
-        Field.createField(header, header.createString(name), true, typeTag, type, 0, children, 0);
-    int[] pairs =
-        metadata.entrySet().stream()
-            .mapToInt(
-                pair ->
-                    KeyValue.createKeyValue(
-                        header,
-                        header.createString(pair.getKey()),
-                        header.createString(String.valueOf(pair.getValue()))))
-            .toArray();
+    int pairs = Field.createCustomMetadataVector(header, pairs(header, metadata));
+    return Field.createField(
+        header, header.createString(name), true, typeTag, type, 0, children, pairs);
+  }
+
+  private static int[] pairs(FlatBufferBuilder header, Map<String, ?> metadata) {
+    return metadata.entrySet().stream()
+        .mapToInt(
+            pair ->
+                KeyValue.createKeyValue(
+                    header,
+                    header.createString(pair.getKey()),
+                    header.createString(String.valueOf(pair.getValue()))))
+        .toArray();
+  }
+
+  private static IpcMessage schema(FlatBufferBuilder header, int field, Map<String, ?> metadata) {
     int schema =
         Schema.createSchema(
             header,
             Endianness.Little,
             Schema.createFieldsVector(header, new int[] {field}),
-            Schema.createCustomMetadataVector(header, pairs),
+            Schema.createCustomMetadataVector(header, pairs(header, metadata)),
             0);
     return message(header, MessageHeader.Schema, schema, ByteBuffer.allocate(0));
   }

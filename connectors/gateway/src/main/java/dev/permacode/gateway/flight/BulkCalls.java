@@ -4,7 +4,9 @@ import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadResult;
+import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
+import dev.permacode.client.values.Inspection;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.LocalDisk;
@@ -13,6 +15,9 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.security.Role;
+import dev.permacode.core.values.Doubts;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.Wording;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
 import dev.permacode.gateway.service.Budget;
@@ -20,13 +25,19 @@ import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Fields;
 import dev.permacode.gateway.service.Request;
 import dev.permacode.gateway.service.Rules;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Load, encode and decode of a stream. Each reads all of its rows before it sends anything, since
  * most clients write everything before they read.
  */
 public final class BulkCalls {
+  private static final Wording WORDING = new Wording("\"exact\": true", "\"as\": \"%s\"");
+  private static final Inspection.Subject STREAM =
+      new Inspection.Subject("The stream", Rules::place, false);
+
   private final Scheduler scheduler = new SystemScheduler();
   private final Dictionaries dictionaries;
   private final Budget budget;
@@ -49,9 +60,10 @@ public final class BulkCalls {
         switch (op) {
           case "load" -> {
             caller.require(Role.LOAD);
-            yield () -> load(fields.whole(Request.Load::bulk), exchange);
+            yield () -> load(Request.reading(fields), fields.whole(Request.Load::bulk), exchange);
           }
-          case "encode" -> () -> encode(fields.whole(Request.Encode::of), exchange);
+          case "encode" ->
+              () -> encode(Request.reading(fields), fields.whole(Request.Encode::of), exchange);
           case "decode" -> () -> decode(fields.whole(Request.Decode::of), exchange);
           default ->
               throw PermacodeException.invalid(
@@ -65,54 +77,67 @@ public final class BulkCalls {
         });
   }
 
-  private void load(Request.Load request, Exchange exchange) {
-    try (Load load = dictionaries.named(request.dictionary()).begin(request.options());
-        Spool nulls = spoolForNulls()) {
-      ValueRows rows = new ValueRows(scheduler, lanes, nulls);
-      rows.read(column(exchange), load::newStream);
+  private void load(Reading reading, Request.Load request, Exchange exchange) {
+    try (Load load = dictionaries.named(request.dictionary()).begin(request.options())) {
+      Doubts doubts = new Doubts(reading, WORDING, load::wasCommittedByAnother);
+      ValueRows rows = valueRows(reading, doubts, load.base());
+      try {
+        rows.read(column(exchange, BulkCalls::refuseCodes), load::newStream);
+      } catch (PermacodeException failure) {
+        if (failure.kind() == PermacodeException.Kind.INVALID) {
+          load.refuse(failure.getMessage());
+        }
+        throw failure;
+      }
       exchange.checkCommitAsked();
       LoadResult result = load.commit();
-      exchange.send(ColumnWriter.codeSchema(dictionaries.report(request, result)));
+      exchange.send(ColumnWriter.codeSchema(result.mark(), dictionaries.report(request, result)));
       if (request.options().wantCodes()) {
-        rows.sendCodes((_, _, _) -> {}, exchange::send);
+        rows.sendCodes(exchange::send);
       }
     }
   }
 
-  private void encode(Request.Encode request, Exchange exchange) {
+  /** An encode adds nothing, so it raises no doubts. */
+  private void encode(Reading reading, Request.Encode request, Exchange exchange) {
     Snapshot snapshot = dictionaries.at(request.pin());
-    try (BulkEncoder encoder = snapshot.bulkEncoder();
-        Spool nulls = spoolForNulls()) {
-      ValueRows rows = new ValueRows(scheduler, lanes, nulls);
-      rows.read(column(exchange), encoder::newStream);
+    try (BulkEncoder encoder = snapshot.bulkEncoder()) {
+      ValueRows rows = valueRows(reading, new Doubts(Reading.EXACT, WORDING), snapshot);
+      rows.read(column(exchange, BulkCalls::refuseCodes), encoder::newStream);
       encoder.finish();
-      exchange.send(ColumnWriter.codeSchema(dictionaries.report(request.pin(), snapshot)));
-      rows.sendCodes(
-          (firstIndex, codes, wereNull) -> {
-            if (!request.missesAreNull()) {
-              Rules.checkFound(firstIndex, codes, wereNull::get, snapshot);
-            }
-          },
-          exchange::send);
+      OptionalLong miss = rows.firstMiss();
+      if (miss.isPresent() && !request.missesAreNull()) {
+        throw snapshot.missing(Rules.place(miss.getAsLong()), Rules.MISSING_ADVICE);
+      }
+      exchange.send(
+          ColumnWriter.codeSchema(snapshot.mark(), dictionaries.report(request.pin(), snapshot)));
+      rows.sendCodes(exchange::send);
     }
+  }
+
+  private ValueRows valueRows(Reading reading, Doubts doubts, Snapshot version) {
+    Inspection inspection = new Inspection(STREAM, reading, doubts, 1, version::find);
+    return new ValueRows(scheduler, lanes, inspection.section(0));
+  }
+
+  private static void refuseCodes(Mark mark) {
+    throw PermacodeException.invalid(
+        "The column holds codes already, of the dictionary %s. Send the column of values."
+            .formatted(mark.dictionary()));
   }
 
   private void decode(Request.Decode request, Exchange exchange) {
     Snapshot snapshot = dictionaries.at(request.pin());
     try (Spool spool = new Spool(scheduler, spill, new AtomicLong(budget.keptBytes()))) {
       CodeRows rows = new CodeRows(snapshot, request.binary(), scheduler, lanes, exchange::send);
-      rows.read(column(exchange), spool);
+      rows.read(column(exchange, mark -> snapshot.checkMark(mark, "the column")), spool);
       exchange.send(
           ColumnWriter.valueSchema(request.binary(), dictionaries.report(request.pin(), snapshot)));
       rows.sendValues();
     }
   }
 
-  private ColumnReader column(Exchange exchange) {
-    return new ColumnReader(exchange::receive, budget.messageBytes());
-  }
-
-  private Spool spoolForNulls() {
-    return new Spool(scheduler, spill, new AtomicLong(budget.messageBytes() / 4));
+  private ColumnReader column(Exchange exchange, Consumer<Mark> marks) {
+    return new ColumnReader(exchange::receive, budget.messageBytes(), marks);
   }
 }

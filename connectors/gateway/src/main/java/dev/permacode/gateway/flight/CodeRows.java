@@ -60,7 +60,7 @@ final class CodeRows {
     long firstIndex = rowsRead;
     rowsRead += codes.count();
     return () -> {
-      Rules.checkKnown(firstIndex, codes, snapshot);
+      snapshot.checkCodes(codes, Rules.places(firstIndex));
       ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * codes.count());
       bytes.asLongBuffer().put(codes.array());
       return new Run(firstIndex, spool.keep(bytes.array()));

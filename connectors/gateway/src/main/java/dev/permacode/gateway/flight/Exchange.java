@@ -46,6 +46,9 @@ final class Exchange extends ServerCall.Listener<FlightData> {
     await(() -> ended || !received.isEmpty(), "sent nothing");
     // It stays in the queue, since the first message may carry the schema as well.
     FlightData first = received.peek();
+    if (first != null) {
+      checkReadable(first);
+    }
     if (first == null || first.getFlightDescriptor().getCmd().isEmpty()) {
       throw PermacodeException.invalid(
           "The descriptor must be a command, such as {\"op\": \"encode\", \"dictionary\": \"d\"}.");
@@ -62,6 +65,7 @@ final class Exchange extends ServerCall.Listener<FlightData> {
         return null;
       }
       call.request(1);
+      checkReadable(next);
       if (commitAsked) {
         throw PermacodeException.invalid("Something was sent after \"commit\". Send that last.");
       }
@@ -70,6 +74,15 @@ final class Exchange extends ServerCall.Listener<FlightData> {
         return new IpcMessage(
             next.getDataHeader().asReadOnlyByteBuffer(), next.getDataBody().asReadOnlyByteBuffer());
       }
+    }
+  }
+
+  /** A message without a header is passed over, so it must hold nothing that could be rows. */
+  private static void checkReadable(FlightData message) {
+    if (message.getDataHeader().isEmpty()
+        && !(message.getDataBody().isEmpty() && message.getUnknownFields().asMap().isEmpty())) {
+      throw PermacodeException.invalid(
+          "A message is not Flight data, so nothing was done. Check the program that wrote it.");
     }
   }
 
@@ -142,6 +155,12 @@ final class Exchange extends ServerCall.Listener<FlightData> {
     cancelled = true;
     received.clear();
     notifyAll();
+  }
+
+  /** Before the answer is done, this means that gRPC has ended the call by itself. */
+  @Override
+  public void onComplete() {
+    onCancel();
   }
 
   @Override

@@ -1,9 +1,9 @@
 package dev.permacode.gateway.flight;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
-import io.grpc.Status;
 import io.grpc.protobuf.lite.ProtoLiteUtils;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +11,13 @@ import org.apache.arrow.flight.impl.Flight.FlightData;
 
 /** Reads a message with one copy, where gRPC's own marshaller makes two or three. */
 final class FlightDataMarshaller implements MethodDescriptor.Marshaller<FlightData> {
+  /**
+   * Stands for a message that can't be parsed: it is a body with no header. If parsing threw, gRPC
+   * would drop that message, deliver the later ones, and tell the listener nothing.
+   */
+  private static final FlightData UNREADABLE =
+      FlightData.newBuilder().setDataBody(ByteString.copyFromUtf8("?")).build();
+
   private static final MethodDescriptor.Marshaller<FlightData> STOCK =
       ProtoLiteUtils.marshaller(FlightData.getDefaultInstance());
 
@@ -29,9 +36,7 @@ final class FlightDataMarshaller implements MethodDescriptor.Marshaller<FlightDa
       input.enableAliasing(true);
       return FlightData.parseFrom(input);
     } catch (IOException e) {
-      throw Status.INVALID_ARGUMENT
-          .withDescription("A message is not Flight data.")
-          .asRuntimeException();
+      return UNREADABLE;
     }
   }
 }

@@ -1,17 +1,16 @@
 package dev.permacode.gateway.flight;
 
 import dev.permacode.client.RowStream;
+import dev.permacode.client.values.Inspection;
 import dev.permacode.core.env.InOrder;
 import dev.permacode.core.env.Scheduler;
-import dev.permacode.core.env.Spool;
-import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
 import dev.permacode.gateway.arrow.IpcMessage;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,23 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Deals one call's rows out to several streams of the client, and gathers their codes in order. */
 final class ValueRows {
-  /** Looks at a run's codes before they are sent. */
-  interface Check {
-    void run(long firstIndex, Codes codes, BitSet nulls);
-  }
-
-  private record Run(RowStream stream, long firstIndex, int rows, Supplier<byte[]> nulls) {}
+  private record Run(RowStream stream, long firstIndex, int rows) {}
 
   private final Scheduler scheduler;
   private final int laneCount;
-  private final Spool spool;
+  private final Inspection.Section inspection;
   private final List<Lane> lanes = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
 
-  ValueRows(Scheduler scheduler, int laneCount, Spool spool) {
+  ValueRows(Scheduler scheduler, int laneCount, Inspection.Section inspection) {
     this.scheduler = scheduler;
     this.laneCount = laneCount;
-    this.spool = spool;
+    this.inspection = inspection;
   }
 
   /** Run n goes to lane n modulo their count, which the run before has left by then. */
@@ -43,6 +37,7 @@ final class ValueRows {
     try (InOrder<Lane> work = inLanes(() -> readRun(column, newStream))) {
       work.forEach(_ -> {});
     }
+    inspection.end();
     scheduler.parallel(lanes.size(), number -> lanes.get(number).stream.end());
   }
 
@@ -56,37 +51,43 @@ final class ValueRows {
       lanes.add(new Lane(newStream.get(), new Strings()));
     }
     Lane lane = lanes.get(number);
-    if (!column.readValues(lane.values)) {
+    if (!column.readValues(lane.cells)) {
       return null;
     }
+    Strings values = inspection.read(lane.cells);
     long index = runs.isEmpty() ? 0 : runs.getLast().firstIndex + runs.getLast().rows;
-    runs.add(new Run(lane.stream, index, lane.values.count(), spool.keep(nullsOf(lane.values))));
+    runs.add(new Run(lane.stream, index, values.count()));
     return () -> {
-      lane.stream.add(lane.values);
+      lane.stream.add(values);
       return lane;
     };
   }
 
-  private static byte[] nullsOf(Strings values) {
-    BitSet nulls = new BitSet();
-    int rows = values.nullCount() == 0 ? 0 : values.count();
-    for (int row = 0; row < rows; row++) {
-      nulls.set(row, values.isNull(row));
-    }
-    return nulls.toByteArray();
+  /** Once an encoder has finished: the index of the first value that has no code. */
+  OptionalLong firstMiss() {
+    return lanes.stream()
+        .flatMapToLong(lane -> lane.stream.firstMiss().stream().map(row -> indexOf(lane, row)))
+        .min();
   }
 
-  void sendCodes(Check check, Consumer<IpcMessage> send) {
-    try (InOrder<IpcMessage> batches = inLanes(InOrder.each(runs, run -> codesOf(run, check)))) {
+  private long indexOf(Lane lane, long rowInStream) {
+    long left = rowInStream;
+    int number = lanes.indexOf(lane);
+    for (; left >= runs.get(number).rows; number += laneCount) {
+      left -= runs.get(number).rows;
+    }
+    return runs.get(number).firstIndex + left;
+  }
+
+  void sendCodes(Consumer<IpcMessage> send) {
+    try (InOrder<IpcMessage> batches = inLanes(InOrder.each(runs, ValueRows::codesOf))) {
       batches.forEach(send);
     }
   }
 
-  private static IpcMessage codesOf(Run run, Check check) {
-    Codes codes = run.stream.nextCodes(run.rows);
-    check.run(run.firstIndex, codes, BitSet.valueOf(run.nulls.get()));
-    return ColumnWriter.batch(codes);
+  private static IpcMessage codesOf(Run run) {
+    return ColumnWriter.batch(run.stream.nextCodes(run.rows));
   }
 
-  private record Lane(RowStream stream, Strings values) {}
+  private record Lane(RowStream stream, Strings cells) {}
 }

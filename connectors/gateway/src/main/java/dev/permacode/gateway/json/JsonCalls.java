@@ -71,10 +71,10 @@ public final class JsonCalls {
     Strings values = JsonRows.values(fields.requiredArray("values"), fields.binary());
     Request.Encode request = fields.whole(Request.Encode::of);
     Snapshot snapshot = dictionaries.at(request.pin());
-    Codes codes = snapshot.find(values);
-    if (!request.missesAreNull()) {
-      Rules.checkFound(0, codes, values::isNull, snapshot);
-    }
+    Codes codes =
+        request.missesAreNull()
+            ? snapshot.find(values)
+            : snapshot.encode(values, Rules.places(0), Rules.MISSING_ADVICE);
     Map<String, Object> answer = dictionaries.report(request.pin(), snapshot);
     answer.put("codes", JsonRows.of(codes));
     return answer;
@@ -84,7 +84,6 @@ public final class JsonCalls {
     Codes codes = JsonRows.codes(fields.requiredArray("codes"));
     Request.Decode request = fields.whole(Request.Decode::of);
     Snapshot snapshot = dictionaries.at(request.pin());
-    Rules.checkKnown(0, codes, snapshot);
     Strings values =
         snapshot.decodeWithin(codes, MOST_DECODED_BYTES).orElseThrow(JsonCalls::tooLong);
     Map<String, Object> answer = dictionaries.report(request.pin(), snapshot);

@@ -2,6 +2,7 @@ package dev.permacode.gateway.service;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.LoadResult;
+import dev.permacode.client.Mark;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import java.util.LinkedHashMap;
@@ -33,11 +34,11 @@ public final class Dictionaries {
 
   /** What an answer says beside its rows, under the names that the command line's JSON has. */
   public Map<String, Object> report(Request.Pin pin, Snapshot snapshot) {
-    return report(pin.dictionary(), snapshot.version(), snapshot.size());
+    return report(pin.dictionary(), snapshot.mark());
   }
 
   public Map<String, Object> report(Request.Load load, LoadResult result) {
-    Map<String, Object> report = report(load.dictionary(), result.version(), result.size());
+    Map<String, Object> report = report(load.dictionary(), result.mark());
     report.put("load_id", result.loadId());
     report.put("rows", result.rows());
     report.put("nulls", result.nulls());
@@ -45,12 +46,13 @@ public final class Dictionaries {
     return report;
   }
 
-  private Map<String, Object> report(String name, long version, long size) {
+  private Map<String, Object> report(String name, Mark mark) {
     Map<String, Object> report = new LinkedHashMap<>();
     report.put("dictionary", name);
-    report.put("identity", named(name).identity());
-    report.put("version", version);
-    report.put("size", size);
+    report.put("identity", mark.dictionary());
+    report.put("version", mark.version());
+    report.put("size", mark.size());
+    report.put(Mark.KEY, mark.toString());
     return report;
   }
 }

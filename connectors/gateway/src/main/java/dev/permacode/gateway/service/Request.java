@@ -2,8 +2,11 @@ package dev.permacode.gateway.service;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.LoadOptions;
+import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.ValueKind;
 import java.util.Optional;
 
 /** What a caller asks for, apart from the rows. Both ports take the same fields. */
@@ -37,14 +40,30 @@ public final class Request {
     }
   }
 
-  /** A version of a dictionary, or its newest. */
-  public record Pin(String dictionary, Optional<Long> version) {
+  /** The fields that say how a stream's cells become values. */
+  public static Reading reading(Fields fields) {
+    return Reading.DEFAULT
+        .withExact(fields.flag("exact").orElse(false))
+        .withKind(fields.text("as").map(ValueKind::named).orElse(ValueKind.BYTES));
+  }
+
+  /**
+   * A version of a dictionary, or its newest.
+   *
+   * @param mark that of the caller's codes, which must mean the same in this version
+   */
+  public record Pin(String dictionary, Optional<Long> version, Optional<Mark> mark) {
     static Pin of(Fields fields) {
-      return new Pin(fields.requiredText("dictionary"), fields.number("version"));
+      return new Pin(
+          fields.requiredText("dictionary"),
+          fields.number("version"),
+          fields.text(Mark.KEY).map(Mark::parse));
     }
 
     Snapshot in(Dictionary opened) {
-      return version.map(opened::at).orElseGet(opened::latest);
+      Snapshot snapshot = version.map(opened::at).orElseGet(opened::latest);
+      mark.ifPresent(given -> snapshot.checkMark(given, "the request"));
+      return snapshot;
     }
   }
 

@@ -3,8 +3,12 @@ package dev.permacode.records;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Member;
+import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.core.wire.Tag;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * A change to the catalog. Each does nothing unless its conditions hold when it is applied, so the
@@ -20,12 +24,39 @@ public sealed interface Command {
     }
   }
 
-  /** A node without an id takes that of the member at its address, or else a new one. */
+  /**
+   * A node without an id takes that of the member at its address, or else a new one.
+   *
+   * @param premise what must still be so; format 1 has none
+   */
   @Tag(2)
-  record Admit(@Tag(1) int node, @Tag(2) StoredAddress storedAddress, @Tag(3) String rack)
+  record Admit(
+      @Tag(1) int node,
+      @Tag(2) StoredAddress storedAddress,
+      @Tag(3) String rack,
+      @Tag(4) Optional<Premise> premise)
       implements Command {
+    /** The members that had the id or the address when the leader asked who was there. */
+    public record Premise(@Tag(1) List<StoredMember> members) {
+      public static Premise of(Topology topology, int node, Address address) {
+        return new Premise(
+            topology.members().stream()
+                .filter(member -> member.id() == node || member.address().equals(address))
+                .map(StoredMember::of)
+                .toList());
+      }
+    }
+
     public Admit(int node, Address address, String rack) {
-      this(node, StoredAddress.of(address), rack);
+      this(node, StoredAddress.of(address), rack, Optional.empty());
+    }
+
+    public Admit(int node, Address address, String rack, Topology seen) {
+      this(node, StoredAddress.of(address), rack, Optional.of(Premise.of(seen, node, address)));
+    }
+
+    public boolean appliesTo(Topology topology) {
+      return premise.stream().allMatch(Premise.of(topology, node, address())::equals);
     }
 
     public Address address() {
@@ -36,10 +67,19 @@ public sealed interface Command {
   @Tag(3)
   record Drain(@Tag(1) int node) implements Command {}
 
+  /** Adds a dictionary. Only in format 1 may it be placed on a node that is draining. */
   @Tag(4)
-  record Create(@Tag(1) StoredLayout storedLayout) implements Command {
+  record Create(@Tag(1) StoredLayout storedLayout, @Tag(2) boolean unlessDraining)
+      implements Command {
     public Create(Layout layout) {
-      this(StoredLayout.of(layout));
+      this(StoredLayout.of(layout), true);
+    }
+
+    public boolean appliesTo(Topology topology) {
+      return !unlessDraining
+          || topology.members().stream()
+              .filter(Member::draining)
+              .allMatch(member -> layout().shardsOf(member.id()).length == 0);
     }
 
     public Layout layout() {

@@ -72,7 +72,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
       case Command.Found found -> found(found);
       case Command.Admit admit -> admit(admit);
       case Command.Drain drain -> drain(topology.member(drain.node()));
-      case Command.Create create -> create(create.layout());
+      case Command.Create create -> create(create);
       case Command.Begin begin -> begin(begin);
       case Command.Abort abort -> attempts.remove(abort.attempt());
       case Command.Commit commit -> commit(commit);
@@ -107,6 +107,9 @@ public final class Catalog implements StateMachine, AutoCloseable {
   }
 
   private void admit(Command.Admit admit) {
+    if (!admit.appliesTo(topology)) {
+      return;
+    }
     List<Member> members = new ArrayList<>(topology.members());
     Optional<Member> occupant = memberAt(admit.address());
     int id = admit.node() >= 0 ? admit.node() : occupant.map(Member::id).orElse(members.size());
@@ -130,8 +133,11 @@ public final class Catalog implements StateMachine, AutoCloseable {
     revise(members, topology.layouts());
   }
 
-  private void create(Layout layout) {
-    if (layout(layout.spec().name()).isEmpty() && !logs.containsKey(layout.spec().id())) {
+  private void create(Command.Create create) {
+    Layout layout = create.layout();
+    if (create.appliesTo(topology)
+        && layout(layout.spec().name()).isEmpty()
+        && !logs.containsKey(layout.spec().id())) {
       List<Layout> layouts = new ArrayList<>(topology.layouts());
       layouts.add(layout);
       logs.put(layout.spec().id(), new VersionLog(layout.spec(), spool));

@@ -19,7 +19,8 @@ import java.util.Optional;
  * of the member at its address, or else a new one.
  *
  * <p>A Join can arrive minutes late, from a process that is gone. So before one changes anything,
- * the leader asks the addresses that it concerns who is there now.
+ * the leader asks the addresses that it concerns who is there now. The command can be late too, and
+ * does nothing if their members have changed since.
  */
 final class Admissions {
   private static final int MAX_RACK_LENGTH = 128;
@@ -58,18 +59,19 @@ final class Admissions {
       requireStillAsking(join);
       // A folder that has only lost its id is no new machine, so a drain of it goes on.
       int node = join.node() == Envelope.ANY_NODE ? join.node() : former.orElseThrow().id();
-      office.propose(new Command.Admit(node, join.address(), join.rack()));
+      office.propose(new Command.Admit(node, join.address(), join.rack(), before));
     }
     Topology after = catalog.topology();
     Member admitted =
         after
             .memberAt(join.address())
+            .filter(now -> isUnchanged(now, join))
             .filter(
                 now ->
-                    former
-                        .map(it -> now.id() == it.id())
-                        .orElse(now.id() >= before.members().size()))
-            .orElseThrow(() -> PermacodeException.unavailable("Another node took this address."));
+                    former.isEmpty()
+                        ? now.id() >= before.members().size()
+                        : now.id() == former.get().id())
+            .orElseThrow(() -> PermacodeException.unavailable("Another node joined just then."));
     return new Reply.Joined(admitted.id(), after, catalog.lastAttempt());
   }
 

@@ -129,7 +129,11 @@ public final class Leader {
       office.propose(new Command.Create(Placer.initial(spec, members)));
       pulses.hurry();
     }
-    if (catalog.layout(wanted.name()).filter(made -> made.spec().id() == wanted.id()).isEmpty()) {
+    Layout made =
+        catalog
+            .layout(wanted.name())
+            .orElseThrow(() -> PermacodeException.unavailable("A node was drained just then."));
+    if (made.spec().id() != wanted.id()) {
       throw new PermacodeException(
           Kind.EXISTS, "A dictionary named '" + wanted.name() + "' exists already.");
     }

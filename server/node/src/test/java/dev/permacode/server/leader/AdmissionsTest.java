@@ -100,6 +100,21 @@ class AdmissionsTest {
   }
 
   @Test
+  void anAdmissionThatReachesTheLogLateDoesNothing() {
+    Command first = new Command.Admit(EMPTY, FakeNodes.address(2), "", office.catalog.topology());
+    Command move = new Command.Admit(1, FakeNodes.address(7), "", office.catalog.topology());
+    assertThat(start(EMPTY, 2)).isEqualTo(2);
+    office.propose(new Command.Drain(2));
+    stop(1);
+    start(1, 8);
+
+    Topology before = office.catalog.topology();
+    office.propose(first);
+    office.propose(move);
+    assertThat(office.catalog.topology()).isSameAs(before);
+  }
+
+  @Test
   void onlyAnEmptyFolderEndsADrain() {
     office.propose(new Command.Drain(1));
     assertThat(start(Join.FORGOTTEN_NODE, 1)).isEqualTo(1);

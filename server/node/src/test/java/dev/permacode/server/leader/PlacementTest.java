@@ -82,6 +82,16 @@ class PlacementTest {
   }
 
   @Test
+  void aNodeThatIsDrainedWhileADictionaryIsCreatedIsGivenNothing() {
+    addNodes(2);
+    DictionarySpec spec = new DictionarySpec(DICTIONARY, "users", 1, 4, 1, 64, 1);
+    Command late = new Command.Create(Placer.initial(spec, mover.eligible()));
+    office.propose(new Command.Drain(1));
+    office.propose(late);
+    assertThat(office.catalog.topology().layouts()).isEmpty();
+  }
+
+  @Test
   void aNodeThatIsDrainedWhileItCopiesIsGivenNothing() {
     addNodes(3);
     create(16, 1);

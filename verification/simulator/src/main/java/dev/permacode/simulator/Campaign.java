@@ -44,7 +44,9 @@ record Campaign(List<Outcome> outcomes) {
   }
 
   long seedsThatReached(Case which) {
-    return outcomes.stream().filter(outcome -> outcome.reached().contains(which)).count();
+    return outcomes.stream()
+        .filter(outcome -> outcome.coverage().reached().contains(which))
+        .count();
   }
 
   String summary() {

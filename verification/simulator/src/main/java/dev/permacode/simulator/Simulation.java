@@ -1,18 +1,19 @@
 package dev.permacode.simulator;
 
 import dev.permacode.simulator.checks.Checks;
-import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Coverage;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.faults.Nemesis;
 import dev.permacode.simulator.workload.AmnesiaDrill;
 import dev.permacode.simulator.workload.MinorityDrill;
+import dev.permacode.simulator.workload.OddReplicaDrill;
+import dev.permacode.simulator.workload.ScrubDrill;
 import dev.permacode.simulator.workload.Workload;
 import dev.permacode.simulator.world.Chance;
 import dev.permacode.simulator.world.Violation;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ final class Simulation {
   record Outcome(
       long seed,
       @Nullable Violation violation,
-      Set<Case> reached,
+      Coverage coverage,
       int versions,
       long faults,
       long events,
@@ -54,7 +55,7 @@ final class Simulation {
     return new Outcome(
         seed,
         violation,
-        run.cluster.coverage.reached(),
+        run.cluster.coverage,
         run.cluster.ledger.latest(),
         run.nemesis.faults(),
         run.world.eventCount(),
@@ -65,6 +66,7 @@ final class Simulation {
     world.log("setup", cluster.settings::toString);
     workload.createDictionary();
     for (int storms = chance.between(1, 3); storms > 0; storms--) {
+      nemesis.lull();
       Duration span = chance.millis(20, 4_000);
       workload.start(span);
       nemesis.startStorm(span);
@@ -74,6 +76,13 @@ final class Simulation {
     }
     if (chance.oneIn(8)) {
       MinorityDrill.run(workload);
+      heal();
+    }
+    if (chance.oneIn(8)) {
+      OddReplicaDrill.run(workload);
+    }
+    if (chance.oneIn(8)) {
+      ScrubDrill.run(workload);
       heal();
     }
     if (chance.oneIn(4)) {

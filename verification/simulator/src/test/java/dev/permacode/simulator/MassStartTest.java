@@ -26,7 +26,8 @@ class MassStartTest implements Observer {
 
   private final World world = new World(1, null);
   private final Cluster cluster =
-      new Cluster(world, new Settings(NODES, 5, 1, 3, 1, 64, 1, 1 << 30, MINUTE, MINUTE));
+      new Cluster(
+          world, new Settings(NODES, 5, 1, 3, 1, 64, 1, 1 << 30, MINUTE, MINUTE, Settings.OFTEN));
   private final Set<String> askers = new HashSet<>();
   private int joins;
   private int admissions;

@@ -1,5 +1,7 @@
 package dev.permacode.simulator.checks;
 
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.DictionarySpec;
@@ -7,16 +9,19 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.records.NodeIdentity;
+import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Truth;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.World;
+import dev.permacode.storage.Chain;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.PackWriter;
 import dev.permacode.storage.RecordFile;
 import dev.permacode.storage.RepairWriter;
 import dev.permacode.storage.Salvage;
 import dev.permacode.storage.ShardHolding;
+import dev.permacode.storage.SlabCheck;
 import dev.permacode.storage.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +29,8 @@ import java.util.stream.IntStream;
 
 /** What a node would find if it started on a disk image, with no other node to copy from. */
 final class Autopsy {
+
+  static final String IDENTITY = "identity";
 
   private final Truth truth;
   private final SimProcess examiner;
@@ -34,16 +41,9 @@ final class Autopsy {
 
   Autopsy(Truth truth, Drive.Image image) {
     this.truth = truth;
-    World apart = new World(0, null);
-    examiner = new SimProcess(apart, "examiner");
-    Drive copy = new Drive(apart);
-    copy.restore(image);
-    disk = copy.mount(examiner);
-    member =
-        new RecordFile<>(examiner, disk, "identity", NodeIdentity.class)
-            .read()
-            .map(NodeIdentity::node)
-            .orElse(-1);
+    examiner = new SimProcess(new World(0, null), "examiner");
+    disk = mount(examiner, image);
+    member = memberIn(image, IDENTITY);
     DictionarySpec spec = truth.layout().spec();
     holdings = new Holdings(examiner, disk, spec, IntStream.range(0, spec.shards()).toArray());
     hasMerged = !holdings.unconfirmed().isEmpty();
@@ -51,16 +51,56 @@ final class Autopsy {
     holdings.confirm(_ -> true, header -> true);
   }
 
+  private static Disk mount(SimProcess examiner, Drive.Image image) {
+    Drive copy = new Drive(new World(0, null));
+    copy.restore(image);
+    return copy.mount(examiner);
+  }
+
+  /** The id in an identity file, or -1 if that is missing or damaged. */
+  static int memberIn(Drive.Image image, String file) {
+    SimProcess examiner = new SimProcess(new World(0, null), "examiner");
+    Disk disk = mount(examiner, new Drive.Image(image.files().subMap(file, file + "\0")));
+    return new RecordFile<>(examiner, disk, file, NodeIdentity.class)
+        .read()
+        .map(NodeIdentity::node)
+        .orElse(-1);
+  }
+
+  static int memberOn(Host host) {
+    return memberIn(host.drive().currentImage(), IDENTITY);
+  }
+
   int member() {
     return member;
   }
 
+  /** Whether every string of the shard up to the version can be read, and has its code. */
+  boolean readsAllOf(int shard, int version) {
+    try {
+      if (!holds(shard, version)) {
+        return false;
+      }
+      Chain chain = holdings.shard(shard).chain();
+      SlabCheck.verify(holdings.spec(), chain, chain.through().size());
+      return true;
+    } catch (PermacodeException e) {
+      e.rethrowUnless(Kind.DAMAGED);
+      // The slab is now marked, and the disk may have another with its strings.
+      return readsAllOf(shard, version);
+    }
+  }
+
   /** Whether the disk has every committed string of the shard, with the catalog's digests. */
   boolean holdsAllOf(int shard) {
+    return holds(shard, truth.changes().size());
+  }
+
+  private boolean holds(int shard, int version) {
     Head empty = truth.layout().spec().emptyHead();
     List<Step> steps = new ArrayList<>();
     Head parent = empty;
-    for (Change change : truth.changes()) {
+    for (Change change : truth.changes().subList(0, version)) {
       for (Change.Segment segment : change.segments()) {
         if (segment.shard() == shard) {
           steps.add(new Step(parent, change.head(), change.staging(), segment));
@@ -75,7 +115,7 @@ final class Autopsy {
         return false;
       }
     }
-    return holding.chain().digest() == digest;
+    return holding.chain().through().version() > version || holding.chain().digest() == digest;
   }
 
   /** Slabs that overlap can hold every string and still not link up as they are. */

@@ -144,6 +144,7 @@ final class CaseSpotter implements Observer {
   }
 
   private void failed(Request<?> request, Reply.Failure failure) {
+    coverage.reachIf(failure.message().contains("finds another node"), Case.R10_LATE_JOIN_REFUSED);
     coverage.reachIf(failure.kind() == Kind.DAMAGED, Case.R4_DAMAGE_FOUND);
     coverage.reachIf(
         failure.message().contains("still catching up"), Case.R4_STALE_REPLICA_REFUSES);
@@ -187,6 +188,10 @@ final class CaseSpotter implements Observer {
       case Command.Commit _ -> coverage.reachIf(!justCommitted, Case.R1_COMMIT_REFUSED);
       case Command.Abort(long id) ->
           coverage.reachIf(attempt(id).staged, Case.R8_STAGED_ATTEMPT_ABORTED);
+      case Command.Drain(int node) ->
+          coverage.reachIf(
+              cluster.truth.layout().moves().stream().anyMatch(move -> move.to() == node),
+              Case.NODE_DRAINED_WHILE_IT_COPIES);
       case Command.Place _ ->
           coverage.reachIf(cluster.truth.layout().epoch() > 1, Case.R9_HOLDERS_CHANGED);
       default -> {}

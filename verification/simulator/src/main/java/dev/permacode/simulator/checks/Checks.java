@@ -4,18 +4,28 @@ import dev.permacode.simulator.cluster.Cluster;
 import java.util.List;
 
 /** The checks that workloads report to. Those and the rest also watch the cluster by themselves. */
-public record Checks(OneCodeEach codes, PinnedReads reads, WholeLoads loads, Recovery recovery) {
+public record Checks(
+    OneCodeEach codes,
+    PinnedReads reads,
+    WholeLoads loads,
+    Recovery recovery,
+    AllIsWell allIsWell) {
   public static Checks watch(Cluster cluster) {
+    AllIsWell allIsWell = new AllIsWell(cluster);
     Checks checks =
         new Checks(
             new OneCodeEach(cluster),
             new PinnedReads(cluster),
             new WholeLoads(cluster),
-            new Recovery(cluster));
+            new Recovery(cluster, allIsWell),
+            allIsWell);
     List.of(
             new DenseCodes(cluster),
             checks.loads,
             new DurableOnAMajority(cluster),
+            new DeletesOnlyTheNeedless(cluster),
+            new OneIdentityEach(cluster),
+            new DrainsAreFinal(cluster),
             checks.codes,
             checks.recovery,
             new CaseSpotter(cluster))

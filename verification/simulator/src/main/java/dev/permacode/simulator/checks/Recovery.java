@@ -1,11 +1,6 @@
 package dev.permacode.simulator.checks;
 
-import dev.permacode.client.ClientOptions;
-import dev.permacode.client.Permacode;
-import dev.permacode.client.Verification;
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Change;
-import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
@@ -16,11 +11,11 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Once the faults end, every load finishes and the cluster makes itself whole, unaided. */
@@ -29,10 +24,11 @@ public final class Recovery extends Check {
   private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
 
   private final Set<StagingId> uncommitted = new HashSet<>();
-  private String lastComplaint = "";
+  private final AllIsWell allIsWell;
 
-  Recovery(Cluster cluster) {
+  Recovery(Cluster cluster, AllIsWell allIsWell) {
     super(cluster);
+    this.allIsWell = allIsWell;
   }
 
   @Override
@@ -65,25 +61,23 @@ public final class Recovery extends Check {
     }
   }
 
+  /** The operator asks first: once the disks are whole, no word of verify's could be false. */
   public void awaitWholeness() {
-    await(this::flaws);
-    lastComplaint = "verify never returned";
-    SimProcess operator = cluster.newClient("admin");
-    CompletableFuture<Boolean> clean = new CompletableFuture<>();
-    operator.execute(
-        () -> {
-          try (Permacode client = cluster.connect(operator, ClientOptions.defaults())) {
-            for (String why = complaint(client); !why.isEmpty(); why = complaint(client)) {
-              lastComplaint = why;
-              operator.sleep(LOOK_AGAIN);
-            }
-            clean.complete(true);
-          }
-        });
-    require(cluster.world.runUntil(clean::isDone, LIMIT), () -> lastComplaint);
-    operator.kill();
+    allIsWell.await();
     await(this::flaws);
     cluster.harmed.clear();
+  }
+
+  /** Runs the world until every page of the host's replicas can be read from its device. */
+  public void awaitRepairOf(Host host) {
+    await(
+        () -> {
+          Autopsy disk = new Autopsy(cluster.truth, host.drive().durableImage());
+          return Arrays.stream(cluster.truth.layout().shardsOf(disk.member()))
+              .filter(shard -> !disk.readsAllOf(shard, ledger.latest()))
+              .mapToObj(shard -> host.name() + " with damage in shard " + shard)
+              .toList();
+        });
   }
 
   /** A voter may keep one nameless file, for version records. */
@@ -99,21 +93,6 @@ public final class Recovery extends Check {
                             + host.drive().deletedButOpen()
                             + " deleted files open")
                 .toList());
-  }
-
-  private String complaint(Permacode client) {
-    try {
-      Verification found = client.dictionary(Cluster.DICTIONARY).verify(ledger.latest());
-      long replicas = (long) cluster.settings.shards() * cluster.settings.replicas();
-      if (!found.problems().isEmpty() || found.replicasChecked() != replicas) {
-        return "verify says " + found;
-      }
-      ClusterStatus status = client.status();
-      boolean whole = status.ready() && status.dictionaries().getFirst().shardsDegraded() == 0;
-      return whole ? "" : "status says " + status;
-    } catch (PermacodeException e) {
-      return e.getMessage();
-    }
   }
 
   /** What the catalog and the disks themselves show to be unfinished. */

@@ -12,10 +12,10 @@ import dev.permacode.simulator.world.ModelLog;
 import dev.permacode.simulator.world.Network;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.World;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -43,16 +43,10 @@ public final class Cluster {
   private final List<Host> hosts = new ArrayList<>();
   private final List<SimProcess> clients = new ArrayList<>();
   private int clientsStarted;
+  private int harms;
 
   public Cluster(World world, Settings settings) {
-    this.world = world;
-    this.chance = world.chance();
-    this.settings = settings;
-    seeds = IntStream.range(0, settings.seeds()).mapToObj(Cluster::address).toList();
-    network = new Network(world, new Wiretap(world, observers));
-    log = new ModelLog(world, network, options(0).initialVoters());
-    ledger = new Ledger(settings);
-    truth = new Truth(world, ledger, observers);
+    this(world, settings, Map.of());
     observers.add(truth);
     log.aroundCommit(truth::beforeLogged, truth::apply);
     while (hosts.size() < settings.nodes()) {
@@ -60,21 +54,66 @@ public final class Cluster {
     }
   }
 
+  private Cluster(World world, Settings settings, Map<Address, Drive.Image> disks) {
+    this.world = world;
+    this.chance = world.chance();
+    this.settings = settings;
+    seeds = IntStream.range(0, settings.seeds()).mapToObj(Cluster::address).toList();
+    network = new Network(world, new Wiretap(world, observers));
+    log = new ModelLog(world, network, options(address(0)).initialVoters());
+    ledger = new Ledger(settings);
+    truth = new Truth(world, ledger, observers);
+    disks.forEach(this::addHost);
+  }
+
+  /** New machines in another world, which start on these disks. Nothing watches them. */
+  public Cluster coldCopy(World elsewhere, Map<Address, Drive.Image> disks) {
+    Cluster copy = new Cluster(elsewhere, settings, disks);
+    copy.log.adopt(log);
+    return copy;
+  }
+
   private static Address address(int node) {
     return new Address("n" + node, 7000);
   }
 
-  private NodeOptions options(int node) {
-    return NodeOptions.defaults(address(node), seeds)
+  private NodeOptions options(Address address) {
+    return NodeOptions.defaults(address, seeds)
         .withMemoryBytes(settings.nodeMemoryBytes())
         .withFanOut(settings.fanOut())
         .withRepairAfter(settings.repairAfter())
         .withAbandonAfter(settings.abandonAfter())
-        .withScrubEvery(Duration.ofSeconds(4));
+        .withScrubEvery(settings.scrubEvery());
   }
 
-  public void addHost() {
-    hosts.add(new Host(this, options(hosts.size())));
+  public Host addHost() {
+    return addHost(Drive.Image.EMPTY);
+  }
+
+  /** Starts a folder at an address that the cluster has never seen. */
+  public Host addHost(Drive.Image disk) {
+    return addHost(address(hosts.size()), disk);
+  }
+
+  /** No other host may have the address. */
+  public Host addHost(Address address, Drive.Image disk) {
+    hosts.add(new Host(this, options(address), disk));
+    return hosts.getLast();
+  }
+
+  /** Call it before data on the host is destroyed. */
+  public void noteHarm(Host host) {
+    harms++;
+    memberAt(host).ifPresent(member -> harmed.add(member.id()));
+  }
+
+  /** How often data has been destroyed. */
+  public int harms() {
+    return harms;
+  }
+
+  void noteRefusal(Host host) {
+    observers.forEach(observer -> observer.refused(host));
   }
 
   public void observe(Observer observer) {
@@ -110,7 +149,7 @@ public final class Cluster {
   }
 
   public int voters() {
-    return options(0).initialVoters().size();
+    return options(address(0)).initialVoters().size();
   }
 
   public List<SimProcess> processes() {

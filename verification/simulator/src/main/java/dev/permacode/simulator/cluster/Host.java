@@ -15,10 +15,11 @@ public final class Host {
   private SimProcess process;
   private boolean retired;
 
-  Host(Cluster cluster, NodeOptions options) {
+  Host(Cluster cluster, NodeOptions options, Drive.Image disk) {
     this.cluster = cluster;
     this.options = options;
     this.drive = new Drive(cluster.world);
+    drive.restore(disk);
     this.process = launch();
   }
 
@@ -39,10 +40,18 @@ public final class Host {
               machine -> cluster.log.join(address(), launched, machine));
       cluster.network.listen(address(), launched, node);
       node.start();
+      launched.execute(() -> leave(launched.join(node.refusal())));
     } catch (PermacodeException diskError) {
       cluster.world.log(name(), () -> "can't start: " + diskError.getMessage());
       launched.kill();
     }
+  }
+
+  /** As the command exits, and the operator then takes the machine away. */
+  private void leave(PermacodeException refusal) {
+    cluster.world.log(name(), () -> "exits: " + refusal.getMessage());
+    cluster.noteRefusal(this);
+    retire();
   }
 
   public Address address() {

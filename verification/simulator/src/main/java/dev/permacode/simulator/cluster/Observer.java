@@ -21,6 +21,9 @@ public interface Observer {
 
   default void committed(Ledger.Entry version) {}
 
+  /** A node was told that another has its identity, and is about to exit. */
+  default void refused(Host host) {}
+
   /** A process is about to use its disk. */
   default void disk(SimProcess process, String operation, String file) {}
 }

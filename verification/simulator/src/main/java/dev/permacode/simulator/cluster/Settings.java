@@ -15,7 +15,13 @@ public record Settings(
     long firstCode,
     long nodeMemoryBytes,
     Duration repairAfter,
-    Duration abandonAfter) {
+    Duration abandonAfter,
+    Duration scrubEvery) {
+
+  public static final Duration OFTEN = Duration.ofSeconds(4);
+
+  /** No scrub falls within a run, so only readers and verify can find damage. */
+  public static final Duration SELDOM = Duration.ofDays(1);
 
   public static Settings choose(Chance chance) {
     int nodes = chance.pickOf(3, 3, 3, 4, 4, 5, 6);
@@ -29,7 +35,8 @@ public record Settings(
         chance.oneIn(4) ? (1L << 32) - chance.below(100) : 1,
         chance.pickOf(2 << 10, 64 << 10, 1 << 30),
         chance.millis(1_000, 10_000),
-        chance.millis(2_000, 8_000));
+        chance.millis(2_000, 8_000),
+        chance.oneIn(2) ? OFTEN : SELDOM);
   }
 
   /** In a quarter of the runs even these few nodes need relays. */

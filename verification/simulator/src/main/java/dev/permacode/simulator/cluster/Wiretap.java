@@ -13,7 +13,7 @@ import dev.permacode.simulator.world.World;
 import java.util.List;
 
 /** Decodes each message for the observers and the trace. */
-final class Wiretap implements Network.Tap {
+public final class Wiretap implements Network.Tap {
   private final World world;
   private final List<Observer> observers;
 
@@ -50,6 +50,20 @@ final class Wiretap implements Network.Tap {
         observers.forEach(observer -> observer.reply(from, to, each, own));
       }
     }
+  }
+
+  /** The name of a request, with that of any that it carries for a relay. */
+  public static String kindOf(byte[] request) {
+    return kindOf(Envelope.decode(request).request());
+  }
+
+  private static String kindOf(Request<?> request) {
+    String name = request.getClass().getSimpleName();
+    return switch (request) {
+      case NodeRequest.Forward<?> forward -> name + " " + kindOf(forward.request());
+      case NodeRequest.Distribute order -> name + " " + kindOf(order.request());
+      default -> name;
+    };
   }
 
   /** What is asked through a relay is checked as if it were asked of the catalog. */

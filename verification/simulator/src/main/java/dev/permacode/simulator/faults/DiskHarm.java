@@ -4,6 +4,7 @@ import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Chance;
+import dev.permacode.simulator.world.Damage;
 import dev.permacode.simulator.world.Drive;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +37,7 @@ final class DiskHarm {
     if (host == null) {
       return () -> {};
     }
-    excuse(host);
+    cluster.noteHarm(host);
     int kind = chance.below(7);
     if (kind < 2) {
       cluster.world.log("FAULT", () -> host.name() + " is wiped");
@@ -51,7 +52,7 @@ final class DiskHarm {
       cluster.world.log("FAULT", () -> name + " vanishes from " + host.name());
       host.drive().loseFile(name);
     } else {
-      flipBits(host);
+      rot(host);
     }
     return host::startIfDown;
   }
@@ -60,15 +61,15 @@ final class DiskHarm {
   void rotAllButOne() {
     for (int rotten = 1; rotten < cluster.settings.replicas(); rotten++) {
       Host host = chance.pick(cluster.hosts());
-      excuse(host);
-      flipBits(host);
+      cluster.noteHarm(host);
+      rot(host);
     }
   }
 
   void loseForGood(Host host) {
     cluster.world.log("FAULT", () -> host.name() + " is lost for good");
     cluster.coverage.reach(Case.NODE_LOST_FOR_GOOD);
-    excuse(host);
+    cluster.noteHarm(host);
     host.retire();
   }
 
@@ -80,17 +81,18 @@ final class DiskHarm {
     return backups.computeIfAbsent(host.drive(), _ -> new ArrayList<>(List.of(Drive.Image.EMPTY)));
   }
 
-  private void flipBits(Host host) {
+  private void rot(Host host) {
     List<String> names = host.drive().names();
-    for (int flips = chance.between(1, 4); flips > 0 && !names.isEmpty(); flips--) {
+    for (int left = chance.between(1, 4); left > 0 && !names.isEmpty(); left--) {
       String name = chance.pick(names);
-      if (host.drive().flipBit(name)) {
-        cluster.world.log("FAULT", () -> "a bit flips in " + name + " on " + host.name());
-      }
+      int from = chance.below(host.drive().size(name) + 1);
+      Damage damage =
+          new Damage(
+              chance.pick(List.of(Damage.Shape.values())),
+              from,
+              from + (int) chance.anyScale(1, 600));
+      cluster.world.log("FAULT", () -> damage + " in " + name + " on " + host.name());
+      host.drive().damage(name, damage);
     }
-  }
-
-  private void excuse(Host host) {
-    cluster.memberAt(host).ifPresent(member -> cluster.harmed.add(member.id()));
   }
 }

@@ -11,6 +11,8 @@ enum Fault {
   CUT_OFF,
   FULL_DISK,
   DISK_ERRORS,
+  /** A restart, after which one sound file can't be read for a while. */
+  UNREADABLE_FILE,
   ELECTION,
   BLACKOUT,
   /** Falls on the one disk that {@link DiskHarm} has chosen, whoever was aimed at. */

@@ -4,8 +4,10 @@ import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Chance;
+import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.Network;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.storage.PackFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -67,6 +69,7 @@ final class Injector {
                       failing.startIfDown();
                     });
           }
+          case UNREADABLE_FILE -> host.map(this::restartWithUnreadableFile).orElse(() -> {});
           case ELECTION -> {
             // As an event of its own, since the log may be in the middle of a commit.
             cluster.world.after(Duration.ZERO, cluster.log::elect);
@@ -87,6 +90,18 @@ final class Injector {
             undo.run();
           }
         });
+  }
+
+  private Runnable restartWithUnreadableFile(Host host) {
+    List<String> packs =
+        host.drive().names().stream().filter(name -> name.endsWith(PackFile.SUFFIX)).toList();
+    Drive drive = host.drive();
+    host.process().kill();
+    if (!packs.isEmpty()) {
+      drive.failReadsOf(chance.pick(packs));
+    }
+    cluster.world.after(chance.millis(1, 100), host::startIfDown);
+    return drive::mend;
   }
 
   private Runnable pause(SimProcess target, boolean isNode) {

@@ -7,6 +7,7 @@ import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Chance;
+import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.Network;
 import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
@@ -26,6 +27,9 @@ public final class Nemesis {
   private final DiskHarm diskHarm;
   private final Injector injector;
   private final Ambushes ambushes;
+  private final Relocations relocations;
+  private final Latecomers latecomers;
+  private final boolean hasLatecomers;
   private final List<SimProcess> operators = new ArrayList<>();
   private int stormsEnded;
   private int drainsAsked;
@@ -37,14 +41,28 @@ public final class Nemesis {
     injector = new Injector(cluster, diskHarm);
     ambushes = new Ambushes(cluster, injector);
     cluster.observe(ambushes);
+    relocations = new Relocations(cluster, this::within);
+    latecomers = new Latecomers(cluster, kind -> !kind.equals("Drain") || countDrain());
+    hasLatecomers = chance.oneIn(3);
+    if (hasLatecomers) {
+      cluster.network.setDetainer(latecomers);
+    }
   }
 
   public long faults() {
     return injector.count();
   }
 
+  /** Now and then lets minutes pass, so that the next storm brings messages that are that late. */
+  public void lull() {
+    if (hasLatecomers && chance.oneIn(8)) {
+      latecomers.age();
+    }
+  }
+
   /** The cluster must be whole. Faults at random times fall within the span. */
   public void startStorm(Duration span) {
+    latecomers.startStorm(span);
     List<Fault> kinds =
         new ArrayList<>(Stream.of(Fault.values()).filter(_ -> chance.oneIn(3)).toList());
     kinds.remove(Fault.DISK_HARM);
@@ -72,9 +90,9 @@ public final class Nemesis {
   /** Only one of these to a storm: together they could take a shard's last copy. */
   private void planUpheaval(Duration span, List<Fault> kinds) {
     Host host = chance.pick(cluster.hosts());
-    Host other = chance.pick(cluster.hosts());
+
     boolean copied = cluster.settings.majority() > 1;
-    switch (chance.below(9)) {
+    switch (chance.below(11)) {
       case 0, 1, 2 -> {
         if (copied) {
           diskHarm.aimAt(host);
@@ -82,24 +100,41 @@ public final class Nemesis {
         }
       }
       case 3 -> diskHarm.rotAllButOne();
-      case 4 -> {
-        if (copied && canSpareAHost() && (!host.isVoter() || canSpareAVoter())) {
-          within(span, () -> diskHarm.loseForGood(host));
+      case 4 ->
+          within(
+              span,
+              () -> {
+                if (copied && canSpareAHost() && (!host.isVoter() || canSpareAVoter())) {
+                  diskHarm.loseForGood(host);
+                }
+              });
+      case 5 -> within(span, () -> drain(host));
+      case 6, 7 -> {
+        for (int left = chance.between(1, 4); left > 0; left--) {
+          within(span.multipliedBy(2), chance.oneIn(2) ? relocations::swap : relocations::move);
         }
       }
-      case 5 -> {
-        if (canSpareAHost()) {
-          within(span, () -> drain(host));
+      case 8 -> {
+        if (copied && !host.isVoter()) {
+          Drive.Image folder = host.drive().imageAfterPowerLoss();
+          within(span, () -> relocations.copy(host, folder));
         }
       }
-      case 6 -> within(span, () -> swap(host, other));
       default -> {}
     }
   }
 
   /** A drain counts from when it is asked for, since the request may arrive a storm later. */
   private boolean canSpareAHost() {
-    return cluster.hosts().size() - drainsAsked > cluster.settings.replicas();
+    long members =
+        cluster.hosts().stream().filter(host -> cluster.memberAt(host).isPresent()).count();
+    return members - drainsAsked > cluster.settings.replicas();
+  }
+
+  private boolean countDrain() {
+    boolean possible = canSpareAHost();
+    drainsAsked += possible ? 1 : 0;
+    return possible;
   }
 
   private boolean canSpareAVoter() {
@@ -109,20 +144,18 @@ public final class Nemesis {
   private void addHost() {
     cluster.world.log("FAULT", () -> "a node is added");
     cluster.coverage.reach(Case.NODE_ADDED);
-    cluster.addHost();
-  }
-
-  private void swap(Host host, Host other) {
-    cluster.world.log("FAULT", () -> host.name() + " and " + other.name() + " swap disks");
-    host.swapDrivesWith(other);
-    within(chance.millis(1, 3_000), host::startIfDown);
-    within(chance.millis(1, 3_000), other::startIfDown);
+    Host added = cluster.addHost();
+    if (chance.oneIn(2)) {
+      within(Duration.ofSeconds(3), () -> drain(added));
+    }
   }
 
   private void drain(Host host) {
+    if (!countDrain()) {
+      return;
+    }
     SimProcess operator = cluster.newClient("admin");
     operators.add(operator);
-    drainsAsked++;
     operator.execute(
         () -> {
           try (Permacode client = cluster.connect(operator, ClientOptions.defaults())) {
@@ -152,6 +185,7 @@ public final class Nemesis {
     operators.forEach(SimProcess::kill);
     operators.clear();
     ambushes.clear();
+    latecomers.endStorm();
     diskHarm.aimAt(null);
     injector.undoAll();
   }

@@ -32,7 +32,7 @@ public final class AmnesiaDrill {
         .forEach(Host::losePower);
     cluster.log.forgetFrom(Catalog.encode(cluster.ledger.entries().getLast().commit()));
     cluster.truth.freeze();
-    cluster.world.allowLoggedErrors();
+    cluster.world.allowLoggedErrors(true);
     cluster
         .hosts()
         .forEach(host -> cluster.world.after(cluster.chance.millis(1, 3_000), host::startIfDown));

@@ -74,6 +74,16 @@ public final class Workload {
     for (int readers = chance.between(1, 2); readers > 0; readers--) {
       new Reader(this).readFor(span.plusSeconds(2));
     }
+    if (chance.oneIn(4)) {
+      checks.allIsWell().askAfter(chance.within(span));
+    }
+  }
+
+  /** Starts one load, and gives it the time to finish. */
+  public void loadWithin(Duration limit) {
+    LoadJob job = newJob();
+    job.start();
+    cluster.world.runUntil(job::isFinished, limit);
   }
 
   LoadJob newJob() {

@@ -3,13 +3,18 @@ package dev.permacode.simulator.world;
 import dev.permacode.core.env.Disk;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A host's storage. It outlives processes, and keeps only the promises that fsync makes. */
 public final class Drive {
@@ -26,22 +31,35 @@ public final class Drive {
   BiConsumer<String, String> beforeOperation = (operation, name) -> {};
 
   long freeBytes = ROOMY_BYTES;
-  int errorPercent;
+  private int errorPercent;
+  private @Nullable DiskError nextError;
+  private final Set<String> unreadable = new HashSet<>();
+  private @Nullable SimProcess user;
 
   /** The handles of the process that has the drive mounted. */
   final List<Inode> open = new ArrayList<>();
 
   private final World world;
   private final SortedMap<String, Inode> syncedFiles = new TreeMap<>();
-  private final List<Consumer<Map<String, Inode>>> unsyncedChanges = new ArrayList<>();
+  private final List<NameChange> unsyncedChanges = new ArrayList<>();
+
+  private record NameChange(String folder, Consumer<Map<String, Inode>> change) {}
 
   public Drive(World world) {
     this.world = world;
   }
 
   public Disk mount(SimProcess process) {
-    open.clear();
-    return new MountedDrive(world, this, process);
+    return mount(process, "");
+  }
+
+  /** A folder is the start of its files' names here, and ends with a slash. */
+  public Disk mount(SimProcess process, String folder) {
+    if (!process.equals(user)) {
+      user = process;
+      open.clear();
+    }
+    return new MountedDrive(world, this, process, folder);
   }
 
   public void beforeOperation(BiConsumer<String, String> watcher) {
@@ -52,14 +70,25 @@ public final class Drive {
     return List.copyOf(files.keySet());
   }
 
-  void changeDirectory(Consumer<Map<String, Inode>> change) {
-    change.accept(files);
-    unsyncedChanges.add(change);
+  public int size(String name) {
+    return Objects.requireNonNull(files.get(name)).size;
   }
 
-  void syncDirectory() {
-    unsyncedChanges.forEach(change -> change.accept(syncedFiles));
-    unsyncedChanges.clear();
+  void changeDirectory(String folder, Consumer<Map<String, Inode>> change) {
+    change.accept(files);
+    unsyncedChanges.add(new NameChange(folder, change));
+  }
+
+  void syncDirectory(String folder) {
+    unsyncedChanges.stream()
+        .filter(each -> each.folder.equals(folder))
+        .forEach(each -> each.change.accept(syncedFiles));
+    unsyncedChanges.removeIf(each -> each.folder.equals(folder));
+  }
+
+  /** What a process that started now would read from the device, with no power lost. */
+  public Image currentImage() {
+    return image(files, Inode::uncached);
   }
 
   /** What is sure to survive a power loss now. */
@@ -78,9 +107,9 @@ public final class Drive {
     Chance chance = world.chance();
     SortedMap<String, Inode> survivors = new TreeMap<>(syncedFiles);
     int lossPercent = chance.pickOf(0, 50, 100);
-    for (Consumer<Map<String, Inode>> change : unsyncedChanges) {
+    for (NameChange each : unsyncedChanges) {
       if (!chance.percent(lossPercent)) {
-        change.accept(survivors);
+        each.change.accept(survivors);
       }
     }
     return image(survivors, inode -> inode.afterPowerLoss(chance));
@@ -101,14 +130,15 @@ public final class Drive {
     syncedFiles.putAll(files);
   }
 
-  /** Returns false if the file has no bit to flip. */
-  public boolean flipBit(String name) {
-    Inode inode = files.get(name);
-    if (inode == null || inode.size == 0) {
-      return false;
+  public void damage(String name, Damage damage) {
+    Inode inode = Objects.requireNonNull(files.get(name));
+    if (damage.shape() == Damage.Shape.REPLACED) {
+      Inode other = Inode.holding(damage.applyTo(inode.uncached().clone()));
+      files.put(name, other);
+      syncedFiles.replace(name, inode, other);
+    } else {
+      inode.damage(damage::applyTo, damage.shape() == Damage.Shape.BIT_FLIPS);
     }
-    inode.flipBit(world.chance().below(inode.size), world.chance().below(Byte.SIZE));
-    return true;
   }
 
   public void loseFile(String name) {
@@ -121,7 +151,29 @@ public final class Drive {
     return open.stream().distinct().filter(inode -> !files.containsValue(inode)).count();
   }
 
-  /** Makes that share of all operations fail, and change nothing. */
+  /** How the operation that is about to happen fails, if it does. */
+  Optional<DiskError> errorFor(String operation, String name) {
+    Optional<DiskError> planned = Optional.ofNullable(nextError);
+    nextError = null;
+    if (world.chance().percent(errorPercent)) {
+      return Optional.of(world.chance().oneIn(2) ? DiskError.REFUSAL : DiskError.HALF_DONE);
+    }
+    return operation.equals("read") && unreadable.contains(name)
+        ? Optional.of(DiskError.REFUSAL)
+        : planned;
+  }
+
+  /** For a watcher: fails the operation that it is being told of. */
+  public void failNext(DiskError error) {
+    nextError = error;
+  }
+
+  /** Until the drive is mended, when the file turns out to be sound. */
+  public void failReadsOf(String name) {
+    unreadable.add(name);
+  }
+
+  /** Makes that share of all operations fail. */
   public void failOperations(int percent) {
     errorPercent = percent;
   }
@@ -132,6 +184,7 @@ public final class Drive {
 
   public void mend() {
     errorPercent = 0;
+    unreadable.clear();
     freeBytes = ROOMY_BYTES;
   }
 }

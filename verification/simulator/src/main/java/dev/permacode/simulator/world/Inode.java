@@ -1,8 +1,11 @@
 package dev.permacode.simulator.world;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
-/** A file's bytes as programs see them, and as the device holds them. */
+/** A file's bytes as the page cache has them, and as the device does. */
 final class Inode {
   private static final int SECTOR_BYTES = 512;
 
@@ -11,6 +14,9 @@ final class Inode {
 
   /** Never changed in place, so copies of a disk can share it. */
   byte[] synced = {};
+
+  /** The sectors that the next sync will write. */
+  private final BitSet dirty = new BitSet();
 
   static Inode holding(byte[] synced) {
     Inode inode = new Inode();
@@ -26,33 +32,54 @@ final class Inode {
       bytes = Arrays.copyOf(bytes, Math.max(size, 2 * bytes.length));
     }
     System.arraycopy(from, offset, bytes, position, length);
+    dirty.set(position / SECTOR_BYTES, Math.ceilDiv(position + length, SECTOR_BYTES));
   }
 
   void sync() {
-    synced = Arrays.copyOf(bytes, size);
+    synced = uncached();
+    dirty.clear();
+  }
+
+  /** As on Linux, the pages stay readable in the cache, and no later sync writes them. */
+  void failSync(Chance chance) {
+    synced = afterPowerLoss(chance);
+    dirty.clear();
+  }
+
+  /** What a read around the cache finds, which first sends the dirty sectors on their way. */
+  byte[] uncached() {
+    return dirty.isEmpty() && synced.length == size ? synced : withSectors(size, dirty.stream());
   }
 
   /** Any sectors of the unsynced writes may have reached the device, and any part of the length. */
   byte[] afterPowerLoss(Chance chance) {
-    if (Arrays.equals(synced, 0, synced.length, bytes, 0, size) || chance.oneIn(3)) {
+    if (dirty.isEmpty() || chance.oneIn(3)) {
       return synced;
     }
-    byte[] torn =
-        Arrays.copyOf(synced, chance.oneIn(2) ? size : chance.between(synced.length, size));
+    int length = chance.oneIn(2) ? size : chance.between(synced.length, size);
     int lossPercent = chance.pickOf(0, 10, 50, 100);
-    for (int start = 0; start < torn.length; start += SECTOR_BYTES) {
-      if (!chance.percent(lossPercent)) {
-        System.arraycopy(bytes, start, torn, start, Math.min(SECTOR_BYTES, torn.length - start));
-      }
-    }
-    return torn;
+    return withSectors(length, dirty.stream().filter(_ -> !chance.percent(lossPercent)));
   }
 
-  void flipBit(int position, int bit) {
-    bytes[position] = (byte) (bytes[position] ^ (1 << bit));
-    if (position < synced.length) {
-      synced = synced.clone();
-      synced[position] = bytes[position];
+  private byte[] withSectors(int length, IntStream sectors) {
+    byte[] device = Arrays.copyOf(synced, length);
+    sectors
+        .map(sector -> sector * SECTOR_BYTES)
+        .filter(start -> start < length)
+        .forEach(
+            start ->
+                System.arraycopy(
+                    bytes, start, device, start, Math.min(SECTOR_BYTES, length - start)));
+    return device;
+  }
+
+  /** The change gets a copy. A new length always shows in the cache too. */
+  void damage(UnaryOperator<byte[]> change, boolean cached) {
+    byte[] seen = change.apply(Arrays.copyOf(bytes, size));
+    synced = change.apply(synced.clone());
+    if (cached || seen.length != size) {
+      bytes = seen;
+      size = seen.length;
     }
   }
 }

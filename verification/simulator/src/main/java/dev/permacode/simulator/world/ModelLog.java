@@ -77,6 +77,11 @@ public final class ModelLog {
     leader = null;
   }
 
+  /** Starts from what another log has committed. */
+  public void adopt(ModelLog other) {
+    committed.addAll(other.committed);
+  }
+
   public int restores() {
     return restores;
   }

@@ -3,45 +3,53 @@ package dev.permacode.simulator.world;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import java.util.List;
+import java.util.OptionalLong;
 
-/** A drive as one process sees it. */
+/** One folder of a drive, as one process sees it. */
 final class MountedDrive implements Disk {
+
   private final World world;
   private final Drive drive;
   private final SimProcess process;
+  private final String folder;
 
-  MountedDrive(World world, Drive drive, SimProcess process) {
+  MountedDrive(World world, Drive drive, SimProcess process, String folder) {
     this.world = world;
     this.drive = drive;
     this.process = process;
+    this.folder = folder;
   }
 
-  private void begin(String operation, String name) {
+  /** Throws if the operation is to fail, perhaps after doing what {@code halfDone} does. */
+  private void begin(String operation, String name, Runnable halfDone) {
     process.proceed();
-    drive.beforeOperation.accept(operation, name);
+    drive.beforeOperation.accept(operation, folder + name);
     process.proceed();
-    if (world.chance().percent(drive.errorPercent)) {
-      world.log(process.name(), () -> "disk fails to " + operation + " " + name);
-      throw operation.equals("read")
-          ? PermacodeException.damaged("The disk can't be read.")
-          : PermacodeException.unavailable("The disk gave an error.");
+    DiskError error = drive.errorFor(operation, folder + name).orElse(null);
+    if (error != null) {
+      world.log(
+          process.name(), () -> "disk fails to " + operation + " " + folder + name + ": " + error);
+      if (error != DiskError.REFUSAL) {
+        halfDone.run();
+      }
+      throw error.of(operation);
     }
   }
 
   /** Syncs are slow enough for much to happen meanwhile. Other steps are, now and then. */
-  private void beginChange(String operation, String name, boolean slow) {
+  private void beginChange(String operation, String name, Runnable halfDone) {
     process.proceed();
-    if (slow || world.chance().oneIn(16)) {
+    if (operation.equals("sync") || world.chance().oneIn(16)) {
       process.spend(world.chance().micros(100, 50_000));
     }
-    begin(operation, name);
+    begin(operation, name, halfDone);
     if (!operation.equals("write")) {
-      world.log(process.name(), () -> "disk " + operation + " " + name);
+      world.log(process.name(), () -> "disk " + operation + " " + folder + name);
     }
   }
 
   private Inode find(String name) {
-    Inode inode = drive.files.get(name);
+    Inode inode = drive.files.get(folder + name);
     if (inode == null) {
       throw PermacodeException.unavailable("There is no file " + name + ".");
     }
@@ -50,48 +58,69 @@ final class MountedDrive implements Disk {
 
   @Override
   public List<String> list() {
-    begin("list", "");
-    return drive.names();
+    begin("list", "", () -> {});
+    return drive.names().stream()
+        .filter(name -> name.startsWith(folder) && name.indexOf('/', folder.length()) < 0)
+        .map(name -> name.substring(folder.length()))
+        .toList();
+  }
+
+  @Override
+  public OptionalLong size(String name) {
+    begin("stat", name, () -> {});
+    Inode inode = drive.files.get(folder + name);
+    return inode == null ? OptionalLong.empty() : OptionalLong.of(inode.size);
   }
 
   @Override
   public File create(String name) {
-    beginChange("create", name, false);
-    if (drive.files.containsKey(name)) {
+    beginChange("create", name, () -> {});
+    if (drive.files.containsKey(folder + name)) {
       throw PermacodeException.unavailable("The file " + name + " exists.");
     }
     Inode inode = new Inode();
-    drive.changeDirectory(files -> files.put(name, inode));
-    return new OpenFile(name, inode);
+    drive.changeDirectory(folder, files -> files.put(folder + name, inode));
+    return new OpenFile(name, inode, true);
   }
 
   @Override
   public File open(String name) {
-    begin("open", name);
-    return new OpenFile(name, find(name));
+    begin("open", name, () -> {});
+    return new OpenFile(name, find(name), true);
+  }
+
+  @Override
+  public File openUncached(String name) {
+    begin("open", name, () -> {});
+    return new OpenFile(name, find(name), false);
   }
 
   @Override
   public void rename(String from, String to) {
-    beginChange("rename", from + " " + to, false);
-    Inode inode = find(from);
-    drive.changeDirectory(
-        files -> {
-          files.remove(from);
-          files.put(to, inode);
-        });
+    Runnable renaming =
+        () -> {
+          Inode inode = find(from);
+          drive.changeDirectory(
+              folder,
+              files -> {
+                files.remove(folder + from);
+                files.put(folder + to, inode);
+              });
+        };
+    beginChange("rename", from + " " + to, renaming);
+    renaming.run();
   }
 
   @Override
   public void delete(String name) {
-    beginChange("delete", name, false);
-    drive.changeDirectory(files -> files.remove(name));
+    beginChange("delete", name, () -> {});
+    drive.changeDirectory(folder, files -> files.remove(folder + name));
   }
 
   @Override
   public void syncDirectory() {
-    beginChange("sync", "directory", true);
-    drive.syncDirectory();
+    beginChange("sync", "directory", () -> {});
+    drive.syncDirectory(folder);
   }
 
   @Override
@@ -102,11 +131,13 @@ final class MountedDrive implements Disk {
   private final class OpenFile implements File {
     private final String name;
     private final Inode inode;
+    private final boolean cached;
     private boolean closed;
 
-    OpenFile(String name, Inode inode) {
+    OpenFile(String name, Inode inode, boolean cached) {
       this.name = name;
       this.inode = inode;
+      this.cached = cached;
       drive.open.add(inode);
     }
 
@@ -124,29 +155,34 @@ final class MountedDrive implements Disk {
 
     @Override
     public void read(long position, byte[] into, int offset, int length) {
-      begin("read", name);
+      begin("read", name, () -> {});
       requireOpen();
       if (position < 0 || position + length > inode.size) {
         throw PermacodeException.damaged("The file " + name + " ends too soon.");
       }
-      System.arraycopy(inode.bytes, (int) position, into, offset, length);
+      System.arraycopy(
+          cached ? inode.bytes : inode.uncached(), (int) position, into, offset, length);
     }
 
     @Override
     public void write(long position, byte[] from, int offset, int length) {
-      beginChange("write", name, false);
+      beginChange("write", name, () -> store(position, from, offset, length / 2));
+      store(position, from, offset, length);
+    }
+
+    private void store(long position, byte[] from, int offset, int length) {
       requireOpen();
       int fits = (int) Math.min(length, drive.freeBytes);
       drive.freeBytes -= fits;
       inode.write(Math.toIntExact(position), from, offset, fits);
       if (fits < length) {
-        throw new PermacodeException(PermacodeException.Kind.DISK_FULL, "The disk is full.");
+        throw DiskError.NO_ROOM.of("write");
       }
     }
 
     @Override
     public void sync() {
-      beginChange("sync", name, true);
+      beginChange("sync", name, () -> inode.failSync(world.chance()));
       requireOpen();
       inode.sync();
     }

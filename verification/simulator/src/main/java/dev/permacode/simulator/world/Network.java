@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Drops, delays, duplicates and reorders messages, and cuts hosts off, one way or both. */
 public final class Network {
@@ -27,6 +28,12 @@ public final class Network {
     void reply(SimProcess from, SimProcess to, byte[] request, byte[] reply);
   }
 
+  /** Is offered each message before it arrives, and may deliver it at any time, and again. */
+  public interface Detainer {
+    /** Returns whether the message is kept from arriving now. A reply comes with its request. */
+    boolean detains(byte[] request, boolean isReply, Runnable delivery);
+  }
+
   private record Link(String from, String to) {}
 
   private record Listener(SimProcess process, Transport.Handler handler, Set<Call> open) {}
@@ -36,7 +43,9 @@ public final class Network {
   private final Tap tap;
   private final Map<Address, Listener> listeners = new HashMap<>();
   private final Set<Link> cuts = new HashSet<>();
+  private final Map<String, UnaryOperator<byte[]>> garblers = new HashMap<>();
   private Weather weather = Weather.CALM;
+  private Detainer detainer = (_, _, _) -> false;
 
   public Network(World world, Tap tap) {
     this.world = world;
@@ -46,6 +55,15 @@ public final class Network {
 
   public void setWeather(Weather weather) {
     this.weather = weather;
+  }
+
+  public void setDetainer(Detainer detainer) {
+    this.detainer = detainer;
+  }
+
+  /** Changes a host's replies before they leave it, as a fault in its memory would. */
+  public void garbleRepliesOf(String host, UnaryOperator<byte[]> garbler) {
+    garblers.put(host, garbler);
   }
 
   boolean straggles() {
@@ -85,10 +103,9 @@ public final class Network {
     return (to, request) -> {
       caller.mayBePreempted();
       Call call = new Call(caller, to, request);
-      call.travel(caller.host(), to.host(), call::arrive);
+      call.send();
       if (chance.percent(weather.duplicatePercent)) {
-        world.after(
-            chance.millis(1, 20_000), () -> call.travel(caller.host(), to.host(), call::arrive));
+        world.after(chance.millis(1, 20_000), () -> call.send());
       }
       return call.reply;
     };
@@ -107,7 +124,11 @@ public final class Network {
       world.mix(Arrays.hashCode(request));
     }
 
-    void travel(String from, String destination, Runnable arrival) {
+    void send() {
+      travel(caller.host(), to.host(), false, this::arrive);
+    }
+
+    private void travel(String from, String destination, boolean isReply, Runnable arrival) {
       boolean lost = chance.percent(weather.lossPercent);
       Duration delay = straggles() ? chance.millis(2, 8_000) : chance.micros(50, 2_000);
       world.after(
@@ -115,7 +136,7 @@ public final class Network {
           () -> {
             if (lost || !carries(from, destination)) {
               breakConnection();
-            } else {
+            } else if (!detainer.detains(request, isReply, arrival)) {
               arrival.run();
             }
           });
@@ -140,7 +161,8 @@ public final class Network {
           bytes -> {
             listener.open.remove(this);
             world.mix(Arrays.hashCode(bytes));
-            travel(to.host(), caller.host(), () -> deliver(listener.process, bytes));
+            byte[] sent = garblers.getOrDefault(to.host(), UnaryOperator.identity()).apply(bytes);
+            travel(to.host(), caller.host(), true, () -> deliver(listener.process, sent));
           };
       listener
           .handler

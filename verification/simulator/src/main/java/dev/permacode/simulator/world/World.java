@@ -67,8 +67,14 @@ public final class World {
     events.add(new Event(nanos + Math.max(0, delay.toNanos()), scheduled++, action));
   }
 
-  public void allowLoggedErrors() {
-    loggedErrorsAllowed = true;
+  public void allowLoggedErrors(boolean allowed) {
+    loggedErrorsAllowed = allowed;
+  }
+
+  /** A world whose events change nothing here, but show in this one's trace. */
+  public World apart(String name) {
+    Consumer<String> outer = trace;
+    return new World(fingerprint, outer == null ? null : line -> outer.accept(name + " " + line));
   }
 
   public void afterEachEvent(Runnable check) {
@@ -92,6 +98,7 @@ public final class World {
   /** Returns whether the condition came true within the limit. */
   public boolean runUntil(BooleanSupplier condition, Duration limit) {
     long deadline = nanos + limit.toNanos();
+    World outer = RUNNING.get();
     RUNNING.set(this);
     try {
       while (!condition.getAsBoolean()) {
@@ -103,7 +110,7 @@ public final class World {
       }
       return true;
     } finally {
-      RUNNING.remove();
+      RUNNING.set(outer);
     }
   }
 

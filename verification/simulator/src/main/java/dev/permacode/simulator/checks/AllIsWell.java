@@ -1,0 +1,152 @@
+package dev.permacode.simulator.checks;
+
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.Verification;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.simulator.cluster.Case;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Whenever verify and status say that all is well, it is: every replica can be read from its disk,
+ * and a cold start from the disks, with any one of them wiped, has every version that was verified.
+ */
+public final class AllIsWell extends Check {
+  private static final Duration LIMIT = Duration.ofMinutes(2);
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
+
+  AllIsWell(Cluster cluster) {
+    super(cluster);
+  }
+
+  /**
+   * Asks until all is well, as an operator would before touching another disk. Faults must have
+   * ended.
+   */
+  public void await() {
+    SimProcess operator = cluster.newClient("admin");
+    List<String> complaints = new ArrayList<>(List.of("verify never returned"));
+    operator.execute(
+        () -> {
+          try (Permacode client = cluster.connect(operator, ClientOptions.defaults())) {
+            for (String why = audit(client); !why.isEmpty(); why = audit(client)) {
+              complaints.add(why);
+              operator.sleep(LOOK_AGAIN);
+            }
+          }
+          operator.kill();
+        });
+    require(cluster.world.runUntil(() -> !operator.isAlive(), LIMIT), complaints::getLast);
+    cluster.world.runFor(Duration.ZERO);
+  }
+
+  /** Asks once, whatever else is going on. */
+  public void askAfter(Duration delay) {
+    SimProcess operator = cluster.newClient("admin");
+    operator.execute(
+        () -> {
+          operator.sleep(delay);
+          try (Permacode client = cluster.connect(operator, ClientOptions.defaults())) {
+            cluster.coverage.reachIf(audit(client).isEmpty(), Case.ALL_IS_WELL_DURING_A_STORM);
+          }
+          operator.kill();
+        });
+  }
+
+  /** Returns what the operator is told is wrong. If nothing is, that is put to the test. */
+  private String audit(Permacode client) {
+    int version = ledger.latest();
+    int harms = cluster.harms();
+    long revision = cluster.truth.catalog().topology().revision();
+    ClusterStatus status;
+    try {
+      Verification found = client.dictionary(Cluster.DICTIONARY).verify(version);
+      long replicas = (long) cluster.settings.shards() * cluster.settings.replicas();
+      if (!found.problems().isEmpty() || found.replicasChecked() != replicas) {
+        return "verify says " + found;
+      }
+      status = client.status();
+    } catch (PermacodeException e) {
+      return e.getMessage();
+    }
+    boolean nodeIsGone = hasLostAMember();
+    if (!status.ready()
+        || status.dictionaries().getFirst().shardsDegraded() > 0
+        || !(status.problems().isEmpty() || nodeIsGone)) {
+      return "status says " + status;
+    } else if (harms != cluster.harms()
+        || revision != cluster.truth.catalog().topology().revision()
+        || cluster.truth.isFrozen()) {
+      return "the cluster changed while it was being verified";
+    }
+    Map<Address, Drive.Image> disks = new LinkedHashMap<>();
+    cluster.hosts().forEach(host -> disks.put(host.address(), host.drive().imageAfterPowerLoss()));
+    checkReplicas(disks.values(), version);
+    if (status.problems().isEmpty()) {
+      // In an event of its own, since another world can't run inside a fiber.
+      List<Host> expendable = cluster.hosts().stream().filter(this::isExpendable).toList();
+      cluster.world.after(Duration.ZERO, () -> startCold(disks, expendable, version));
+    }
+    return "";
+  }
+
+  /** Status rightly names such a node for ever. */
+  private boolean hasLostAMember() {
+    return cluster.truth.catalog().topology().members().stream()
+        .anyMatch(
+            member ->
+                cluster.hosts().stream()
+                    .noneMatch(host -> host.address().equals(member.address())));
+  }
+
+  private boolean isExpendable(Host host) {
+    return cluster.settings.replicas() > 1 && (!host.isVoter() || cluster.voters() > 1);
+  }
+
+  private void checkReplicas(Collection<Drive.Image> images, int version) {
+    List<Autopsy> disks = images.stream().map(image -> new Autopsy(cluster.truth, image)).toList();
+    Layout layout = cluster.truth.layout();
+    for (int holder : layout.nodes()) {
+      for (int shard : layout.shardsOf(holder)) {
+        require(
+            disks.stream()
+                .anyMatch(disk -> disk.member() == holder && disk.readsAllOf(shard, version)),
+            () ->
+                "all is said to be well, but no disk has version %d of shard %d as member %d"
+                    .formatted(version, shard, holder));
+      }
+    }
+  }
+
+  private void startCold(Map<Address, Drive.Image> disks, List<Host> expendable, int version) {
+    if (expendable.isEmpty()) {
+      readAfterColdStart("with every disk", disks, version);
+    }
+    for (Host wiped : expendable) {
+      Map<Address, Drive.Image> others = new LinkedHashMap<>(disks);
+      others.put(wiped.address(), Drive.Image.EMPTY);
+      readAfterColdStart("without the disk of " + wiped.name(), others, version);
+      cluster.coverage.reach(Case.COLD_START_WITH_A_DISK_WIPED);
+    }
+  }
+
+  private void readAfterColdStart(String how, Map<Address, Drive.Image> disks, int version) {
+    cluster.world.log("CHECK", () -> "a cold start " + how);
+    String failure = new ColdStart(cluster, disks).failureToRead(version);
+    require(
+        failure.isEmpty(),
+        () -> "all is said to be well, but after a cold start " + how + ", " + failure);
+  }
+}

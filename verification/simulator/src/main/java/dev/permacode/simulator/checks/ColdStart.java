@@ -1,0 +1,70 @@
+package dev.permacode.simulator.checks;
+
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Ledger;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.simulator.world.Violation;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** A copy of the cluster that starts from nothing but its disks, in a world of its own. */
+final class ColdStart {
+  private static final Duration LIMIT = Duration.ofMinutes(2);
+
+  private final Ledger ledger;
+  private final Cluster copy;
+  private String failure = "no read returns";
+
+  ColdStart(Cluster original, Map<Address, Drive.Image> disks) {
+    this.ledger = original.ledger;
+    this.copy = original.coldCopy(original.world.apart("cold"), disks);
+  }
+
+  /** Reads every string of the version both ways. Returns what went wrong, if anything did. */
+  String failureToRead(int version) {
+    SimProcess reader = copy.newClient("reader");
+    reader.execute(
+        () -> {
+          try (Permacode client =
+              copy.connect(reader, ClientOptions.defaults().withTimeout(LIMIT.dividedBy(2)))) {
+            failure = read(client.dictionary(Cluster.DICTIONARY), version);
+          } catch (PermacodeException e) {
+            failure = e.getMessage();
+          }
+          reader.kill();
+        });
+    try {
+      copy.world.runUntil(() -> !reader.isAlive(), LIMIT);
+      return failure;
+    } catch (Violation found) {
+      return String.valueOf(found.getMessage());
+    }
+  }
+
+  private String read(Dictionary dictionary, int version) {
+    if (dictionary.latest().version() < version) {
+      return "version " + version + " is gone";
+    }
+    Snapshot snapshot = dictionary.at(version);
+    long[] codes =
+        LongStream.rangeClosed(copy.settings.firstCode(), ledger.size(version)).toArray();
+    Strings strings = Strings.of(Arrays.stream(codes).mapToObj(ledger::value).toList());
+    Strings decoded = snapshot.decode(new Codes(codes.clone()));
+    boolean right =
+        IntStream.range(0, codes.length).allMatch(i -> decoded.equal(i, strings, i))
+            && Arrays.equals(snapshot.find(strings).array(), codes);
+    return right ? "" : "version " + version + " has other codes";
+  }
+}

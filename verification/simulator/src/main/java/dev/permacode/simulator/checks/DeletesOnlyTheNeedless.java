@@ -1,0 +1,33 @@
+package dev.permacode.simulator.checks;
+
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.storage.PackFile;
+import java.util.TreeMap;
+
+/** R8. No node deletes its only copy of strings that are committed, and placed on it. */
+final class DeletesOnlyTheNeedless extends Check {
+  DeletesOnlyTheNeedless(Cluster cluster) {
+    super(cluster);
+  }
+
+  @Override
+  public void disk(SimProcess process, String operation, String file) {
+    if (!operation.equals("delete") || !file.endsWith(PackFile.SUFFIX)) {
+      return;
+    }
+    Drive.Image with = cluster.host(process.name()).orElseThrow().drive().durableImage();
+    Drive.Image without = new Drive.Image(new TreeMap<>(with.files()));
+    if (without.files().remove(file) == null) {
+      return;
+    }
+    Autopsy after = new Autopsy(cluster.truth, without);
+    for (int shard : cluster.truth.layout().shardsOf(after.member())) {
+      require(
+          after.holdsAllOf(shard)
+              || !new Autopsy(cluster.truth, with).readsAllOf(shard, ledger.latest()),
+          () -> process.name() + " deletes " + file + ", which its shard " + shard + " needs");
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.permacode.simulator.workload;
+
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Request;
+import dev.permacode.core.wire.Codec;
+import dev.permacode.simulator.cluster.Case;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Observer;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.simulator.world.Violation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * One of three or more replicas acknowledges wrong content. The others must commit at once (R7).
+ */
+public final class OddReplicaDrill implements Observer {
+  private record Turn(long attempt, long parent, long epoch) {}
+
+  private final Map<Turn, Set<Long>> rounds = new HashMap<>();
+  private boolean garbled;
+
+  private OddReplicaDrill() {}
+
+  /** The cluster must be whole. */
+  public static void run(Workload workload) {
+    Cluster cluster = workload.cluster;
+    Layout layout = cluster.truth.layout();
+    if (layout.spec().replicas() < 3) {
+      return;
+    }
+    OddReplicaDrill drill = new OddReplicaDrill();
+    cluster.observe(drill);
+    String odd = cluster.truth.catalog().topology().member(layout.holders()[0]).address().host();
+    cluster.world.log("FAULT", () -> odd + " acknowledges other strings than it has");
+    cluster.world.allowLoggedErrors(true);
+    cluster.network.garbleRepliesOf(odd, drill::garble);
+    workload.newJob().start();
+    workload.checks.recovery().await(workload::unfinished);
+    cluster.network.garbleRepliesOf(odd, UnaryOperator.identity());
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.world.allowLoggedErrors(false);
+    if (drill.rounds.values().stream().anyMatch(each -> each.size() > 1)) {
+      throw new Violation("OddReplicaDrill", "one wrong replica cost a load its turn");
+    }
+    cluster.coverage.reachIf(drill.garbled, Case.R7_ODD_REPLICA_OUTVOTED);
+  }
+
+  private byte[] garble(byte[] reply) {
+    if (!(Codec.decode(Reply.class, reply) instanceof Reply.Rebased right)) {
+      return reply;
+    }
+    garbled = true;
+    List<Reply.Acknowledgement> wrong =
+        right.shards().stream()
+            .map(it -> new Reply.Acknowledgement(it.shard(), it.count() + 1, ~it.digest()))
+            .toList();
+    return Codec.encode(
+        Reply.class, new Reply.Rebased(right.node(), right.rebase(), right.parentDigest(), wrong));
+  }
+
+  @Override
+  public void request(SimProcess from, SimProcess to, Request<?> request) {
+    if (request instanceof NodeRequest.Rebase rebase) {
+      Turn turn = new Turn(rebase.staging().attempt(), rebase.parent().version(), rebase.epoch());
+      rounds.computeIfAbsent(turn, _ -> new HashSet<>()).add(rebase.rebase());
+    }
+  }
+}

@@ -4,13 +4,21 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.spark.plan.Addition;
+import dev.permacode.spark.plan.Window;
 import java.nio.LongBuffer;
-import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
 
 /** The values of a column of codes. */
 record Decoding(Target target, long version) implements Addition {
   /** Few enough that the longest values still fit in one batch. */
   private static final int WINDOW_ROWS = 1 << 13;
+
+  @Override
+  public DataType type() {
+    return DataTypes.StringType;
+  }
 
   @Override
   public Worker start(int partition) {
@@ -30,17 +38,20 @@ record Decoding(Target target, long version) implements Addition {
 
   private static Codes codes(Window window) {
     LongBuffer codes = LongBuffer.allocate(window.count());
-    int column = window.column;
-    window.forEachRow(row -> codes.put(row.isNullAt(column) ? Codes.NONE : code(row, column)));
+    window.forEachLong(code -> codes.put(checked(code)), () -> codes.put(Codes.NONE));
     return new Codes(codes.array());
   }
 
-  private static long code(UnsafeRow row, int column) {
-    long code = row.getLong(column);
+  private static long checked(long code) {
     if (code == Codes.NONE) {
       throw new PermacodeException(
           PermacodeException.Kind.MISSING, "0 is not a code: codes start at 1.");
     }
     return code;
+  }
+
+  @Override
+  public String toString() {
+    return "decode at version %d of %s".formatted(version, target.name());
   }
 }

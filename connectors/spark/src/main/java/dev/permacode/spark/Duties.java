@@ -6,7 +6,7 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.core.wire.Tag;
+import dev.permacode.spark.plan.Window;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,31 +18,31 @@ import org.jspecify.annotations.Nullable;
 /** What the tasks of a {@link SparkCrew} do on executors. None of them waits for another. */
 record Duties(Target target, String crew, boolean wantCodes) implements Serializable {
   /** A partition has been read, by this task attempt, into that pool. */
-  record Share(
-      @Tag(1) String place,
-      @Tag(2) String pool,
-      @Tag(3) long attempt,
-      @Tag(4) Receipt receipt,
-      @Tag(5) Tally tally) {}
+  record Share(String place, String pool, long attempt, Receipt receipt, Tally tally)
+      implements Input.Result {}
 
-  record Delivery(@Tag(1) String pool, @Tag(2) Receipt receipt) {}
+  /** A partition has been looked up in a version. */
+  record Check(long misses, Tally tally) implements Input.Result {}
 
-  record Failure(@Tag(1) PermacodeException.Kind kind, @Tag(2) String message) {}
+  record Delivery(String pool, Receipt receipt) implements Serializable {}
+
+  record Failure(PermacodeException.Kind kind, String message) implements Serializable {}
 
   /** A pool that was asked for and is not listed is lost. A failure would only happen again. */
-  record Deliveries(@Tag(1) List<Delivery> made, @Tag(2) List<Failure> failures) {
+  record Deliveries(List<Delivery> made, List<Failure> failures) implements Serializable {
     static final Deliveries NONE = new Deliveries(List.of(), List.of());
   }
 
   /** First attempts share their executor's pool. Any other has its own, and sends it at once. */
-  Share gather(int partition, Window rows, Ticket ticket, boolean again) {
+  Share gather(Input.Turn turn, Window rows, Ticket ticket) {
     long attempt = TaskContext.get().taskAttemptId();
-    boolean shared = !again && TaskContext.get().attemptNumber() == 0;
-    String key = shared ? Pools.sharedKey(crew) : Pools.privateKey(crew, attempt);
+    boolean shared = !turn.isRepeat() && TaskContext.get().attemptNumber() == 0;
+    String key = shared ? Pools.sharedKey(crew, turn.reading()) : Pools.privateKey(crew, attempt);
     Dictionary dictionary = shared ? target.dictionary() : target.dictionaryForTask();
+    Pools.dropReadingsBefore(crew, turn.reading());
     Pool pool = Pools.open(key, shared, () -> dictionary.contribute(ticket, shared && wantCodes));
     try {
-      Tally tally = pool.gather(partition, rows);
+      Tally tally = pool.gather(turn.partition(), rows);
       Receipt receipt =
           shared ? pool.promise() : pool.deliver(Set.of(attempt), ticket).orElseThrow();
       return new Share(PlacedRdd.here(), key, attempt, receipt, tally);
@@ -92,15 +92,16 @@ record Duties(Target target, String crew, boolean wantCodes) implements Serializ
     }
   }
 
-  Tally check(Window rows, long version) {
+  Check check(Window rows, long version) {
     Snapshot snapshot = target.dictionaryForTask().at(version);
     Tally tally = Tally.ZERO;
+    long misses = 0;
     while (rows.canAdvance()) {
       rows.advance(Encoding.WINDOW_ROWS);
       Strings values = rows.values();
-      int nulls = values.nullCount();
-      tally = tally.plus(new Tally(values.count(), nulls, snapshot.find(values).gaps() - nulls));
+      tally = tally.plus(Tally.of(values));
+      misses += snapshot.find(values).gaps() - values.nullCount();
     }
-    return tally;
+    return new Check(misses, tally);
   }
 }

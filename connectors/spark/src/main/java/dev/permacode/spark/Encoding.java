@@ -4,6 +4,9 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.spark.plan.Addition;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
 
 /** Codes, found by asking the shards about each window's strings. */
 record Encoding(Target target, long version, OnMiss onMiss) implements Addition {
@@ -14,8 +17,8 @@ record Encoding(Target target, long version, OnMiss onMiss) implements Addition 
     NULL(""),
     FAIL("Load it first, or use find to get null for it."),
     INPUT_CHANGED(
-        "Spark lost the rows that were loaded, and the input has changed since. Load it again"
-            + " under a new id.");
+        "The rows that were loaded have left Spark's cache, and the input has changed since. Load it"
+            + " again under a new id.");
 
     private final String advice;
 
@@ -25,11 +28,16 @@ record Encoding(Target target, long version, OnMiss onMiss) implements Addition 
   }
 
   @Override
+  public DataType type() {
+    return DataTypes.LongType;
+  }
+
+  @Override
   public Worker start(int partition) {
     Snapshot snapshot = snapshot();
     return window -> {
       window.advance(WINDOW_ROWS);
-      return lookUp(snapshot, partition, window);
+      return lookUp(snapshot, partition, window.values());
     };
   }
 
@@ -37,8 +45,7 @@ record Encoding(Target target, long version, OnMiss onMiss) implements Addition 
     return target.dictionaryForTask().at(version);
   }
 
-  Cells lookUp(Snapshot snapshot, int partition, Window window) {
-    Strings values = window.values();
+  Cells lookUp(Snapshot snapshot, int partition, Strings values) {
     Codes codes = snapshot.find(values);
     if (onMiss != OnMiss.NULL && codes.gaps() > values.nullCount()) {
       throw new PermacodeException(
@@ -57,5 +64,11 @@ record Encoding(Target target, long version, OnMiss onMiss) implements Addition 
         into.setNullAt(0);
       }
     };
+  }
+
+  @Override
+  public String toString() {
+    String call = onMiss == OnMiss.NULL ? "find" : "encode";
+    return "%s at version %d of %s".formatted(call, version, target.name());
   }
 }

@@ -3,6 +3,7 @@ package dev.permacode.spark;
 import dev.permacode.client.RowStream;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.spark.plan.Window;
 
 /** One reading of a partition that went into a load. Its codes can be had once, in order. */
 final class Gathered {
@@ -18,7 +19,7 @@ final class Gathered {
       origin = window.origin();
       Strings values = window.values();
       stream.add(values);
-      tally = tally.plus(new Tally(values.count(), values.nullCount(), 0));
+      tally = tally.plus(Tally.of(values));
     }
     stream.end();
   }

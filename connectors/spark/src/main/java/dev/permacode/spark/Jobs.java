@@ -1,40 +1,51 @@
 package dev.permacode.spark;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.wire.Codec;
+import java.io.Serializable;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import org.apache.spark.SparkException;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.network.util.JavaUtils;
+import org.apache.spark.serializer.SerializerInstance;
+import scala.reflect.ClassTag;
 
-/** Jobs whose tasks each give one record. It travels as bytes, since Kryo can't write records. */
+/** Jobs whose tasks each give one result. It travels as bytes, since Kryo can't write records. */
 final class Jobs {
   private Jobs() {}
 
-  static <R extends Record> Iterator<byte[]> result(Class<R> type, R result) {
-    return List.of(Codec.encode(type, result)).iterator();
-  }
-
   /** Spark takes the result of exactly one attempt at each partition. */
-  static <R extends Record> List<R> run(JavaRDD<byte[]> tasks, int[] partitions, Class<R> type) {
-    try {
-      return Arrays.stream(tasks.collectPartitions(partitions))
-          .map(results -> Codec.decode(type, results.get(0)))
-          .toList();
-    } catch (Exception failure) {
-      // Scala throws checked exceptions without declaring them.
-      if (failure instanceof InterruptedException) {
-        Thread.currentThread().interrupt();
-      }
-      throw explain(failure);
-    }
+  static <R extends Serializable> List<R> collect(JavaRDD<R> tasks, int[] partitions) {
+    return Arrays.stream(tasks.map(Jobs::toBytes).collectPartitions(partitions))
+        .map(results -> Jobs.<R>fromBytes(results.get(0)))
+        .toList();
   }
 
-  private static PermacodeException explain(Exception failure) {
-    if (failure instanceof SparkException
-        && failure.getCause() instanceof PermacodeException ours) {
-      return new PermacodeException(ours.kind(), ours.getMessage(), failure);
+  private static byte[] toBytes(Object result) {
+    return JavaUtils.bufferToArray(serializer().serialize(result, ClassTag.Any()));
+  }
+
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  private static <R> R fromBytes(byte[] bytes) {
+    return (R)
+        serializer()
+            .deserialize(ByteBuffer.wrap(bytes), Jobs.class.getClassLoader(), ClassTag.Any());
+  }
+
+  private static SerializerInstance serializer() {
+    return SparkEnv.get().closureSerializer().newInstance();
+  }
+
+  /** What a job's failure means to the caller. */
+  static PermacodeException explain(Exception failure) {
+    if (failure instanceof InterruptedException) {
+      Thread.currentThread().interrupt();
+    }
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof PermacodeException ours) {
+        return new PermacodeException(ours.kind(), ours.getMessage(), failure);
+      }
     }
     String firstLine = failure.toString().lines().findFirst().orElseThrow();
     return new PermacodeException(

@@ -1,31 +1,63 @@
 package dev.permacode.spark;
 
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.spark.plan.Addition;
+import dev.permacode.spark.plan.Window;
+import java.util.List;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.util.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The codes of a loaded frame. They are at hand where a partition was loaded, while Spark has its
  * rows in the cache. Anywhere else, and for rows that were read anew, they are found by string.
+ *
+ * @param tallies what each partition had when it was loaded
  */
-record KeptCodes(String crew, Encoding byString, LongAccumulator lookedUp) implements Addition {
+record KeptCodes(
+    String crew, int reading, List<Tally> tallies, Encoding byString, LongAccumulator lookedUp)
+    implements Addition {
+  @Override
+  public DataType type() {
+    return byString.type();
+  }
+
   @Override
   public Worker start(int partition) {
     return new Worker() {
       private @Nullable Gathered kept =
-          Pools.find(Pools.sharedKey(crew)).flatMap(pool -> pool.take(partition)).orElse(null);
+          Pools.find(Pools.sharedKey(crew, reading))
+              .flatMap(pool -> pool.take(partition))
+              .orElse(null);
       private @Nullable Snapshot snapshot;
+      private Tally seen = Tally.ZERO;
 
       @Override
       public Cells advance(Window window) {
         window.advance(kept == null ? Encoding.WINDOW_ROWS : 1);
         if (kept != null && kept.covers(window)) {
+          seen = kept.tally();
           return Encoding.cells(kept.nextCodes(window.count()));
         }
         kept = null;
         snapshot = snapshot == null ? byString.snapshot() : snapshot;
         lookedUp.add(window.count());
-        return byString.lookUp(snapshot, partition, window);
+        Strings values = window.values();
+        seen = seen.plus(Tally.of(values));
+        return byString.lookUp(snapshot, partition, values);
+      }
+
+      // Beside partitions that are still cached, other rows would be doubled or missing.
+      @Override
+      public void finish() {
+        if (!seen.equals(tallies.get(partition))) {
+          throw new PermacodeException(
+              PermacodeException.Kind.UNAVAILABLE,
+              "Spark lost the rows that were loaded in partition %d, and reading it again gave others: the input has changed, or has a shuffle that is not deterministic. Load it again, with the same id if it has not changed."
+                  .formatted(partition));
+        }
       }
     };
   }

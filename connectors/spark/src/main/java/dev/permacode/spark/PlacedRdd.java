@@ -1,5 +1,6 @@
 package dev.permacode.spark;
 
+import dev.permacode.spark.plan.Catalyst;
 import java.util.List;
 import org.apache.spark.Partition;
 import org.apache.spark.SparkEnv;
@@ -8,7 +9,6 @@ import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.storage.BlockManagerId;
 import scala.collection.Iterator;
-import scala.collection.JavaConverters;
 import scala.collection.immutable.Seq;
 
 /** Asks Spark to compute each partition on a certain executor. It is free not to. */
@@ -44,10 +44,8 @@ final class PlacedRdd<T> extends RDD<T> {
     return parent.iterator(partition, context);
   }
 
-  /** The immutable Seq overrides in Scala 2.13, and javac's bridge to it does in 2.12. */
   @Override
   public Seq<String> getPreferredLocations(Partition partition) {
-    return JavaConverters.asScalaIterator(List.of(places.get(partition.index())).iterator())
-        .toList();
+    return Catalyst.seq(List.of(places.get(partition.index())));
   }
 }

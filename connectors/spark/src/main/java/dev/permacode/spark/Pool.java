@@ -4,6 +4,7 @@ import dev.permacode.client.Contribution;
 import dev.permacode.client.Receipt;
 import dev.permacode.client.RowStream;
 import dev.permacode.client.Ticket;
+import dev.permacode.spark.plan.Window;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -34,8 +34,8 @@ final class Pools {
 
   private Pools() {}
 
-  static String sharedKey(String crew) {
-    return crew + "/" + PlacedRdd.here();
+  static String sharedKey(String crew, int reading) {
+    return crew + "/" + reading + "/" + PlacedRdd.here();
   }
 
   static String privateKey(String crew, long taskAttempt) {
@@ -60,6 +60,13 @@ final class Pools {
         .sorted(Comparator.comparingLong((Pool pool) -> pool.openedNanos).reversed())
         .skip(IDLE_SHARED_POOLS)
         .forEach(pool -> pool.closeIfIdleFor(Duration.ZERO));
+  }
+
+  /** Frees the shared pools of readings that the driver has given up. */
+  static void dropReadingsBefore(String crew, int reading) {
+    for (int earlier = 0; earlier < reading; earlier++) {
+      find(sharedKey(crew, earlier)).ifPresent(pool -> pool.closeIfIdleFor(Duration.ZERO));
+    }
   }
 
   static List<Pool> ofCrew(String crew) {

@@ -1,17 +1,15 @@
 package dev.permacode.spark;
 
-import static org.apache.spark.sql.functions.col;
-
 import dev.permacode.core.PermacodeException;
+import dev.permacode.spark.plan.Addition;
+import dev.permacode.spark.plan.Frames;
+import dev.permacode.spark.plan.Query;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
-import org.apache.spark.rdd.RDD;
-import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.types.BinaryType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -22,30 +20,29 @@ import org.apache.spark.sql.types.MetadataBuilder;
 import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
-import org.apache.spark.sql.types.StructType;
 
 /** A frame with one column to read, and one to add. */
 final class Source {
   /** In a column of codes, the identity of their dictionary. Spark keeps it in Parquet files. */
   private static final String DICTIONARY_KEY = "permacode.dictionary";
 
-  private final String converted = "permacode_" + UUID.randomUUID().toString().replace("-", "");
-  private final StructField added;
   private final Dataset<Row> frame;
-  private final String read;
+  private final StructField read;
+  private final DataType readAs;
+  private final String added;
+  private final Metadata addedMetadata;
 
   private Source(
-      Dataset<Row> input, String column, boolean convert, DataType as, StructField added) {
-    if (input.isStreaming()) {
-      throw PermacodeException.invalid("This is a stream. Use each batch of it in foreachBatch.");
-    }
-    if (Arrays.stream(input.columns()).anyMatch(added.name()::equalsIgnoreCase)) {
+      Dataset<Row> frame, StructField read, DataType readAs, String added, Metadata addedMetadata) {
+    if (Arrays.stream(frame.columns()).anyMatch(added::equalsIgnoreCase)) {
       throw PermacodeException.invalid(
-          "The frame has a column '" + added.name() + "' already. Drop or rename it.");
+          "The frame has a column '" + added + "' already. Drop or rename it.");
     }
+    this.frame = frame;
+    this.read = read;
+    this.readAs = readAs;
     this.added = added;
-    this.frame = convert ? input.select(col("*"), named(column).cast(as).as(converted)) : input;
-    this.read = convert ? converted : column;
+    this.addedMetadata = addedMetadata;
   }
 
   /** Strings and bytes are taken as they are, and integers as their decimal text. */
@@ -59,8 +56,8 @@ final class Source {
               .formatted(field.name(), type.simpleString()));
     }
     Metadata origin = new MetadataBuilder().putString(DICTIONARY_KEY, target.identity()).build();
-    StructField codes = new StructField(field.name() + "_code", DataTypes.LongType, true, origin);
-    return new Source(frame, field.name(), !isBytes, DataTypes.StringType, codes);
+    DataType readAs = isBytes ? type : DataTypes.StringType;
+    return new Source(frame, field, readAs, field.name() + "_code", origin);
   }
 
   static Source ofCodes(Dataset<Row> frame, String column, Target target) {
@@ -78,10 +75,7 @@ final class Source {
           "Column '%s' has the codes of another dictionary than this cluster's '%s'."
               .formatted(field.name(), target.name()));
     }
-    StructField values =
-        DataTypes.createStructField(field.name() + "_value", DataTypes.StringType, true);
-    return new Source(
-        frame, field.name(), !type.equals(DataTypes.LongType), DataTypes.LongType, values);
+    return new Source(frame, field, DataTypes.LongType, field.name() + "_value", Metadata.empty());
   }
 
   private static boolean isInteger(DataType type) {
@@ -108,41 +102,33 @@ final class Source {
     return found.get(0);
   }
 
-  private static Column named(String name) {
-    return col("`" + name.replace("`", "``") + "`");
+  SparkSession session() {
+    return frame.sparkSession();
   }
 
-  Rows rows() {
-    return Rows.of(frame, read);
+  /** The same, without the frame's other columns. */
+  Source columnAlone() {
+    return new Source(Frames.only(frame, position()), read, readAs, added, addedMetadata);
   }
 
-  Rows columnAlone() {
-    return Rows.of(frame.select(named(read)), read);
-  }
-
-  Dataset<Row> add(Addition addition) {
-    return add(rows(), addition);
-  }
-
-  /** The input, as these {@link #rows} of it, with the new column. */
-  Dataset<Row> add(Rows rows, Addition addition) {
-    return toFrame(frame.sparkSession(), rows.append(addition).rdd(), frame.schema().add(added))
-        .drop(converted);
-  }
-
-  /** By reflection, because Spark 4 moved the method to a subclass that 3.5 doesn't have. */
-  @SuppressWarnings("unchecked") // It returns a DataFrame in both.
-  private static Dataset<Row> toFrame(
-      SparkSession spark, RDD<InternalRow> rows, StructType schema) {
-    try {
-      return (Dataset<Row>)
-          spark
-              .getClass()
-              .getMethod("internalCreateDataFrame", RDD.class, StructType.class, boolean.class)
-              .invoke(spark, rows, schema, false);
-    } catch (ReflectiveOperationException e) {
-      throw new PermacodeException(
-          PermacodeException.Kind.TOO_NEW, "Spark " + spark.version() + " is not supported.", e);
+  /** For reading the rows now. */
+  Query query() {
+    if (frame.isStreaming()) {
+      throw PermacodeException.invalid("This is a stream. Load each batch of it in foreachBatch.");
     }
+    return new Query(frame, column(), "permacodeLoad");
+  }
+
+  /** The frame with the new column, which is worked out when Spark comes to it. */
+  Dataset<Row> add(Addition addition) {
+    return Frames.add(frame, column(), addition, added, addedMetadata);
+  }
+
+  private Expression column() {
+    return Frames.cast(Frames.column(frame, position()), readAs);
+  }
+
+  private int position() {
+    return frame.schema().fieldIndex(read.name());
   }
 }

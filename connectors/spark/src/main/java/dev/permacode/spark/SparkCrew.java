@@ -22,27 +22,23 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.spark.api.java.JavaRDD;
-import org.apache.spark.api.java.JavaSparkContext;
 
 /**
  * The driver's side of a load. It knows which one task attempt stands for each partition, and so
  * which pools may be committed. The partitions of a pool that is lost or spoilt are read again.
  */
 final class SparkCrew implements Crew {
-  private static final int MAX_READS = 8;
-
   private interface Errand extends Serializable {
     Deliveries run(String place);
   }
 
   private final Duties duties;
-  private final Rows input;
+  private final Input input;
   private final Map<Integer, Share> shares = new TreeMap<>();
   private final Map<String, Receipt> receiptOfPool = new LinkedHashMap<>();
   private final Set<String> placesUsed = new HashSet<>();
-  private int reads;
 
-  SparkCrew(Target target, Rows input, boolean wantCodes) {
+  SparkCrew(Target target, Input input, boolean wantCodes) {
     this.duties = new Duties(target, UUID.randomUUID().toString(), wantCodes);
     this.input = input;
   }
@@ -52,32 +48,22 @@ final class SparkCrew implements Crew {
   }
 
   void gather(Ticket ticket) {
-    gather(allPartitions(), ticket);
+    enlist(input.readAll(gathering(ticket)));
   }
 
-  private int[] allPartitions() {
-    return IntStream.range(0, input.partitions()).toArray();
-  }
-
-  private void gather(int[] partitions, Ticket ticket) {
-    if (++reads > MAX_READS) {
-      throw PermacodeException.unavailable(
-          "Executors lost their strings %d times. See whether they keep dying, or are short of memory."
-              .formatted(MAX_READS));
-    }
+  private Input.Task<Share> gathering(Ticket ticket) {
     Duties tasks = duties;
-    boolean again = reads > 1;
-    List<Share> read =
-        input.run(
-            partitions,
-            Share.class,
-            (partition, rows) -> tasks.gather(partition, rows, ticket, again));
-    for (int i = 0; i < partitions.length; i++) {
-      Share share = read.get(i);
-      shares.put(partitions[i], share);
+    return (turn, rows) -> tasks.gather(turn, rows, ticket);
+  }
+
+  /** The shares take the place of those of the same partitions. */
+  private void enlist(Map<Integer, Share> read) {
+    shares.putAll(read);
+    for (Share share : read.values()) {
       receiptOfPool.put(share.pool(), share.receipt());
       placesUsed.add(share.place());
     }
+    receiptOfPool.keySet().retainAll(shares.values().stream().map(Share::pool).collect(toSet()));
   }
 
   @Override
@@ -111,8 +97,7 @@ final class SparkCrew implements Crew {
       }
     }
     if (!lost.isEmpty()) {
-      gather(partitionsIn(lost), ticket);
-      receiptOfPool.keySet().removeAll(lost);
+      enlist(input.readAgain(partitionsIn(lost), gathering(ticket)));
     }
   }
 
@@ -127,11 +112,8 @@ final class SparkCrew implements Crew {
   private List<Deliveries> visit(Set<String> places, Errand errand) {
     List<String> stops = List.copyOf(places);
     int[] all = IntStream.range(0, stops.size()).toArray();
-    JavaRDD<byte[]> tasks =
-        JavaSparkContext.fromSparkContext(input.batches().context())
-            .parallelize(stops, stops.size())
-            .mapPartitions(stop -> Jobs.result(Deliveries.class, errand.run(stop.next())));
-    return Jobs.run(PlacedRdd.of(tasks, stops), all, Deliveries.class);
+    JavaRDD<Deliveries> tasks = input.context().parallelize(stops, stops.size()).map(errand::run);
+    return input.run(() -> Jobs.collect(PlacedRdd.of(tasks, stops), all));
   }
 
   /** Has executors fetch their codes, if they were committed, and let go of everything else. */
@@ -148,25 +130,19 @@ final class SparkCrew implements Crew {
     }
   }
 
-  Tally tally() {
-    return shares.values().stream().map(Share::tally).reduce(Tally.ZERO, Tally::plus);
-  }
-
   /** For an id that another run committed: its input need not have been this one. */
-  Tally requireAllIn(LoadResult load) {
+  void requireAllIn(LoadResult load) {
     Duties tasks = duties;
     long version = load.version();
-    Tally tally =
-        input
-            .run(allPartitions(), Tally.class, (unused, rows) -> tasks.check(rows, version))
-            .stream()
-            .reduce(Tally.ZERO, Tally::plus);
-    if (tally.misses() > 0) {
+    long misses =
+        input.readAll((turn, rows) -> tasks.check(rows, version)).values().stream()
+            .mapToLong(Duties.Check::misses)
+            .sum();
+    if (misses > 0) {
       throw new PermacodeException(
           PermacodeException.Kind.MISSING,
           "Load '%s' is committed as version %d, and %d of these rows have values that are not in it. Load them with another id."
-              .formatted(load.loadId(), version, tally.misses()));
+              .formatted(load.loadId(), version, misses));
     }
-    return tally;
   }
 }

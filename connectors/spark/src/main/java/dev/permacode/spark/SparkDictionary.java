@@ -5,12 +5,12 @@ import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.spark.plan.Frames;
+import dev.permacode.spark.plan.Planner;
 import java.util.Optional;
-import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.storage.StorageLevel;
 import org.apache.spark.util.LongAccumulator;
 
 /** A dictionary, for DataFrames. Executors talk to its shards directly. Thread-safe. */
@@ -23,7 +23,9 @@ public final class SparkDictionary {
 
   /** Opens a dictionary of the cluster that the session's {@code spark.permacode} settings name. */
   public static SparkDictionary open(SparkSession spark, String name) {
-    return new SparkDictionary(Target.of(spark, name));
+    Target target = Target.of(spark, name);
+    Planner.join(spark);
+    return new SparkDictionary(target);
   }
 
   /** The newest version: it includes every load that had committed when this was called. */
@@ -46,31 +48,29 @@ public final class SparkDictionary {
    */
   public LoadedFrame load(Dataset<Row> frame, String column, String id) {
     Source source = Source.ofValues(frame, column, target);
-    Rows rows = source.rows();
-    JavaRDD<byte[]> cached =
-        rows.batches().setName("Permacode load " + id).persist(StorageLevel.MEMORY_AND_DISK());
+    Input input = Input.cached(source, "Permacode load " + id);
     try {
-      SparkCrew crew = new SparkCrew(target, rows, true);
-      LoadResult result = commit(crew, id);
-      LongAccumulator lookedUp = cached.context().longAccumulator("Permacode: rows looked up");
+      SparkCrew crew = new SparkCrew(target, input, true);
+      LoadResult result = commit(crew, input, id);
+      LongAccumulator lookedUp = input.context().sc().longAccumulator("Permacode: rows looked up");
       Encoding byString = new Encoding(target, result.version(), Encoding.OnMiss.INPUT_CHANGED);
-      Dataset<Row> withCodes = source.add(rows, new KeptCodes(crew.name(), byString, lookedUp));
-      return new LoadedFrame(withCodes, result, cached, lookedUp);
+      KeptCodes kept =
+          new KeptCodes(crew.name(), input.reading(), input.tallies(), byString, lookedUp);
+      Dataset<Row> withCodes = Frames.stashed(source.add(byString), input.rows(), kept);
+      return new LoadedFrame(withCodes, result, input.rows().batches(), lookedUp);
     } catch (PermacodeException failure) {
-      if (!cached.context().isStopped()) {
-        cached.unpersist(false);
-      }
+      input.free();
       throw failure;
     }
   }
 
   /** For a backfill: reads no other column, caches nothing and gives no codes. */
   public LoadResult loadValues(Dataset<Row> frame, String column, String id) {
-    Rows values = Source.ofValues(frame, column, target).columnAlone();
-    return commit(new SparkCrew(target, values, false), id);
+    Input input = Input.streamed(Source.ofValues(frame, column, target).columnAlone());
+    return commit(new SparkCrew(target, input, false), input, id);
   }
 
-  private LoadResult commit(SparkCrew crew, String id) {
+  private LoadResult commit(SparkCrew crew, Input input, String id) {
     try (Load load = target.dictionary().begin(LoadOptions.defaults().withId(id))) {
       Optional<Ticket> forCodes = Optional.empty();
       LoadResult result;
@@ -83,7 +83,10 @@ public final class SparkDictionary {
       } finally {
         crew.disband(forCodes);
       }
-      Tally tally = forCodes.isPresent() ? crew.tally() : crew.requireAllIn(result);
+      if (forCodes.isEmpty()) {
+        crew.requireAllIn(result);
+      }
+      Tally tally = input.tallies().stream().reduce(Tally.ZERO, Tally::plus);
       return result.withRows(tally.rows(), tally.nulls());
     }
   }

@@ -1,7 +1,6 @@
 package dev.permacode.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass;
 
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Dictionary;
@@ -14,10 +13,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
 import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
@@ -33,6 +34,7 @@ public abstract class Checks {
   /** The same dictionary through the plain client, which says what is right. */
   final Dictionary plain = client.create("users-" + UUID.randomUUID());
 
+  /** Runs the classes of checks that it is given the names of. */
   public static void main(String[] arguments) {
     SparkSession spark =
         SparkSession.builder()
@@ -45,7 +47,7 @@ public abstract class Checks {
     LauncherFactory.create()
         .execute(
             LauncherDiscoveryRequestBuilder.request()
-                .selectors(selectClass(ValueChecks.class), selectClass(FaultChecks.class))
+                .selectors(Stream.of(arguments).map(DiscoverySelectors::selectClass).toList())
                 .build(),
             listener);
     spark.stop();

@@ -1,23 +1,40 @@
 package dev.permacode.spark;
 
+import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.udf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import dev.permacode.client.LoadResult;
 import dev.permacode.core.strings.Strings;
+import java.io.File;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.MapPartitionsFunction;
+import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.api.java.UDF0;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.storage.BlockManagerMaster;
+import org.apache.spark.storage.RDDBlockId;
 import org.apache.spark.util.TaskCompletionListener;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -159,6 +176,100 @@ class FaultChecks extends Checks {
   void anExecutorDiesWithTheStringsOfFinishedTasks() {
     assumeExecutorsAreProcesses();
     assertLoadsExactlyTheUsers(withGhostAttempt(() -> Runtime.getRuntime().halt(1)));
+  }
+
+  /** Each time that a task of it runs, this shuffle deals that task's ids out in another way. */
+  private Dataset<Row> dealtAtRandom(Dataset<Row> ids) {
+    UDF0<Integer> deal = () -> ThreadLocalRandom.current().nextInt();
+    Column hand = udf(deal, DataTypes.IntegerType).asNondeterministic().apply();
+    return ids.withColumn("hand", hand).repartition(PARTITIONS, col("hand")).select("id");
+  }
+
+  /**
+   * All of the ids, behind that shuffle. When the other tasks have ended, the last kills its own
+   * executor or the other, with the strings and the share of the shuffle that it had.
+   */
+  private Dataset<Row> idsThatLoseAnExecutor(boolean own) throws Exception {
+    waitUntil(() -> spark.sparkContext().statusTracker().getExecutorInfos().length > 2);
+    String happened = marker;
+    String ended = Files.createDirectory(Path.of(marker + "-ended")).toString();
+    MapPartitionsFunction<Row, String> rows =
+        partition -> {
+          List<String> ids = new ArrayList<>();
+          partition.forEachRemaining(row -> ids.add(row.getString(0)));
+          long self = ProcessHandle.current().pid();
+          if (TaskContext.getPartitionId() != LAST) {
+            File note = new File(ended, TaskContext.getPartitionId() + "-" + self);
+            TaskContext.get()
+                .addTaskCompletionListener((TaskCompletionListener) task -> note.mkdir());
+          } else if (!hasHappened(happened)) {
+            waitUntil(() -> new File(ended).list().length >= LAST);
+            Stream.of(new File(ended).list())
+                .map(name -> Long.parseLong(name.substring(name.indexOf('-') + 1)))
+                .filter(pid -> (pid == self) == own)
+                .findAny()
+                .flatMap(ProcessHandle::of)
+                .filter(executor -> new File(happened).mkdir())
+                .ifPresent(ProcessHandle::destroyForcibly);
+          }
+          return ids.iterator();
+        };
+    Dataset<Row> ids = spark.range(0, DISTINCT, 1, PARTITIONS).selectExpr("'user-' || id AS id");
+    return dealtAtRandom(ids).mapPartitions(rows, Encoders.STRING()).toDF("id");
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void anIdleExecutorDiesBehindAShuffleThatIsNotDeterministic() throws Exception {
+    assumeExecutorsAreProcesses();
+
+    LoadedFrame loaded = users().load(idsThatLoseAnExecutor(false), "id");
+
+    assertThat(Path.of(marker)).exists();
+    assertThat(List.of(loaded.result().rows(), loaded.result().size()))
+        .containsOnly((long) DISTINCT);
+    assertThat(new HashSet<>(assertCodes(loaded.frame(), DISTINCT))).hasSize(DISTINCT);
+  }
+
+  @Test
+  void aBusyExecutorDiesBehindAShuffleThatIsNotDeterministic() throws Exception {
+    assumeExecutorsAreProcesses();
+
+    LoadResult result = users().loadValues(idsThatLoseAnExecutor(true), "id", "backfill");
+
+    assertThat(Path.of(marker)).exists();
+    assertThat(List.of(result.rows(), result.size())).containsOnly((long) DISTINCT);
+  }
+
+  /** Makes the next job run the shuffles again, as it would once their executors had died. */
+  private static void forgetShuffles() {
+    MapOutputTrackerMaster outputs = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+    IntStream.range(0, 10_000)
+        .filter(outputs::containsShuffle)
+        .forEach(outputs::unregisterAllMapAndMergeOutput);
+  }
+
+  @Test
+  void cachedRowsAreLostBehindAShuffleThatIsNotDeterministic() throws Exception {
+    LoadedFrame loaded = users().load(dealtAtRandom(source(FaultChecks::user)), "id");
+    int cache =
+        Collections.max(
+            JavaSparkContext.fromSparkContext(spark.sparkContext()).getPersistentRDDs().keySet());
+
+    forgetShuffles();
+    BlockManagerMaster blocks = SparkEnv.get().blockManager().master();
+    blocks.removeBlock(new RDDBlockId(cache, 0));
+    waitUntil(() -> !blocks.contains(new RDDBlockId(cache, 0)));
+
+    assertThatThrownBy(loaded.frame()::count)
+        .hasMessageContaining("Spark lost the rows that were loaded in partition 0");
+    loaded.unpersist();
+    assertCodes(loaded.frame(), (long) PARTITIONS * ROWS);
   }
 
   @Test

@@ -143,7 +143,10 @@ class SparkTest {
             options,
             List.of("--conf", "spark.checks.victim=" + cluster.pid(1)),
             List.of("--jars", Spark.JAR + "," + testLibraries(), "--class", Checks.class.getName()),
-            jarOf(TEST_CLASSES));
+            jarOf(TEST_CLASSES),
+            Stream.of(ValueChecks.class, PlanChecks.class, FaultChecks.class)
+                .map(Class::getName)
+                .toList());
     assertThat(result.status()).as("%s%n%s", result.out(), result.err()).isZero();
     System.out.print(result.out());
     return result;

@@ -1,18 +1,19 @@
-package dev.permacode.spark;
+package dev.permacode.spark.plan;
 
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.unsafe.Platform;
 
-/** Moves through one partition, some batches at a time. */
-final class Window {
+/** Moves through one partition, some batches at a time, and reads one of its columns. */
+public final class Window {
   private static final int MAX_BYTES = 16 << 20;
 
-  final int column;
+  private final int column;
   private final int columns;
   private final Iterator<byte[]> partition;
   private final List<Batch> batches = new ArrayList<>();
@@ -25,12 +26,12 @@ final class Window {
     this.column = column;
   }
 
-  boolean canAdvance() {
+  public boolean canAdvance() {
     return partition.hasNext();
   }
 
   /** Moves on to at least that many rows, unless the partition ends or they are very wide. */
-  void advance(int rows) {
+  public void advance(int rows) {
     batches.clear();
     count = 0;
     for (long bytes = 0; count < rows && bytes < MAX_BYTES && partition.hasNext(); ) {
@@ -42,11 +43,11 @@ final class Window {
     }
   }
 
-  int count() {
+  public int count() {
     return count;
   }
 
-  long origin() {
+  public long origin() {
     return batches.get(0).origin();
   }
 
@@ -56,7 +57,7 @@ final class Window {
     return batches;
   }
 
-  void forEachRow(Consumer<UnsafeRow> action) {
+  private void forEachRow(Consumer<UnsafeRow> action) {
     for (Batch batch : batches()) {
       for (int left = batch.count(); left > 0; left--) {
         action.accept(batch.next());
@@ -64,8 +65,20 @@ final class Window {
     }
   }
 
-  /** The column's values. Valid until the next call. */
-  Strings values() {
+  /** Passes on each number of a column of longs, and says where it has a null. */
+  public void forEachLong(LongConsumer number, Runnable none) {
+    forEachRow(
+        row -> {
+          if (row.isNullAt(column)) {
+            none.run();
+          } else {
+            number.accept(row.getLong(column));
+          }
+        });
+  }
+
+  /** The values of a column of strings or bytes. Valid until the next call. */
+  public Strings values() {
     values.clear();
     forEachRow(this::addValue);
     return values;

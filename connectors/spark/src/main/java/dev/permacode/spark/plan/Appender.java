@@ -1,15 +1,18 @@
-package dev.permacode.spark;
+package dev.permacode.spark.plan;
 
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.NoSuchElementException;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.JoinedRow;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
 
 /** A partition's rows, each with one more cell. As everywhere in Spark, the row is reused. */
 final class Appender implements Iterator<InternalRow> {
   private final Window window;
   private final Addition.Worker worker;
+  private final UnsafeProjection output;
   private final UnsafeRowWriter cell = new UnsafeRowWriter(1);
   private final JoinedRow joined = new JoinedRow();
   private Addition.Cells cells = (row, into) -> {};
@@ -18,14 +21,20 @@ final class Appender implements Iterator<InternalRow> {
   private int leftInBatch;
   private int next;
 
-  Appender(Window window, Addition.Worker worker) {
+  /** {@code output} chooses among a row's columns and its new cell, which comes last. */
+  Appender(Window window, Addition.Worker worker, UnsafeProjection output) {
     this.window = window;
     this.worker = worker;
+    this.output = output;
   }
 
   @Override
   public boolean hasNext() {
-    return next < window.count() || window.canAdvance();
+    if (next < window.count() || window.canAdvance()) {
+      return true;
+    }
+    worker.finish();
+    return false;
   }
 
   @Override
@@ -37,16 +46,20 @@ final class Appender implements Iterator<InternalRow> {
     cell.reset();
     cell.zeroOutNullBytes();
     cells.write(next++, cell);
-    return joined.apply(batch.next(), cell.getRow());
+    return output.apply(joined.apply(batch.next(), cell.getRow()));
   }
 
   private void nextBatch() {
-    if (!batches.hasNext() && window.canAdvance()) {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    if (!batches.hasNext()) {
       cells = worker.advance(window);
       batches = window.batches().iterator();
       next = 0;
     }
     batch = batches.next();
     leftInBatch = batch.count();
+    batch.file().makeCurrent();
   }
 }

@@ -1,16 +1,25 @@
-package dev.permacode.spark;
+package dev.permacode.spark.plan;
 
 import java.io.Serializable;
 import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
+import org.apache.spark.sql.types.DataType;
 
-/** How executors work out a new column, a window of rows at a time. */
-interface Addition extends Serializable {
+/**
+ * How executors work out a new column from another, a window of rows at a time. Spark takes two
+ * that are equal to give the same cells, and shows {@code toString} in its plans and logs.
+ */
+public interface Addition extends Serializable {
+  DataType type();
+
   Worker start(int partition);
 
   /** For one partition. */
   interface Worker {
     /** Moves the window on, by as many rows as suit it, and gives their cells. */
     Cells advance(Window window);
+
+    /** Called once every row of the partition has had its cell. */
+    default void finish() {}
   }
 
   interface Cells {

@@ -1,0 +1,161 @@
+package dev.permacode.spark;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.spark.plan.Query;
+import dev.permacode.spark.plan.Rows;
+import dev.permacode.spark.plan.Window;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.storage.StorageLevel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A load's rows, on the driver. It sees to it that the partitions add up to the whole frame.
+ *
+ * <p>A shuffle that Spark runs again may deal its rows out differently, and Spark can't always
+ * tell. So partitions go together only if they are of one <i>reading</i>: one job over all of them,
+ * whose stage ran once. One that is read again alone counts only if it has the values that it had.
+ */
+final class Input {
+  private static final int MAX_JOBS = 8;
+
+  /** What a task is to read. {@code isRepeat} if this reading has had the partition before. */
+  record Turn(int reading, int partition, boolean isRepeat) {}
+
+  interface Task<R extends Result> extends Serializable {
+    R run(Turn turn, Window rows);
+  }
+
+  interface Result extends Serializable {
+    Tally tally();
+  }
+
+  /** Spark retries a stage when it has lost a shuffle's output, and made that again. */
+  private record Outcome<R>(R result, boolean stageWasRetried) implements Serializable {}
+
+  private final JavaSparkContext context;
+  private final Query query;
+  private final @Nullable String cacheName;
+  private @Nullable Rows rows;
+  private List<Tally> tallies = List.of();
+  private int reading = -1;
+  private int jobs;
+
+  private Input(Source source, @Nullable String cacheName) {
+    this.context = JavaSparkContext.fromSparkContext(source.session().sparkContext());
+    this.query = source.query();
+    this.cacheName = cacheName;
+  }
+
+  /** Keeps the rows of its last reading in Spark's cache, under this name. */
+  static Input cached(Source source, String name) {
+    return new Input(source, name);
+  }
+
+  static Input streamed(Source source) {
+    return new Input(source, null);
+  }
+
+  JavaSparkContext context() {
+    return context;
+  }
+
+  /** The number of the last reading. */
+  int reading() {
+    return reading;
+  }
+
+  /** The rows of the last reading. */
+  Rows rows() {
+    return Objects.requireNonNull(rows);
+  }
+
+  /** What each partition had in the last reading. */
+  List<Tally> tallies() {
+    return tallies;
+  }
+
+  /** Makes a new reading, and gives each partition's result. */
+  <R extends Result> Map<Integer, R> readAll(Task<R> task) {
+    while (true) {
+      free();
+      reading++;
+      List<Outcome<R>> outcomes = run(() -> read(openAnew(), task, false));
+      List<Tally> before = tallies;
+      tallies = outcomes.stream().map(outcome -> outcome.result().tally()).toList();
+      // Readings agree only if the shuffle deals alike each time, and then a retry did no harm.
+      if (outcomes.stream().noneMatch(Outcome::stageWasRetried) || tallies.equals(before)) {
+        return byPartition(IntStream.range(0, outcomes.size()).toArray(), outcomes);
+      }
+    }
+  }
+
+  /** Gives new results for these partitions, or for all if these are not what they were. */
+  <R extends Result> Map<Integer, R> readAgain(int[] partitions, Task<R> task) {
+    Map<Integer, R> results = byPartition(partitions, run(() -> read(partitions, task, true)));
+    boolean same =
+        IntStream.of(partitions)
+            .allMatch(p -> tallies.get(p).equals(Objects.requireNonNull(results.get(p)).tally()));
+    return same ? results : readAll(task);
+  }
+
+  /** Returns all of the partitions. */
+  private int[] openAnew() {
+    rows = query.rows();
+    if (cacheName != null) {
+      rows.batches().setName(cacheName).persist(StorageLevel.MEMORY_AND_DISK());
+    }
+    return IntStream.range(0, rows.batches().getNumPartitions()).toArray();
+  }
+
+  private <R extends Result> List<Outcome<R>> read(
+      int[] partitions, Task<R> task, boolean isRepeat) {
+    if (++jobs > MAX_JOBS) {
+      throw PermacodeException.unavailable(
+          "Executors lost their rows %d times. See whether they keep dying, or are short of memory."
+              .formatted(MAX_JOBS));
+    }
+    int number = reading;
+    JavaRDD<Outcome<R>> tasks =
+        rows()
+            .map(
+                (partition, window) ->
+                    new Outcome<>(
+                        task.run(new Turn(number, partition, isRepeat), window),
+                        TaskContext.get().stageAttemptNumber() > 0));
+    return Jobs.collect(tasks, partitions);
+  }
+
+  private static <R> Map<Integer, R> byPartition(int[] partitions, List<Outcome<R>> outcomes) {
+    Map<Integer, R> results = new TreeMap<>();
+    for (int i = 0; i < partitions.length; i++) {
+      results.put(partitions[i], outcomes.get(i).result());
+    }
+    return results;
+  }
+
+  /** Runs one of the load's jobs. */
+  <R> R run(Supplier<R> job) {
+    try {
+      return query.run(job);
+    } catch (Exception failure) {
+      // Scala throws checked exceptions without declaring them.
+      throw Jobs.explain(failure);
+    }
+  }
+
+  /** Takes the rows out of Spark's cache. */
+  void free() {
+    if (rows != null && cacheName != null && !context.sc().isStopped()) {
+      rows.batches().unpersist(false);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.permacode.spark.plan;
+
+import dev.permacode.core.PermacodeException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.spark.package$;
+import org.apache.spark.sql.Column;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.plans.QueryPlan;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.trees.TreeNode;
+import org.jspecify.annotations.Nullable;
+import scala.collection.JavaConverters;
+import scala.collection.immutable.Seq;
+
+/**
+ * The calls that can't be linked once for every Spark, and so go by reflection. {@code Seq} is
+ * another type in Scala 2.13, and Spark 4 moved methods to subclasses that 3.5 doesn't have.
+ *
+ * <p>An override that returns a {@code Seq} declares the immutable one. That serves Scala 2.13, and
+ * javac's bridge to it serves 2.12.
+ */
+public final class Catalyst {
+  private static final boolean SPARK_3 = package$.MODULE$.SPARK_VERSION().startsWith("3.");
+  private static final Class<?> SEQ = method(TreeNode.class, "children").getReturnType();
+
+  private Catalyst() {}
+
+  public static <T> Seq<T> seq(List<T> list) {
+    return JavaConverters.asScalaIterator(list.iterator()).toList();
+  }
+
+  @SuppressWarnings("unchecked") // The caller knows of what.
+  static <T> List<T> list(Object seq) {
+    List<T> list = new ArrayList<>();
+    ((scala.collection.Iterable<T>) seq).foreach(list::add);
+    return list;
+  }
+
+  /** Calls a method that takes nothing and gives a {@code Seq}. */
+  static <T> List<T> list(Object owner, String name) {
+    return list(get(owner, name));
+  }
+
+  static List<Attribute> output(QueryPlan<?> plan) {
+    return list(plan, "output");
+  }
+
+  static int indexOf(List<Attribute> columns, Attribute column) {
+    return columns.stream().map(Attribute::exprId).toList().indexOf(column.exprId());
+  }
+
+  static UnsafeProjection projection(List<Expression> bound) {
+    return call(method(UnsafeProjection.class, "create", SEQ), null, seq(bound));
+  }
+
+  static Column column(Expression expression) {
+    if (SPARK_3) {
+      return new Column(expression);
+    }
+    try {
+      Class<?> utilities = Class.forName("org.apache.spark.sql.classic.ExpressionUtils");
+      return call(method(utilities, "column", Expression.class), null, expression);
+    } catch (ClassNotFoundException e) {
+      throw unsupported(e);
+    }
+  }
+
+  /** A frame of the same session as another. */
+  static Dataset<Row> frame(Dataset<Row> other, LogicalPlan plan) {
+    Method session = method(other.getClass(), "sparkSession");
+    Method ofRows = method(other.getClass(), "ofRows", session.getReturnType(), LogicalPlan.class);
+    return call(ofRows, null, other.sparkSession(), plan);
+  }
+
+  static SparkSessionExtensions extensions(SparkSession spark) {
+    return get(spark, "extensions");
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  static <T> T get(Object owner, String name) {
+    return call(method(owner.getClass(), name), owner);
+  }
+
+  private static Method method(Class<?> owner, String name, Class<?>... parameters) {
+    try {
+      return owner.getMethod(name, parameters);
+    } catch (NoSuchMethodException e) {
+      throw unsupported(e);
+    }
+  }
+
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  private static <T> T call(Method method, @Nullable Object owner, Object... arguments) {
+    try {
+      return (T) method.invoke(owner, arguments);
+    } catch (InvocationTargetException e) {
+      throw Catalyst.<RuntimeException>asItIs(e.getCause() == null ? e : e.getCause());
+    } catch (IllegalAccessException e) {
+      throw unsupported(e);
+    }
+  }
+
+  /** Scala throws checked exceptions without declaring them, and its callers catch them. */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  private static <E extends Throwable> E asItIs(Throwable failure) throws E {
+    throw (E) failure;
+  }
+
+  private static PermacodeException unsupported(ReflectiveOperationException cause) {
+    return new PermacodeException(
+        PermacodeException.Kind.TOO_NEW,
+        "Spark " + package$.MODULE$.SPARK_VERSION() + " is not supported.",
+        cause);
+  }
+}

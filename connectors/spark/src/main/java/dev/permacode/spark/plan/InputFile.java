@@ -1,0 +1,48 @@
+package dev.permacode.spark.plan;
+
+import java.nio.ByteBuffer;
+import org.apache.spark.rdd.InputFileBlockHolder;
+import org.apache.spark.unsafe.types.UTF8String;
+
+/**
+ * What {@code input_file_name()} and its kin give. Spark keeps it for the thread, as of the last
+ * row read, so whatever reads ahead must put it back for each row that it passes on.
+ */
+record InputFile(UTF8String path, long start, long length) {
+  static InputFile current() {
+    return new InputFile(
+        InputFileBlockHolder.getInputFilePath(),
+        InputFileBlockHolder.getStartOffset(),
+        InputFileBlockHolder.getLength());
+  }
+
+  /** Quick enough for every row. It may say no of another object for the same file. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isCurrent() {
+    return InputFileBlockHolder.getInputFilePath() == path;
+  }
+
+  void makeCurrent() {
+    if (start < 0) {
+      InputFileBlockHolder.unset();
+    } else {
+      InputFileBlockHolder.set(path.toString(), start, length);
+    }
+  }
+
+  int sizeBytes() {
+    return 2 * Long.BYTES + Integer.BYTES + path.numBytes();
+  }
+
+  void write(ByteBuffer to) {
+    to.putLong(start).putLong(length).putInt(path.numBytes()).put(path.getBytes());
+  }
+
+  static InputFile read(ByteBuffer from) {
+    long start = from.getLong();
+    long length = from.getLong();
+    byte[] path = new byte[from.getInt()];
+    from.get(path);
+    return new InputFile(UTF8String.fromBytes(path), start, length);
+  }
+}

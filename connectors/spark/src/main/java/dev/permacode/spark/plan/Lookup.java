@@ -1,0 +1,111 @@
+package dev.permacode.spark.plan;
+
+import dev.permacode.core.PermacodeException;
+import java.io.Serializable;
+import java.util.List;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.codegen.CodegenContext;
+import org.apache.spark.sql.catalyst.expressions.codegen.ExprCode;
+import org.apache.spark.sql.catalyst.trees.TreeNode;
+import org.apache.spark.sql.types.DataType;
+import org.jspecify.annotations.Nullable;
+import scala.collection.immutable.Seq;
+
+/** The cell that an addition gives for another. Only {@link LookupExec} can work it out. */
+public final class Lookup extends Expression implements Serializable {
+  private static final long serialVersionUID = 1L;
+
+  private final Expression child;
+  private final Addition addition;
+
+  public Lookup(Expression child, Addition addition) {
+    this.child = child;
+    this.addition = addition;
+  }
+
+  Addition addition() {
+    return addition;
+  }
+
+  Expression child() {
+    return child;
+  }
+
+  @Override
+  public Seq<Expression> children() {
+    return Catalyst.seq(List.of(child));
+  }
+
+  /** For Scala 2.12. */
+  @Override
+  public Expression withNewChildrenInternal(scala.collection.IndexedSeq<Expression> children) {
+    return new Lookup(Catalyst.<Expression>list(children).get(0), addition);
+  }
+
+  /** For Scala 2.13. javac sees no override, and so writes no bridge to this type. */
+  public TreeNode<Expression> withNewChildrenInternal(
+      scala.collection.immutable.IndexedSeq<Expression> children) {
+    return new Lookup(Catalyst.<Expression>list(children).get(0), addition);
+  }
+
+  @Override
+  public DataType dataType() {
+    return addition.type();
+  }
+
+  @Override
+  public boolean nullable() {
+    return true;
+  }
+
+  @Override
+  public Object eval(InternalRow row) {
+    throw notPlanned();
+  }
+
+  @Override
+  public ExprCode doGenCode(CodegenContext context, ExprCode code) {
+    throw notPlanned();
+  }
+
+  private static PermacodeException notPlanned() {
+    return PermacodeException.invalid(
+        "This frame is from a session that has nothing to do with this one. Open the dictionary in"
+            + " this session too.");
+  }
+
+  @Override
+  public String prettyName() {
+    return "permacode";
+  }
+
+  private List<Object> parts() {
+    return List.of(child, addition);
+  }
+
+  @Override
+  public Object productElement(int index) {
+    return parts().get(index);
+  }
+
+  @Override
+  public int productArity() {
+    return parts().size();
+  }
+
+  @Override
+  public boolean canEqual(Object other) {
+    return other instanceof Lookup;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Lookup that && parts().equals(that.parts());
+  }
+
+  @Override
+  public int hashCode() {
+    return parts().hashCode();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.permacode.spark.plan;
+
+import java.io.Serializable;
+import java.util.stream.IntStream;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.storage.StorageLevel;
+
+/**
+ * Rows in Spark's cache, which give a frame's result once the addition has made its last column.
+ */
+public final class Stash implements Serializable {
+  private static final long serialVersionUID = 1L;
+
+  /** Spark sends whole plans to executors, which have no use for these. */
+  private final transient Rows rows;
+
+  private final transient Addition addition;
+  private final int width;
+
+  Stash(Rows rows, Addition addition, int width) {
+    this.rows = rows;
+    this.addition = addition;
+    this.width = width;
+  }
+
+  /** It can't once it has been freed, or if the frame has gained a column such as a hidden one. */
+  boolean canGive(int columns) {
+    return columns == width && !rows.batches().getStorageLevel().equals(StorageLevel.NONE());
+  }
+
+  RDD<InternalRow> read() {
+    return rows.append(IntStream.range(0, width - 1), addition);
+  }
+
+  @Override
+  public String toString() {
+    return "cached rows";
+  }
+}

@@ -1,0 +1,45 @@
+package dev.permacode.spark.plan;
+
+import java.util.List;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.execution.SparkPlan;
+import scala.collection.immutable.Seq;
+
+/** Reads a stash, in place of the plan that filled it. */
+public final class StashedExec extends Operator {
+  private static final long serialVersionUID = 1L;
+
+  private final Stash stash;
+
+  public StashedExec(scala.collection.Seq<Attribute> output, Stash stash) {
+    super(output);
+    this.stash = stash;
+  }
+
+  @Override
+  public RDD<InternalRow> doExecute() {
+    return stash.read();
+  }
+
+  @Override
+  public String nodeName() {
+    return "PermacodeLoadedRows";
+  }
+
+  @Override
+  public Seq<SparkPlan> children() {
+    return Catalyst.seq(List.of());
+  }
+
+  @Override
+  SparkPlan withChildren(List<SparkPlan> children) {
+    return this;
+  }
+
+  @Override
+  List<Object> parts() {
+    return List.of(output(), stash);
+  }
+}

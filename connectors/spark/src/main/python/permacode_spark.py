@@ -76,17 +76,24 @@ class Snapshot:
         self.version: int = java.version()
         self.size: int = java.size()
 
-    def encode(self, frame: DataFrame, column: str) -> DataFrame:
+    def encode(self, frame: DataFrame, column: str, *, as_: str | None = None) -> DataFrame:
         """Adds the column `C_code`. A value that is not in this version fails the job."""
-        return _add_column(self._java.encode, frame, column)
+        return _add_column(_reading(self._java, as_).encode, frame, column)
 
-    def find(self, frame: DataFrame, column: str) -> DataFrame:
+    def find(self, frame: DataFrame, column: str, *, as_: str | None = None) -> DataFrame:
         """Like `encode`, but a value that is not in this version gets null."""
-        return _add_column(self._java.find, frame, column)
+        return _add_column(_reading(self._java, as_).find, frame, column)
 
     def decode(self, frame: DataFrame, column: str) -> DataFrame:
         """Adds the column `C_value`. A code that is not in this version fails the job."""
         return _add_column(self._java.decode, frame, column)
+
+
+def _reading(java: Any, kind: str | None, exact: bool = False) -> Any:
+    """The dictionary or snapshot with these options. Java's `as` is a keyword here."""
+    with _translated_errors():
+        java = java if kind is None else getattr(java, "as")(kind)
+        return java.exact() if exact else java
 
 
 def _add_column(method: Any, frame: DataFrame, column: str) -> DataFrame:
@@ -104,16 +111,38 @@ class Dictionary:
         with _translated_errors():
             self._java = jvm.dev.permacode.spark.SparkDictionary.open(spark._jsparkSession, name)
 
-    def load(self, frame: DataFrame, column: str, load_id: str | None = None) -> Loaded:
-        """Commits the column's values as one version. The same id again gives the same codes."""
+    def load(
+        self,
+        frame: DataFrame,
+        column: str,
+        load_id: str | None = None,
+        *,
+        as_: str | None = None,
+        exact: bool = False,
+    ) -> Loaded:
+        """Commits the column's values as one version. The same id again gives the same codes.
+
+        `as_="uuid"` or `"integer"` loads the canonical text of any lossless spelling, and refuses
+        any other value. `exact=True` raises no doubt about any value.
+        """
+        java = _reading(self._java, as_, exact)
         ids = [] if load_id is None else [load_id]
         with _translated_errors():
-            return Loaded(self._java.load(frame._jdf, _name(column), *ids), frame.sparkSession)
+            return Loaded(java.load(frame._jdf, _name(column), *ids), frame.sparkSession)
 
-    def load_values(self, frame: DataFrame, column: str, load_id: str) -> LoadResult:
+    def load_values(
+        self,
+        frame: DataFrame,
+        column: str,
+        load_id: str,
+        *,
+        as_: str | None = None,
+        exact: bool = False,
+    ) -> LoadResult:
         """For a backfill: reads no other column, caches nothing and gives no codes."""
+        java = _reading(self._java, as_, exact)
         with _translated_errors():
-            return LoadResult(self._java.loadValues(frame._jdf, _name(column), load_id))
+            return LoadResult(java.loadValues(frame._jdf, _name(column), load_id))
 
     def latest(self) -> Snapshot:
         with _translated_errors():

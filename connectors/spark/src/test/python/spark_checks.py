@@ -29,6 +29,26 @@ class WrapperChecks(unittest.TestCase):
         loaded.unpersist()
         self.assertEqual(users.load_values(numbers, "n", loaded.load_id).version, loaded.version)
 
+    def test_as_and_exact(self) -> None:
+        users = Dictionary(spark, "user_id")
+        numbers = spark.range(447907287, 447907387, 1, 1)
+        floats = numbers.selectExpr("id || '.0' AS id")
+        codes = users.load(numbers, "id").frame.select("id_code").collect()
+
+        with self.assertRaisesRegex(PermacodeError, '"integer"'):
+            users.load(floats, "id")
+        for frame in (
+            users.load(floats, "id", as_="integer").frame,
+            users.latest().encode(floats, "id", as_="integer"),
+            users.latest().find(floats, "id", as_="integer"),
+        ):
+            self.assertEqual(frame.select("id_code").collect(), codes)
+        self.assertEqual(users.load_values(floats, "id", "as", as_="integer").new, 0)
+        self.assertEqual(users.load_values(floats, "id", "exact", exact=True).new, 100)
+        self.assertEqual(users.load(floats, "id", exact=True).new, 0)
+        with self.assertRaisesRegex(PermacodeError, "uuid, integer"):
+            users.load(floats, "id", as_="float")
+
     def test_errors_have_a_kind_and_a_sentence(self) -> None:
         with self.assertRaisesRegex(PermacodeError, "^Column 'x' is double") as refusal:
             Dictionary(spark, "user_id").load(spark.sql("SELECT 1.5D AS x"), "x")

@@ -1,17 +1,19 @@
 package dev.permacode.spark;
 
+import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.spark.plan.Addition;
+import dev.permacode.spark.plan.Lineage;
 import dev.permacode.spark.plan.Window;
 import java.nio.LongBuffer;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 
 /** The values of a column of codes. */
-record Decoding(Target target, long version) implements Addition {
+record Decoding(Target target, Mark mark) implements Addition {
   /** Few enough that the longest values still fit in one batch. */
   private static final int WINDOW_ROWS = 1 << 13;
 
@@ -21,11 +23,19 @@ record Decoding(Target target, long version) implements Addition {
   }
 
   @Override
+  public void inspect(Lineage column) {
+    String version = "version %d of '%s'".formatted(mark.version(), target.name());
+    Marks.along(column).forEach((theirs, holder) -> theirs.merge(holder, mark, version));
+  }
+
+  @Override
   public Worker start(int partition) {
-    Snapshot snapshot = target.dictionaryForTask().at(version);
+    Snapshot snapshot = target.snapshotForTask(mark);
     return window -> {
       window.advance(WINDOW_ROWS);
-      Strings values = snapshot.decode(codes(window));
+      Codes codes = codes(window);
+      snapshot.checkCodes(codes, row -> Encoding.place(partition));
+      Strings values = snapshot.decode(codes);
       return (row, into) -> {
         if (values.isNull(row)) {
           into.setNullAt(0);
@@ -52,6 +62,6 @@ record Decoding(Target target, long version) implements Addition {
 
   @Override
   public String toString() {
-    return "decode at version %d of %s".formatted(version, target.name());
+    return "decode at version %d of %s".formatted(mark.version(), target.name());
   }
 }

@@ -1,11 +1,13 @@
 package dev.permacode.spark;
 
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.Mark;
 import dev.permacode.client.Receipt;
 import dev.permacode.client.Snapshot;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Reading;
 import dev.permacode.spark.plan.Window;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -16,9 +18,11 @@ import org.apache.spark.TaskContext;
 import org.jspecify.annotations.Nullable;
 
 /** What the tasks of a {@link SparkCrew} do on executors. None of them waits for another. */
-record Duties(Target target, String crew, boolean wantCodes) implements Serializable {
+record Duties(Target target, Reading reading, String crew, boolean wantCodes)
+    implements Serializable {
   /** A partition has been read, by this task attempt, into that pool. */
-  record Share(String place, String pool, long attempt, Receipt receipt, Tally tally)
+  record Share(
+      String place, String pool, long attempt, Receipt receipt, Tally tally, List<byte[]> scraps)
       implements Input.Result {}
 
   /** A partition has been looked up in a version. */
@@ -34,18 +38,22 @@ record Duties(Target target, String crew, boolean wantCodes) implements Serializ
   }
 
   /** First attempts share their executor's pool. Any other has its own, and sends it at once. */
-  Share gather(Input.Turn turn, Window rows, Ticket ticket) {
+  Share gather(Input.Turn turn, Window rows, Ticket ticket, Mark base) {
     long attempt = TaskContext.get().taskAttemptId();
     boolean shared = !turn.isRepeat() && TaskContext.get().attemptNumber() == 0;
-    String key = shared ? Pools.sharedKey(crew, turn.reading()) : Pools.privateKey(crew, attempt);
+    String key = shared ? Pools.sharedKey(crew, turn.pass()) : Pools.privateKey(crew, attempt);
     Dictionary dictionary = shared ? target.dictionary() : target.dictionaryForTask();
-    Pools.dropReadingsBefore(crew, turn.reading());
+    Pools.dropPassesBefore(crew, turn.pass());
     Pool pool = Pools.open(key, shared, () -> dictionary.contribute(ticket, shared && wantCodes));
     try {
-      Tally tally = pool.gather(turn.partition(), rows);
+
+      Inspector inspector =
+          new Inspector(turn.partition(), reading, target.snapshotForTask(base)::find);
+      Tally tally = pool.gather(turn.partition(), rows, inspector);
+      List<byte[]> scraps = inspector.end();
       Receipt receipt =
           shared ? pool.promise() : pool.deliver(Set.of(attempt), ticket).orElseThrow();
-      return new Share(PlacedRdd.here(), key, attempt, receipt, tally);
+      return new Share(PlacedRdd.here(), key, attempt, receipt, tally, scraps);
     } catch (RuntimeException failure) {
       if (!shared) {
         pool.close();
@@ -92,15 +100,15 @@ record Duties(Target target, String crew, boolean wantCodes) implements Serializ
     }
   }
 
-  Check check(Window rows, long version) {
-    Snapshot snapshot = target.dictionaryForTask().at(version);
+  Check check(Window rows, Mark version) {
+    Snapshot snapshot = target.snapshotForTask(version);
     Tally tally = Tally.ZERO;
     long misses = 0;
     while (rows.canAdvance()) {
       rows.advance(Encoding.WINDOW_ROWS);
       Strings values = rows.values();
       tally = tally.plus(Tally.of(values));
-      misses += snapshot.find(values).gaps() - values.nullCount();
+      misses += snapshot.find(reading.values(values)).gaps() - values.nullCount();
     }
     return new Check(misses, tally);
   }

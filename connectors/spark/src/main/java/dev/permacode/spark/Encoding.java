@@ -1,15 +1,16 @@
 package dev.permacode.spark;
 
+import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Reading;
 import dev.permacode.spark.plan.Addition;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 
 /** Codes, found by asking the shards about each window's strings. */
-record Encoding(Target target, long version, OnMiss onMiss) implements Addition {
+record Encoding(Target target, Mark mark, Reading reading, OnMiss onMiss) implements Addition {
   static final int WINDOW_ROWS = 1 << 16;
 
   /** What to do about a value that is not in the version. */
@@ -42,18 +43,19 @@ record Encoding(Target target, long version, OnMiss onMiss) implements Addition 
   }
 
   Snapshot snapshot() {
-    return target.dictionaryForTask().at(version);
+    return target.snapshotForTask(mark);
   }
 
-  Cells lookUp(Snapshot snapshot, int partition, Strings values) {
-    Codes codes = snapshot.find(values);
-    if (onMiss != OnMiss.NULL && codes.gaps() > values.nullCount()) {
-      throw new PermacodeException(
-          PermacodeException.Kind.MISSING,
-          "Partition %d has a value that is not in %s. %s"
-              .formatted(partition, snapshot, onMiss.advice));
-    }
-    return cells(codes);
+  Cells lookUp(Snapshot snapshot, int partition, Strings cells) {
+    Strings values = reading.values(cells);
+    return cells(
+        onMiss == OnMiss.NULL
+            ? snapshot.find(values)
+            : snapshot.encode(values, row -> place(partition), onMiss.advice));
+  }
+
+  static String place(int partition) {
+    return "a row of partition " + partition;
   }
 
   static Cells cells(Codes codes) {
@@ -69,6 +71,6 @@ record Encoding(Target target, long version, OnMiss onMiss) implements Addition 
   @Override
   public String toString() {
     String call = onMiss == OnMiss.NULL ? "find" : "encode";
-    return "%s at version %d of %s".formatted(call, version, target.name());
+    return "%s at version %d of %s".formatted(call, mark.version(), target.name());
   }
 }

@@ -1,6 +1,7 @@
 package dev.permacode.spark;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.spark.plan.Lineage;
 import dev.permacode.spark.plan.Query;
 import dev.permacode.spark.plan.Rows;
 import dev.permacode.spark.plan.Window;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
@@ -21,14 +23,14 @@ import org.jspecify.annotations.Nullable;
  * A load's rows, on the driver. It sees to it that the partitions add up to the whole frame.
  *
  * <p>A shuffle that Spark runs again may deal its rows out differently, and Spark can't always
- * tell. So partitions go together only if they are of one <i>reading</i>: one job over all of them,
+ * tell. So partitions go together only if they are of one <i>pass</i>: one job over all of them,
  * whose stage ran once. One that is read again alone counts only if it has the values that it had.
  */
 final class Input {
   private static final int MAX_JOBS = 8;
 
-  /** What a task is to read. {@code isRepeat} if this reading has had the partition before. */
-  record Turn(int reading, int partition, boolean isRepeat) {}
+  /** What a task is to read. {@code isRepeat} if this pass has had the partition before. */
+  record Turn(int pass, int partition, boolean isRepeat) {}
 
   interface Task<R extends Result> extends Serializable {
     R run(Turn turn, Window rows);
@@ -42,20 +44,22 @@ final class Input {
   private record Outcome<R>(R result, boolean stageWasRetried) implements Serializable {}
 
   private final JavaSparkContext context;
+  private final Source source;
   private final Query query;
   private final @Nullable String cacheName;
   private @Nullable Rows rows;
   private List<Tally> tallies = List.of();
-  private int reading = -1;
+  private int pass = -1;
   private int jobs;
 
   private Input(Source source, @Nullable String cacheName) {
-    this.context = JavaSparkContext.fromSparkContext(source.session().sparkContext());
+    this.context = JavaSparkContext.fromSparkContext(source.frame().sparkSession().sparkContext());
     this.query = source.query();
+    this.source = source;
     this.cacheName = cacheName;
   }
 
-  /** Keeps the rows of its last reading in Spark's cache, under this name. */
+  /** Keeps the rows of its last pass in Spark's cache, under this name. */
   static Input cached(Source source, String name) {
     return new Input(source, name);
   }
@@ -68,30 +72,36 @@ final class Input {
     return context;
   }
 
-  /** The number of the last reading. */
-  int reading() {
-    return reading;
+  /** The number of the last pass. */
+  int pass() {
+    return pass;
   }
 
-  /** The rows of the last reading. */
+  /** The rows of the last pass. */
   Rows rows() {
     return Objects.requireNonNull(rows);
   }
 
-  /** What each partition had in the last reading. */
+  /** What each partition had in the last pass. */
   List<Tally> tallies() {
     return tallies;
   }
 
-  /** Makes a new reading, and gives each partition's result. */
+  /** Makes a new pass, and gives each partition's result. */
   <R extends Result> Map<Integer, R> readAll(Task<R> task) {
+    return readAll(task, column -> {});
+  }
+
+  /** The inspection comes first, and may refuse the column for where it comes from. */
+  <R extends Result> Map<Integer, R> readAll(Task<R> task, Consumer<Lineage> inspection) {
+    inspection.accept(source.lineage());
     while (true) {
       free();
-      reading++;
-      List<Outcome<R>> outcomes = run(() -> read(openAnew(), task, false));
+      pass++;
+      List<Outcome<R>> outcomes = run(() -> read(openAnew(inspection), task, false));
       List<Tally> before = tallies;
       tallies = outcomes.stream().map(outcome -> outcome.result().tally()).toList();
-      // Readings agree only if the shuffle deals alike each time, and then a retry did no harm.
+      // Passes agree only if the shuffle deals alike each time, and then a retry did no harm.
       if (outcomes.stream().noneMatch(Outcome::stageWasRetried) || tallies.equals(before)) {
         return byPartition(IntStream.range(0, outcomes.size()).toArray(), outcomes);
       }
@@ -108,8 +118,9 @@ final class Input {
   }
 
   /** Returns all of the partitions. */
-  private int[] openAnew() {
+  private int[] openAnew(Consumer<Lineage> inspection) {
     rows = query.rows();
+    inspection.accept(rows.lineage());
     if (cacheName != null) {
       rows.batches().setName(cacheName).persist(StorageLevel.MEMORY_AND_DISK());
     }
@@ -123,7 +134,7 @@ final class Input {
           "Executors lost their rows %d times. See whether they keep dying, or are short of memory."
               .formatted(MAX_JOBS));
     }
-    int number = reading;
+    int number = pass;
     JavaRDD<Outcome<R>> tasks =
         rows()
             .map(

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param tallies what each partition had when it was loaded
  */
 record KeptCodes(
-    String crew, int reading, List<Tally> tallies, Encoding byString, LongAccumulator lookedUp)
+    String crew, int pass, List<Tally> tallies, Encoding byString, LongAccumulator lookedUp)
     implements Addition {
   @Override
   public DataType type() {
@@ -28,7 +28,7 @@ record KeptCodes(
   public Worker start(int partition) {
     return new Worker() {
       private @Nullable Gathered kept =
-          Pools.find(Pools.sharedKey(crew, reading))
+          Pools.find(Pools.sharedKey(crew, pass))
               .flatMap(pool -> pool.take(partition))
               .orElse(null);
       private @Nullable Snapshot snapshot;

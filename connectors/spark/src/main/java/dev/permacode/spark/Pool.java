@@ -41,8 +41,8 @@ final class Pool {
     this.shared = shared;
   }
 
-  Tally gather(int partition, Window rows) {
-    Gathered gathered = new Gathered(rows, enter());
+  Tally gather(int partition, Window rows, Inspector inspector) {
+    Gathered gathered = new Gathered(rows, inspector, enter());
     synchronized (this) {
       partitions.put(partition, gathered);
     }

@@ -34,8 +34,8 @@ final class Pools {
 
   private Pools() {}
 
-  static String sharedKey(String crew, int reading) {
-    return crew + "/" + reading + "/" + PlacedRdd.here();
+  static String sharedKey(String crew, int pass) {
+    return crew + "/" + pass + "/" + PlacedRdd.here();
   }
 
   static String privateKey(String crew, long taskAttempt) {
@@ -62,9 +62,9 @@ final class Pools {
         .forEach(pool -> pool.closeIfIdleFor(Duration.ZERO));
   }
 
-  /** Frees the shared pools of readings that the driver has given up. */
-  static void dropReadingsBefore(String crew, int reading) {
-    for (int earlier = 0; earlier < reading; earlier++) {
+  /** Frees the shared pools of passes that the driver has given up. */
+  static void dropPassesBefore(String crew, int pass) {
+    for (int earlier = 0; earlier < pass; earlier++) {
       find(sharedKey(crew, earlier)).ifPresent(pool -> pool.closeIfIdleFor(Duration.ZERO));
     }
   }

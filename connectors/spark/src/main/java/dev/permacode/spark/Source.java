@@ -1,66 +1,65 @@
 package dev.permacode.spark;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.spark.plan.Addition;
 import dev.permacode.spark.plan.Frames;
+import dev.permacode.spark.plan.Lineage;
 import dev.permacode.spark.plan.Query;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.types.BinaryType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.DoubleType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.Metadata;
-import org.apache.spark.sql.types.MetadataBuilder;
 import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 
-/** A frame with one column to read, and one to add. */
-final class Source {
-  /** In a column of codes, the identity of their dictionary. Spark keeps it in Parquet files. */
-  private static final String DICTIONARY_KEY = "permacode.dictionary";
-
-  private final Dataset<Row> frame;
-  private final StructField read;
-  private final DataType readAs;
-  private final String added;
-  private final Metadata addedMetadata;
-
-  private Source(
-      Dataset<Row> frame, StructField read, DataType readAs, String added, Metadata addedMetadata) {
-    if (Arrays.stream(frame.columns()).anyMatch(added::equalsIgnoreCase)) {
+/**
+ * A frame with one column to read, and one to add.
+ *
+ * @param readAs the type that the column is cast to
+ * @param suffix makes the new column's name
+ */
+record Source(Dataset<Row> frame, String column, DataType readAs, String suffix) {
+  Source {
+    if (Arrays.stream(frame.columns()).anyMatch((column + suffix)::equalsIgnoreCase)) {
       throw PermacodeException.invalid(
-          "The frame has a column '" + added + "' already. Drop or rename it.");
+          "The frame has a column '" + column + suffix + "' already. Drop or rename it.");
     }
-    this.frame = frame;
-    this.read = read;
-    this.readAs = readAs;
-    this.added = added;
-    this.addedMetadata = addedMetadata;
   }
 
   /** Strings and bytes are taken as they are, and integers as their decimal text. */
-  static Source ofValues(Dataset<Row> frame, String column, Target target) {
+  static Source ofValues(Dataset<Row> frame, String column, Reading reading) {
     StructField field = field(frame, column);
     DataType type = field.dataType();
     boolean isBytes = type instanceof StringType || type instanceof BinaryType;
-    if (!isBytes && !isInteger(type)) {
+    // A double's text shows whether it may have lost digits. A float's doesn't.
+    boolean mayBeInteger = type instanceof DoubleType || type instanceof DecimalType;
+    if (!isBytes && !isInteger(type) && !(mayBeInteger && reading.kind() == ValueKind.INTEGER)) {
       throw PermacodeException.invalid(
-          "Column '%s' is %s, which has no one exact text. Values are strings, bytes or integers: cast it to one of those."
-              .formatted(field.name(), type.simpleString()));
+          "Column '%s' is %s, which has no one exact text. Values are strings, bytes or integers: %scast it to one of those."
+              .formatted(
+                  field.name(),
+                  type.simpleString(),
+                  mayBeInteger
+                      ? "if it holds integers, read it with "
+                          + Inspector.WORDING.as(ValueKind.INTEGER)
+                          + ", and otherwise "
+                      : ""));
     }
-    Metadata origin = new MetadataBuilder().putString(DICTIONARY_KEY, target.identity()).build();
-    DataType readAs = isBytes ? type : DataTypes.StringType;
-    return new Source(frame, field, readAs, field.name() + "_code", origin);
+    return new Source(frame, field.name(), isBytes ? type : DataTypes.StringType, "_code");
   }
 
-  static Source ofCodes(Dataset<Row> frame, String column, Target target) {
+  static Source ofCodes(Dataset<Row> frame, String column) {
     StructField field = field(frame, column);
     DataType type = field.dataType();
     if (!(type instanceof IntegralType || type instanceof NullType)) {
@@ -68,14 +67,7 @@ final class Source {
           "Column '%s' is %s, but codes are integers."
               .formatted(field.name(), type.simpleString()));
     }
-    Metadata origin = field.metadata();
-    if (origin.contains(DICTIONARY_KEY)
-        && !origin.getString(DICTIONARY_KEY).equals(target.identity())) {
-      throw PermacodeException.invalid(
-          "Column '%s' has the codes of another dictionary than this cluster's '%s'."
-              .formatted(field.name(), target.name()));
-    }
-    return new Source(frame, field, DataTypes.LongType, field.name() + "_value", Metadata.empty());
+    return new Source(frame, field.name(), DataTypes.LongType, "_value");
   }
 
   private static boolean isInteger(DataType type) {
@@ -102,13 +94,14 @@ final class Source {
     return found.get(0);
   }
 
-  SparkSession session() {
-    return frame.sparkSession();
-  }
-
   /** The same, without the frame's other columns. */
   Source columnAlone() {
-    return new Source(Frames.only(frame, position()), read, readAs, added, addedMetadata);
+    return new Source(Frames.only(frame, position()), column, readAs, suffix);
+  }
+
+  /** As far as it shows before the frame is run. */
+  Lineage lineage() {
+    return Frames.lineage(frame, cells());
   }
 
   /** For reading the rows now. */
@@ -116,19 +109,24 @@ final class Source {
     if (frame.isStreaming()) {
       throw PermacodeException.invalid("This is a stream. Load each batch of it in foreachBatch.");
     }
-    return new Query(frame, column(), "permacodeLoad");
+    return new Query(frame, cells(), "permacodeLoad");
   }
 
   /** The frame with the new column, which is worked out when Spark comes to it. */
-  Dataset<Row> add(Addition addition) {
-    return Frames.add(frame, column(), addition, added, addedMetadata);
+  Dataset<Row> add(Addition addition, Metadata metadata) {
+    addition.inspect(lineage());
+    return Frames.add(frame, cells(), addition, column + suffix, metadata);
   }
 
-  private Expression column() {
+  Dataset<Row> addCodes(Encoding encoding) {
+    return add(encoding, Marks.asMetadata(encoding.mark()));
+  }
+
+  private Expression cells() {
     return Frames.cast(Frames.column(frame, position()), readAs);
   }
 
   private int position() {
-    return frame.schema().fieldIndex(read.name());
+    return frame.schema().fieldIndex(column);
   }
 }

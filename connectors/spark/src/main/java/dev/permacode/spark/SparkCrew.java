@@ -6,7 +6,9 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.client.Crew;
 import dev.permacode.client.LoadResult;
+import dev.permacode.client.Mark;
 import dev.permacode.client.Receipt;
+import dev.permacode.client.Snapshot;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.Duties.Deliveries;
@@ -19,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.spark.api.java.JavaRDD;
 
@@ -33,27 +34,33 @@ final class SparkCrew implements Crew {
   }
 
   private final Duties duties;
+  private final Snapshot base;
   private final Input input;
+
   private final Map<Integer, Share> shares = new TreeMap<>();
   private final Map<String, Receipt> receiptOfPool = new LinkedHashMap<>();
   private final Set<String> placesUsed = new HashSet<>();
 
-  SparkCrew(Target target, Input input, boolean wantCodes) {
-    this.duties = new Duties(target, UUID.randomUUID().toString(), wantCodes);
+  /** New values are judged against {@code base}. */
+  SparkCrew(Duties duties, Snapshot base, Input input) {
+    this.duties = duties;
+    this.base = base;
     this.input = input;
   }
 
-  String name() {
-    return duties.crew();
-  }
-
   void gather(Ticket ticket) {
-    enlist(input.readAll(gathering(ticket)));
+    enlist(
+        input.readAll(
+            gathering(ticket), column -> Inspector.judgeOrigin(column, duties.reading())));
+    List<byte[]> scraps =
+        shares.values().stream().flatMap(share -> share.scraps().stream()).toList();
+    Inspector.judgeTogether(scraps, duties.reading(), base::find);
   }
 
   private Input.Task<Share> gathering(Ticket ticket) {
     Duties tasks = duties;
-    return (turn, rows) -> tasks.gather(turn, rows, ticket);
+    Mark version = base.mark();
+    return (turn, rows) -> tasks.gather(turn, rows, ticket, version);
   }
 
   /** The shares take the place of those of the same partitions. */
@@ -133,7 +140,7 @@ final class SparkCrew implements Crew {
   /** For an id that another run committed: its input need not have been this one. */
   void requireAllIn(LoadResult load) {
     Duties tasks = duties;
-    long version = load.version();
+    Mark version = load.mark();
     long misses =
         input.readAll((turn, rows) -> tasks.check(rows, version)).values().stream()
             .mapToLong(Duties.Check::misses)
@@ -142,7 +149,7 @@ final class SparkCrew implements Crew {
       throw new PermacodeException(
           PermacodeException.Kind.MISSING,
           "Load '%s' is committed as version %d, and %d of these rows have values that are not in it. Load them with another id."
-              .formatted(load.loadId(), version, misses));
+              .formatted(load.loadId(), load.version(), misses));
     }
   }
 }

@@ -5,9 +5,12 @@ import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.spark.plan.Frames;
 import dev.permacode.spark.plan.Planner;
 import java.util.Optional;
+import java.util.UUID;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -16,25 +19,40 @@ import org.apache.spark.util.LongAccumulator;
 /** A dictionary, for DataFrames. Executors talk to its shards directly. Thread-safe. */
 public final class SparkDictionary {
   private final Target target;
+  private final Reading reading;
 
-  private SparkDictionary(Target target) {
+  private SparkDictionary(Target target, Reading reading) {
     this.target = target;
+    this.reading = reading;
   }
 
   /** Opens a dictionary of the cluster that the session's {@code spark.permacode} settings name. */
   public static SparkDictionary open(SparkSession spark, String name) {
     Target target = Target.of(spark, name);
     Planner.join(spark);
-    return new SparkDictionary(target);
+    return new SparkDictionary(target, Target.reading(spark));
+  }
+
+  /**
+   * The same dictionary, whose loads and snapshots take any lossless spelling of a {@code "uuid"}
+   * or an {@code "integer"} as its canonical text, and refuse any other value.
+   */
+  public SparkDictionary as(String kind) {
+    return new SparkDictionary(target, reading.withKind(ValueKind.named(kind)));
+  }
+
+  /** The same dictionary, whose loads raise no doubt about any value. */
+  public SparkDictionary exact() {
+    return new SparkDictionary(target, reading.withExact(true));
   }
 
   /** The newest version: it includes every load that had committed when this was called. */
   public SparkSnapshot latest() {
-    return new SparkSnapshot(target, target.dictionary().latest());
+    return new SparkSnapshot(target, target.dictionary().latest(), reading);
   }
 
   public SparkSnapshot at(long version) {
-    return new SparkSnapshot(target, target.dictionary().at(version));
+    return new SparkSnapshot(target, target.dictionary().at(version), reading);
   }
 
   /** Loads the column under a random id. */
@@ -47,16 +65,17 @@ public final class SparkDictionary {
    * The same id again gives the same version and codes.
    */
   public LoadedFrame load(Dataset<Row> frame, String column, String id) {
-    Source source = Source.ofValues(frame, column, target);
+    Source source = Source.ofValues(frame, column, reading);
     Input input = Input.cached(source, "Permacode load " + id);
     try {
-      SparkCrew crew = new SparkCrew(target, input, true);
-      LoadResult result = commit(crew, input, id);
+      Duties duties = new Duties(target, reading, UUID.randomUUID().toString(), true);
+      LoadResult result = commit(duties, input, id);
       LongAccumulator lookedUp = input.context().sc().longAccumulator("Permacode: rows looked up");
-      Encoding byString = new Encoding(target, result.version(), Encoding.OnMiss.INPUT_CHANGED);
+      Encoding byString =
+          new Encoding(target, result.mark(), reading, Encoding.OnMiss.INPUT_CHANGED);
       KeptCodes kept =
-          new KeptCodes(crew.name(), input.reading(), input.tallies(), byString, lookedUp);
-      Dataset<Row> withCodes = Frames.stashed(source.add(byString), input.rows(), kept);
+          new KeptCodes(duties.crew(), input.pass(), input.tallies(), byString, lookedUp);
+      Dataset<Row> withCodes = Frames.stashed(source.addCodes(byString), input.rows(), kept);
       return new LoadedFrame(withCodes, result, input.rows().batches(), lookedUp);
     } catch (PermacodeException failure) {
       input.free();
@@ -66,12 +85,13 @@ public final class SparkDictionary {
 
   /** For a backfill: reads no other column, caches nothing and gives no codes. */
   public LoadResult loadValues(Dataset<Row> frame, String column, String id) {
-    Input input = Input.streamed(Source.ofValues(frame, column, target).columnAlone());
-    return commit(new SparkCrew(target, input, false), input, id);
+    Input input = Input.streamed(Source.ofValues(frame, column, reading).columnAlone());
+    return commit(new Duties(target, reading, UUID.randomUUID().toString(), false), input, id);
   }
 
-  private LoadResult commit(SparkCrew crew, Input input, String id) {
+  private LoadResult commit(Duties duties, Input input, String id) {
     try (Load load = target.dictionary().begin(LoadOptions.defaults().withId(id))) {
+      SparkCrew crew = new SparkCrew(duties, load.base(), input);
       Optional<Ticket> forCodes = Optional.empty();
       LoadResult result;
       try {

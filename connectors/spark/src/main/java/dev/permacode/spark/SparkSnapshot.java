@@ -1,17 +1,27 @@
 package dev.permacode.spark;
 
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.ValueKind;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.types.Metadata;
 
 /** One version of a dictionary, for DataFrames. The frames that it returns are lazy. */
 public final class SparkSnapshot {
   private final Target target;
   private final Snapshot snapshot;
+  private final Reading reading;
 
-  SparkSnapshot(Target target, Snapshot snapshot) {
+  SparkSnapshot(Target target, Snapshot snapshot, Reading reading) {
     this.target = target;
     this.snapshot = snapshot;
+    this.reading = reading;
+  }
+
+  /** The same version, which reads values as {@link SparkDictionary#as} does. */
+  public SparkSnapshot as(String kind) {
+    return new SparkSnapshot(target, snapshot, reading.withKind(ValueKind.named(kind)));
   }
 
   public long version() {
@@ -34,11 +44,16 @@ public final class SparkSnapshot {
   }
 
   private Dataset<Row> encode(Dataset<Row> frame, String column, Encoding.OnMiss onMiss) {
-    return Source.ofValues(frame, column, target).add(new Encoding(target, version(), onMiss));
+    return Source.ofValues(frame, column, reading)
+        .addCodes(new Encoding(target, snapshot.mark(), reading, onMiss));
   }
 
-  /** Adds the column {@code C_value}. A code that is not in this version fails the job. */
+  /**
+   * Adds the column {@code C_value}. A code that is not in this version fails the job, and a column
+   * whose mark is of another dictionary or history is refused.
+   */
   public Dataset<Row> decode(Dataset<Row> frame, String column) {
-    return Source.ofCodes(frame, column, target).add(new Decoding(target, version()));
+    return Source.ofCodes(frame, column)
+        .add(new Decoding(target, snapshot.mark()), Metadata.empty());
   }
 }

@@ -2,10 +2,13 @@ package dev.permacode.spark;
 
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.Mark;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.security.Credential;
+import dev.permacode.core.values.Reading;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -72,6 +75,16 @@ record Target(
     return spark.conf().get("spark.permacode." + name, otherwise).strip();
   }
 
+  /** How values are read unless a call says otherwise. */
+  static Reading reading(SparkSession spark) {
+    String exact = setting(spark, "exact", "false");
+    if (!exact.matches("(?i)true|false")) {
+      throw PermacodeException.invalid(
+          "spark.permacode.exact is true or false, not '" + exact + "'.");
+    }
+    return Reading.DEFAULT.withExact(Boolean.parseBoolean(exact));
+  }
+
   private static String environment(String name) {
     return System.getenv().getOrDefault(name, "");
   }
@@ -84,6 +97,13 @@ record Target(
   /** With the memory and the core of one task. */
   Dictionary dictionaryForTask() {
     return open(true);
+  }
+
+  /** The version that the driver chose, unless the cluster has gone on to another history since. */
+  Snapshot snapshotForTask(Mark mark) {
+    Snapshot snapshot = dictionaryForTask().at(mark.version());
+    snapshot.checkMark(mark, "this frame");
+    return snapshot;
   }
 
   private Dictionary open(boolean forTask) {

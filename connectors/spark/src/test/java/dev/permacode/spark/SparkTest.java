@@ -144,7 +144,12 @@ class SparkTest {
             List.of("--conf", "spark.checks.victim=" + cluster.pid(1)),
             List.of("--jars", Spark.JAR + "," + testLibraries(), "--class", Checks.class.getName()),
             jarOf(TEST_CLASSES),
-            Stream.of(ValueChecks.class, PlanChecks.class, FaultChecks.class)
+            Stream.of(
+                    ValueChecks.class,
+                    SpellingChecks.class,
+                    MarkChecks.class,
+                    PlanChecks.class,
+                    FaultChecks.class)
                 .map(Class::getName)
                 .toList());
     assertThat(result.status()).as("%s%n%s", result.out(), result.err()).isZero();

@@ -120,12 +120,12 @@ class ValueChecks extends Checks {
     assertThat(column(users().at(2).decode(encoded, "id_code"), "id_code_value"))
         .containsExactly("ann", null, "bob");
     assertThatThrownBy(() -> first.decode(encoded, "id_code").collectAsList())
-        .hasMessageContaining("Code 2 is not in version 1");
+        .hasMessageContaining("Code 2, at a row of partition 0, is not in version 1");
     assertThatThrownBy(() -> first.decode(ids("1, 0"), "id").collectAsList())
         .hasMessageContaining("0 is not a code");
     SparkDictionary devices = SparkDictionary.open(spark, client.create("d" + plain.name()).name());
     assertThatThrownBy(() -> devices.latest().decode(encoded, "id_code"))
-        .hasMessageContaining("codes of another dictionary");
+        .hasMessageContaining("different dictionaries");
   }
 
   @Test

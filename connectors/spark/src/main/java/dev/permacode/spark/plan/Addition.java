@@ -11,6 +11,9 @@ import org.apache.spark.sql.types.DataType;
 public interface Addition extends Serializable {
   DataType type();
 
+  /** On the driver, before any task starts. It may refuse the column. */
+  default void inspect(Lineage column) {}
+
   Worker start(int partition);
 
   /** For one partition. */

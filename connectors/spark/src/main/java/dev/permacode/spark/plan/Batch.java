@@ -28,7 +28,7 @@ final class Batch {
     file.write(ByteBuffer.wrap(bytes).putLong(origin).putInt(count));
   }
 
-  /** The same for the batches of one reading of a partition, and for no others. */
+  /** The same for the batches of one read of a partition, and for no others. */
   long origin() {
     return ByteBuffer.wrap(bytes).getLong(0);
   }

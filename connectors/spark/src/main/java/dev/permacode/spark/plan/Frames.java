@@ -9,6 +9,7 @@ import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.EvalMode;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.types.DataType;
@@ -56,9 +57,16 @@ public final class Frames {
     return frame.select(Catalyst.column(column(frame, position)));
   }
 
-  /** For numbers, whose text doesn't depend on a time zone. */
+  /** Of an expression over the frame's columns, as far as it shows before the frame is run. */
+  public static Lineage lineage(Dataset<Row> frame, Expression cells) {
+    return new Lineage(plan(frame), Catalyst.output(plan(frame)), cells);
+  }
+
+  /** For numbers, whose text depends on no time zone. In this mode a decimal's has no exponent. */
   public static Expression cast(Expression number, DataType type) {
-    return number.dataType().equals(type) ? number : new Cast(number, type, Option.apply("UTC"));
+    return number.dataType().equals(type)
+        ? number
+        : new Cast(number, type, Option.apply("UTC"), EvalMode.ANSI());
   }
 
   static LogicalPlan plan(Dataset<Row> frame) {

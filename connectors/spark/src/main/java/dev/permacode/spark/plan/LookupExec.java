@@ -26,8 +26,10 @@ public final class LookupExec extends Operator {
   public RDD<InternalRow> doExecute() {
     List<Attribute> input = Catalyst.output(child);
     List<Attribute> kept = columns.subList(0, columns.size() - 1);
-    return Rows.of(child, input, lookup.child())
-        .append(kept.stream().mapToInt(each -> Catalyst.indexOf(input, each)), lookup.addition());
+    Rows rows = new Rows(child, input, lookup.child());
+    lookup.addition().inspect(rows.lineage());
+    return rows.append(
+        kept.stream().mapToInt(each -> Catalyst.indexOf(input, each)), lookup.addition());
   }
 
   @Override

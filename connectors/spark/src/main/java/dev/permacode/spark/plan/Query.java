@@ -24,7 +24,7 @@ public final class Query {
 
   /** Each call gives another RDD. Call it within {@link #run}, since it may run shuffles. */
   public Rows rows() {
-    return Rows.of(execution.executedPlan(), Catalyst.output(execution.analyzed()), matters);
+    return new Rows(execution.executedPlan(), Catalyst.output(execution.analyzed()), matters);
   }
 
   /**

@@ -24,31 +24,29 @@ public final class Rows {
     R run(int partition, Window window);
   }
 
+  final SparkPlan plan;
+  private final Lineage lineage;
   private final JavaRDD<byte[]> batches;
   private final List<DataType> types;
   private final int column;
-
-  private Rows(JavaRDD<byte[]> batches, List<DataType> types, int column) {
-    this.batches = batches;
-    this.types = types;
-    this.column = column;
-  }
 
   /**
    * The plan's columns, which {@code input} names, and after them the one that matters, unless it
    * is among them.
    */
-  static Rows of(SparkPlan plan, List<Attribute> input, Expression matters) {
+  Rows(SparkPlan plan, List<Attribute> input, Expression matters) {
     List<Expression> columns = new ArrayList<>(input);
     boolean computed = !(matters instanceof Attribute);
     if (computed) {
       columns.add(matters);
     }
     Expression[] bound = columns.stream().map(each -> bind(each, input)).toArray(Expression[]::new);
-    return new Rows(
-        plan.execute().toJavaRDD().mapPartitions(rows -> pack(rows, bound, computed)),
-        columns.stream().map(Expression::dataType).toList(),
-        computed ? input.size() : Catalyst.indexOf(input, (Attribute) matters));
+    this.plan = plan;
+    this.batches = plan.execute().toJavaRDD().mapPartitions(rows -> pack(rows, bound, computed));
+    // Only now has Spark settled the plan, and chosen its files.
+    this.lineage = new Lineage(plan, input, matters);
+    this.types = columns.stream().map(Expression::dataType).toList();
+    this.column = computed ? input.size() : Catalyst.indexOf(input, (Attribute) matters);
   }
 
   private static Expression bind(Expression expression, List<Attribute> input) {
@@ -62,6 +60,11 @@ public final class Rows {
     Function<InternalRow, UnsafeRow> toUnsafe =
         row -> !computed && row instanceof UnsafeRow unsafe ? unsafe : projection.apply(row);
     return new Packer(rows, toUnsafe);
+  }
+
+  /** Of the column that matters. */
+  public Lineage lineage() {
+    return lineage;
   }
 
   public JavaRDD<byte[]> batches() {

@@ -4,6 +4,7 @@ import java.io.Serializable;
 import java.util.stream.IntStream;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.storage.StorageLevel;
 
 /**
@@ -27,6 +28,11 @@ public final class Stash implements Serializable {
   /** It can't once it has been freed, or if the frame has gained a column such as a hidden one. */
   boolean canGive(int columns) {
     return columns == width && !rows.batches().getStorageLevel().equals(StorageLevel.NONE());
+  }
+
+  /** The plan that gave the rows. */
+  SparkPlan source() {
+    return rows.plan;
   }
 
   RDD<InternalRow> read() {

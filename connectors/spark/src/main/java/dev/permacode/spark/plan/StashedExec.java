@@ -11,7 +11,7 @@ import scala.collection.immutable.Seq;
 public final class StashedExec extends Operator {
   private static final long serialVersionUID = 1L;
 
-  private final Stash stash;
+  final Stash stash;
 
   public StashedExec(scala.collection.Seq<Attribute> output, Stash stash) {
     super(output);

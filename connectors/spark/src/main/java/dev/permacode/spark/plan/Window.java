@@ -51,6 +51,11 @@ public final class Window {
     return batches.get(0).origin();
   }
 
+  /** The file that the first row is from, or an empty string. */
+  public String file() {
+    return batches.get(0).file().path().toString();
+  }
+
   /** Each at its first row. */
   List<Batch> batches() {
     batches.forEach(Batch::rewind);

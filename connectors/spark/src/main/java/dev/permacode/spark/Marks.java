@@ -1,0 +1,44 @@
+package dev.permacode.spark;
+
+import dev.permacode.client.Mark;
+import dev.permacode.spark.plan.Lineage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.types.Metadata;
+import org.apache.spark.sql.types.MetadataBuilder;
+
+/** A column of codes has their {@link Mark} as its metadata, which Spark keeps in Parquet files. */
+final class Marks {
+  /** Release 0.1.0 kept only the dictionary's identity. */
+  private static final String FIRST_KEY = "permacode.dictionary";
+
+  private Marks() {}
+
+  static Metadata asMetadata(Mark mark) {
+    return new MetadataBuilder().putString(Mark.KEY, mark.toString()).build();
+  }
+
+  /** Every mark that the cells have had, with a column or a file that has it. */
+  static Map<Mark, String> along(Lineage lineage) {
+    Map<Mark, String> marks = new LinkedHashMap<>();
+    for (Attribute column : lineage.columns()) {
+      Metadata metadata = column.metadata();
+      in(key -> metadata.contains(key) ? Optional.of(metadata.getString(key)) : Optional.empty())
+          .ifPresent(mark -> marks.putIfAbsent(mark, "column '" + column.name() + "'"));
+    }
+    for (Lineage.Scan scan : lineage.scans()) {
+      Footers.marks(scan).forEach(marks::putIfAbsent);
+    }
+    return marks;
+  }
+
+  static Optional<Mark> in(Function<String, Optional<String>> metadata) {
+    return metadata
+        .apply(Mark.KEY)
+        .map(Mark::parse)
+        .or(() -> metadata.apply(FIRST_KEY).map(identity -> Mark.ofFirstRelease(identity, 0)));
+  }
+}

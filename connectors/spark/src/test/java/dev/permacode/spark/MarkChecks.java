@@ -1,0 +1,151 @@
+package dev.permacode.spark;
+
+import static org.apache.spark.sql.functions.col;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.client.Mark;
+import dev.permacode.core.strings.Strings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.types.MetadataBuilder;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Codes say where they are from, and are never taken for those of another history. */
+class MarkChecks extends Checks {
+  private static final String FORKED = "different histories";
+
+  @TempDir Path folder;
+  private SparkSnapshot snapshot;
+  private Dataset<Row> ours;
+  private Dataset<Row> theirs;
+
+  @BeforeEach
+  void loadAndFork() {
+    plain.load(Strings.of(List.of("ann")));
+    snapshot = users().latest();
+    ours = snapshot.encode(spark.sql("SELECT 'ann' AS id"), "id").select("id_code");
+    Mark forked = new Mark(plain.identity(), 1, 1, List.of(new Mark.Era(7, 1)));
+    theirs = marked(Mark.KEY, forked.toString());
+  }
+
+  private Dataset<Row> marked(String key, String text) {
+    return spark
+        .range(1, 2, 1, 1)
+        .select(col("id").as("id_code", new MetadataBuilder().putString(key, text).build()));
+  }
+
+  private List<String> decoded(Dataset<Row> codes) {
+    return snapshot.decode(codes, "id_code").select("id_code_value").collectAsList().stream()
+        .map(row -> row.getString(0))
+        .toList();
+  }
+
+  /** A folder with one partition for each frame. Spark takes its schema from the first. */
+  private Dataset<Row> stored(String name, List<Dataset<Row>> hours) {
+    for (int hour = 0; hour < hours.size(); hour++) {
+      hours.get(hour).write().parquet(folder.resolve(name + "/hour=" + hour).toString());
+    }
+    return spark.read().parquet(folder.resolve(name).toString());
+  }
+
+  private static String markOf(Dataset<Row> frame) {
+    return frame.schema().apply("id_code").metadata().getString(Mark.KEY);
+  }
+
+  @Test
+  void codesKeepTheirMarkInFiles() {
+    LoadedFrame loaded = users().load(spark.sql("SELECT 'bob' AS id"), "id");
+
+    assertThat(markOf(stored("encoded", List.of(ours)))).isEqualTo(plain.at(1).mark().toString());
+    assertThat(markOf(stored("loaded", List.of(loaded.frame()))))
+        .isEqualTo(loaded.result().mark().toString());
+  }
+
+  @Test
+  void aFrameOfTwoHistoriesIsRefusedAtOnce() {
+    Dataset<Row> others = theirs.toDF("other");
+    List<Dataset<Row>> mixed =
+        List.of(
+            theirs,
+            ours.union(theirs).distinct(),
+            ours.crossJoin(others).selectExpr("coalesce(id_code, other) AS id_code"),
+            ours.crossJoin(others).selectExpr("int(if(id_code > 1, id_code, other)) AS id_code"));
+
+    for (Dataset<Row> codes : mixed) {
+      assertThatThrownBy(() -> snapshot.decode(codes, "id_code")).hasMessageContaining(FORKED);
+    }
+    assertThat(decoded(ours.union(ours).join(others, col("id_code").equalTo(col("other")))))
+        .containsExactly("ann", "ann");
+  }
+
+  @Test
+  void everyFileThatIsReadIsChecked() {
+    Dataset<Row> days = stored("days", List.of(ours, ours, theirs));
+    Dataset<Row> withIds = days.selectExpr("*", "'ann' AS name");
+    List<Dataset<Row>> mixed =
+        List.of(
+            days,
+            days.groupBy("id_code").count(),
+            days.selectExpr("int(id_code) AS id_code"),
+            spark
+                .read()
+                .schema("ID_CODE long")
+                .parquet(folder.resolve("days").toString())
+                .toDF("id_code", "hour"),
+            ours.union(days.select("id_code").where("hour > 0").repartition(2).cache()),
+            users().load(withIds, "name").frame());
+
+    for (Dataset<Row> codes : mixed) {
+      assertThatThrownBy(() -> decoded(codes)).hasMessageContainingAll(FORKED, "hour=2");
+    }
+    spark.catalog().clearCache();
+    assertThat(decoded(days.where("hour < 2"))).containsExactly("ann", "ann");
+    assertThat(snapshot.decode(days, "id_code").where("hour = 1").count()).isEqualTo(1);
+  }
+
+  @Test
+  void aFileThatSparkIsSetToSkipIsSkipped() throws Exception {
+    stored("days", List.of(ours));
+    Files.writeString(folder.resolve("days/hour=0/torn.parquet"), "Not a Parquet file at all.");
+    spark.conf().set("spark.sql.files.ignoreCorruptFiles", true);
+
+    assertThat(decoded(spark.read().parquet(folder.resolve("days").toString())))
+        .containsExactly("ann");
+  }
+
+  @Test
+  void theMarksOfTheFirstReleaseStillCount() {
+    Dataset<Row> old = marked("permacode.dictionary", plain.identity());
+    Dataset<Row> foreign = marked("permacode.dictionary", "0123456789abcdef");
+
+    assertThat(decoded(stored("ours", List.of(old, ours)))).containsExactly("ann", "ann");
+    for (Dataset<Row> codes : List.of(foreign, stored("mixed", List.of(old, foreign)))) {
+      assertThatThrownBy(() -> decoded(codes)).hasMessageContaining("different dictionaries");
+    }
+  }
+
+  @Test
+  void codesAreNotLoadedAsValues() {
+    Dataset<Row> unmarked = spark.range(5, 6).toDF("id_code");
+    List<Dataset<Row>> codes =
+        List.of(
+            ours,
+            ours.selectExpr("string(id_code) AS id_code"),
+            stored("days", List.of(unmarked, theirs)));
+
+    for (Dataset<Row> frame : codes) {
+      assertThatThrownBy(() -> users().load(frame, "id_code"))
+          .hasMessageContaining("codes already");
+      assertThatThrownBy(() -> users().loadValues(frame, "id_code", "backfill"))
+          .hasMessageContaining("codes already");
+    }
+    assertThat(plain.versions()).hasSize(1);
+    assertThat(users().exact().load(ours, "id_code").result().added()).isEqualTo(1);
+  }
+}

@@ -1,0 +1,109 @@
+package dev.permacode.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.core.PermacodeException;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Values that may be other spellings of ids are refused, unless an option says how to read them.
+ */
+class SpellingChecks extends Checks {
+  private static final String UUID =
+      "regexp_replace(md5(string(id)), '(.{8})(.{4})(.{4})(.{4})', '$1-$2-$3-$4-')";
+
+  private Dataset<Row> ids(String spelling, int from, int to, int partitions) {
+    return spark.range(from, to, 1, partitions).selectExpr(spelling + " AS id");
+  }
+
+  private Dataset<Row> ids(String spelling) {
+    return ids(spelling, 0, 400, 2);
+  }
+
+  private static List<Row> codes(Dataset<Row> frame) {
+    return frame.select("id_code").collectAsList();
+  }
+
+  private void assertRefused(SparkDictionary users, Dataset<Row> frame, String... words) {
+    int versions = plain.versions().size();
+    assertThatThrownBy(() -> users.load(frame, "id"))
+        .isInstanceOfSatisfying(
+            PermacodeException.class,
+            e -> assertThat(e.kind()).isEqualTo(PermacodeException.Kind.INVALID))
+        .hasMessageContainingAll(words);
+    assertThat(plain.versions()).hasSize(versions);
+  }
+
+  @Test
+  void anotherSpellingOfAUuidIsRefusedOrReadAsOne() {
+    List<Row> expected = codes(users().load(ids(UUID), "id").frame());
+
+    for (String spelling : List.of("upper(" + UUID + ")", "unhex(md5(string(id)))")) {
+      assertRefused(users(), ids(spelling), "Partition", "\"uuid\"", "exact");
+      LoadedFrame loaded = users().as("uuid").load(ids(spelling), "id", spelling.substring(0, 5));
+      assertThat(loaded.result().added()).isZero();
+      assertThat(codes(loaded.frame())).isEqualTo(expected);
+      loaded.unpersist();
+      assertThat(codes(loaded.frame())).isEqualTo(expected);
+      assertThat(codes(users().latest().as("uuid").encode(ids(spelling), "id")))
+          .isEqualTo(expected);
+    }
+    assertThat(users().as("uuid").loadValues(ids("upper(" + UUID + ")"), "id", "upper").version())
+        .isEqualTo(2);
+    assertRefused(users().as("uuid"), ids("if(id = 9, 'guest', " + UUID + ")"), "row 10", "guest");
+  }
+
+  @Test
+  void integersThatAToolHasRewrittenAreRefusedOrReadAsIntegers() {
+    String integer = "id * 44790728";
+    List<Row> expected = codes(users().load(ids(integer), "id").frame());
+
+    for (String spelling :
+        List.of(
+            integer + " || '.0'",
+            "double(" + integer + ")",
+            "cast(" + integer + " AS decimal(38,10))")) {
+      assertRefused(users(), ids(spelling), "\"integer\"");
+      assertThat(codes(users().as("integer").load(ids(spelling), "id").frame()))
+          .isEqualTo(expected);
+    }
+    assertRefused(users().as("integer"), ids("double(id + 1234567890123456789)"), "lost digits");
+    assertRefused(users().as("integer"), ids("float(id)"), "cast it");
+  }
+
+  @Test
+  void oneOddFileInAPartitionIsNamed(@TempDir Path folder) {
+    users().load(ids(UUID), "id");
+    ids(UUID, 1000, 21_000, 1).write().parquet(folder.resolve("good").toString());
+    ids("upper(" + UUID + ")", 0, 20, 1).write().parquet(folder.resolve("odd").toString());
+    spark.conf().set("spark.sql.files.minPartitionNum", 1);
+
+    assertRefused(users(), spark.read().parquet(folder + "/*"), "/odd/part-", "second code");
+  }
+
+  @Test
+  void partitionsTooSmallToJudgeAreJudgedTogether() {
+    String name = "'u' || left(md5(string(id)), 7)";
+    users().load(ids(name), "id");
+
+    assertRefused(users(), ids("upper(" + name + ")", 0, 12, 12), "The frame", "second code");
+  }
+
+  @Test
+  void exactAndARerunRaiseNoDoubt() {
+    Dataset<Row> withMarkers = ids("if(id % 9 = 0, 'NULL', " + UUID + ")");
+    assertRefused(users(), withMarkers, "NULL", "real null");
+
+    assertCodes(users().exact().load(withMarkers, "id", "hour-1").frame(), 400);
+
+    assertThat(users().load(withMarkers, "id", "hour-1").result().version()).isEqualTo(1);
+    spark.conf().set("spark.permacode.exact", true);
+    assertCodes(users().load(ids("upper(" + UUID + ")"), "id").frame(), 400);
+  }
+}

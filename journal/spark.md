@@ -49,6 +49,54 @@ the pool. The cost is the cache, which holds every column; `loadValues` is for b
 At a fifth of the size, on a busy machine, it took 1.16 s against plain Spark's 5.6 s. At full size on the idle Xeon, after a first hour of
 6.33 s to warm up, it took 3.37, 4.21 and 3.15 s against 17.6, 18.8 and 19.1.
 
+## Staying in the plan
+
+The first release took a frame's RDD, and made a new frame from another RDD. Six faults were reported against it: SQL settings that did not
+reach its jobs, a table deleted by a write that plain Spark refuses, stale rows on a second load, a wrong `input_file_name()` on a quarter of
+the rows, observations that never came, and an `encode` that ran shuffles when it was called. All have one cause: Spark could no longer see
+what the frame was made from. `PlanChecks` now puts each use to a plain frame with a literal map, to `encode` and to `load`, and compares.
+
+| Option | Why not |
+|---|---|
+| Patch each: copy the settings into local properties, look for the table, and so on | The seventh would be found by a user. |
+| `Dataset.mapPartitions` | Public, but it gives every column a new identity, so `frame["n"]` no longer resolves. Strings go through `java.lang.String`, which changes bytes that are not UTF-8. No filter passes it. Not built. |
+| A bare expression, taken out into a batching operator at the end, as Python's UDFs are | The optimizer copies it into filters, joins and aggregates first. Spark needs three rules to undo that, which we would write again. Not built. |
+| A logical node of our own | The optimizer moves no filter past a node that it doesn't know, and a rule of ours would run after the filters have gone to Iceberg or Delta. Not built for lookups. |
+| A `Generator` of our own | Its `eval` returns `TraversableOnce` in Scala 2.12 and `IterableOnce` in 2.13, and one Java class can't declare both. |
+| **Our expression inside Spark's own `stack(1, ...)`, and a strategy that plans that `Generate` as our operator** | Chosen. |
+
+Every rule already knows `Generate`: filters and choices of columns pass it, self-joins renew its output, and nothing copies it. SQL functions
+need only a rule that wraps a call in the same way. The price is that an unused lookup still runs.
+
+A loaded frame is the opposite case. Its codes are kept in the order of its cached rows, so nothing may move beneath it, and there a node that the
+optimizer doesn't know is just right. `Stashed` wraps the whole frame that `encode` would give, so Spark sees the source. It is planned as a scan
+of the cache, or as its child once the cache is freed or the frame has gained a hidden column.
+
+The strategy goes into the session's `extensions`, after the fact. The planner asks those anew for each plan, and `newSession` and a stream's
+clone share them, so a global view works in another session. `experimental.extraStrategies` is for one session only.
+
+## A shuffle that deals differently
+
+A load committed 150,000 of 200,000 values. An executor had died after its tasks had ended, so a second job read its partitions again. Spark ran
+the shuffle again for that, and the rows fell into other partitions. Spark guards against this within one job, and only for shuffles that it
+knows to be indeterminate. A key from `rand()` or a UDF is not one of those in 3.5.
+
+| Option | Why not |
+|---|---|
+| Ask the RDD's `outputDeterministicLevel` | Blind to the shuffles that Spark is blind to. |
+| Always read everything again | One busy executor of 250 would repeat the whole input, and with more it might never end. |
+| **Each partition reports the sum of its values' hashes. One that is read again must match, or all are read anew** | Chosen. It ignores order, since a shuffle's fetches come in any. |
+
+The first job can mix two dealings too, when Spark retries its stage, and there is no earlier sum to compare with. So a retried stage makes a new
+pass, and two passes that agree are accepted. That also covers a block that a losing task left in the cache. The loaded frame checks the same
+sums when it has to read a partition again.
+
+## Marks
+
+Spark gives a union the metadata of its first part, and a folder the schema of one file. So the connector walks the plan back from the column:
+the logical plan at the call, for an early error, and the physical one when it runs, since only that knows which files are left after pruning.
+Checking each row's file in the decoding task would have cost no job, but is blind behind any shuffle, and a count by code has one.
+
 ## Plain Spark
 
 The dictionary is a bucketed table, scanned once by an outer hash join that gives both the old codes and the new ids. One hour of each
@@ -64,7 +112,11 @@ variant, at full size:
 ## Traps
 
 - Kryo can't write records, and Spark uses it for task results if the user has chosen it. Results travel as bytes.
-- `Seq` is another type in Scala 2.13. The one override that returns it declares the immutable one, and javac's bridge serves 2.12.
+- `Seq` is another type in Scala 2.13. An override that returns it declares the immutable one, and javac's bridge serves 2.12. One that takes it
+  is written twice, and the second must return the erased type, or Spark 4 throws `AbstractMethodError`. Calls go by reflection, in `Catalyst`.
+- A sort's generated code takes its whole plan to the executors, so plan nodes must be `Serializable`. Only a merge join showed it.
+- Spark 4 completes an observation when any execution of its plan ends, with zeros if no row was read. So nothing may run before a load's first job.
+- In Spark 3.5 the thread that feeds Python shares the task's current file. Setting it for the rows that go on would change the name that the source gives.
 - Spark never speculates on the same host, so `local-cluster` can't test it. The tests start two workers on two loopback addresses.
 - Soft references looked right for forgotten pools, but the cleaner that closes a pool would keep its memory alive. They are counted and timed out instead.
 - `byteStringAsMb` read the tests' `512k` as 0, which meant the default, so the first fault tests sent nothing early. Sizes are now bytes.

@@ -23,11 +23,22 @@ record InputFile(UTF8String path, long start, long length) {
   }
 
   void makeCurrent() {
-    if (start < 0) {
+    InputFile now = current();
+    if (equals(now)) {
+      return;
+    }
+    if (now.isAny()) {
+      // In Spark 3.5 a thread that feeds Python may be reading that file. This stops sharing with
+      // it.
       InputFileBlockHolder.unset();
-    } else {
+    }
+    if (isAny()) {
       InputFileBlockHolder.set(path.toString(), start, length);
     }
+  }
+
+  private boolean isAny() {
+    return start >= 0;
   }
 
   int sizeBytes() {

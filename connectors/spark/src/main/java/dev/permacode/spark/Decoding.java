@@ -6,9 +6,10 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.spark.plan.Addition;
-import dev.permacode.spark.plan.Lineage;
+import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Window;
 import java.nio.LongBuffer;
+import java.util.Map;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 
@@ -23,9 +24,16 @@ record Decoding(Target target, Mark mark) implements Addition {
   }
 
   @Override
-  public void inspect(Lineage column) {
-    String version = "version %d of '%s'".formatted(mark.version(), target.name());
-    Marks.along(column).forEach((theirs, holder) -> theirs.merge(holder, mark, version));
+  public void inspect(Provenance column) {
+    Mark latest = mark;
+    String holder = "version %d of '%s'".formatted(mark.version(), target.name());
+    for (Map.Entry<Mark, String> next : Marks.along(column).entrySet()) {
+      // Two histories may each go on from this version, and still not mix with each other.
+      if (!latest.merge(holder, next.getKey(), next.getValue()).equals(latest)) {
+        latest = next.getKey();
+        holder = next.getValue();
+      }
+    }
   }
 
   @Override

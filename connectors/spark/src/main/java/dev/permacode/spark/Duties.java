@@ -23,10 +23,10 @@ record Duties(Target target, Reading reading, String crew, boolean wantCodes)
   /** A partition has been read, by this task attempt, into that pool. */
   record Share(
       String place, String pool, long attempt, Receipt receipt, Tally tally, List<byte[]> scraps)
-      implements Input.Result {}
+      implements Passes.Result {}
 
   /** A partition has been looked up in a version. */
-  record Check(long misses, Tally tally) implements Input.Result {}
+  record Check(long misses, Tally tally) implements Passes.Result {}
 
   record Delivery(String pool, Receipt receipt) implements Serializable {}
 
@@ -38,7 +38,7 @@ record Duties(Target target, Reading reading, String crew, boolean wantCodes)
   }
 
   /** First attempts share their executor's pool. Any other has its own, and sends it at once. */
-  Share gather(Input.Turn turn, Window rows, Ticket ticket, Mark base) {
+  Share gather(Passes.Turn turn, Window rows, Ticket ticket, Mark base) {
     long attempt = TaskContext.get().taskAttemptId();
     boolean shared = !turn.isRepeat() && TaskContext.get().attemptNumber() == 0;
     String key = shared ? Pools.sharedKey(crew, turn.pass()) : Pools.privateKey(crew, attempt);

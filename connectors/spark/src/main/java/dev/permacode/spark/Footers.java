@@ -3,7 +3,7 @@ package dev.permacode.spark;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.permacode.client.Mark;
-import dev.permacode.spark.plan.Lineage;
+import dev.permacode.spark.plan.Provenance;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.Serializable;
@@ -40,7 +40,7 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** Each mark, with a file that has it. Runs a job, if the column could hold codes. */
-  static Map<Mark, String> marks(Lineage.Scan scan) {
+  static Map<Mark, String> marks(Provenance.Scan scan) {
     HadoopFsRelation table = scan.operator().relation();
     if (!(table.fileFormat() instanceof ParquetFileFormat)
         || !(scan.column().dataType() instanceof IntegralType)) {

@@ -7,7 +7,7 @@ import dev.permacode.core.values.Doubt;
 import dev.permacode.core.values.Doubts;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Wording;
-import dev.permacode.spark.plan.Lineage;
+import dev.permacode.spark.plan.Provenance;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -81,7 +81,7 @@ final class Inspector {
   }
 
   /** Refuses a column that is known to hold codes. */
-  static void judgeOrigin(Lineage column, Reading reading) {
+  static void judgeOrigin(Provenance column, Reading reading) {
     Doubts doubts = new Doubts(reading, WORDING);
     if (doubts.areHeard()) {
       for (String holder : Marks.along(column).values()) {

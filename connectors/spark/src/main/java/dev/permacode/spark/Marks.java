@@ -1,7 +1,7 @@
 package dev.permacode.spark;
 
 import dev.permacode.client.Mark;
-import dev.permacode.spark.plan.Lineage;
+import dev.permacode.spark.plan.Provenance;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -22,14 +22,14 @@ final class Marks {
   }
 
   /** Every mark that the cells have had, with a column or a file that has it. */
-  static Map<Mark, String> along(Lineage lineage) {
+  static Map<Mark, String> along(Provenance provenance) {
     Map<Mark, String> marks = new LinkedHashMap<>();
-    for (Attribute column : lineage.columns()) {
+    for (Attribute column : provenance.columns()) {
       Metadata metadata = column.metadata();
       in(key -> metadata.contains(key) ? Optional.of(metadata.getString(key)) : Optional.empty())
           .ifPresent(mark -> marks.putIfAbsent(mark, "column '" + column.name() + "'"));
     }
-    for (Lineage.Scan scan : lineage.scans()) {
+    for (Provenance.Scan scan : provenance.scans()) {
       Footers.marks(scan).forEach(marks::putIfAbsent);
     }
     return marks;

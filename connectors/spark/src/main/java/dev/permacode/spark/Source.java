@@ -4,8 +4,8 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.spark.plan.Addition;
-import dev.permacode.spark.plan.Frames;
-import dev.permacode.spark.plan.Lineage;
+import dev.permacode.spark.plan.DataFrames;
+import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Query;
 import java.util.Arrays;
 import java.util.List;
@@ -96,12 +96,12 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
 
   /** The same, without the frame's other columns. */
   Source columnAlone() {
-    return new Source(Frames.only(frame, position()), column, readAs, suffix);
+    return new Source(DataFrames.only(frame, position()), column, readAs, suffix);
   }
 
   /** As far as it shows before the frame is run. */
-  Lineage lineage() {
-    return Frames.lineage(frame, cells());
+  Provenance provenance() {
+    return DataFrames.provenance(frame, cells());
   }
 
   /** For reading the rows now. */
@@ -114,8 +114,8 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
 
   /** The frame with the new column, which is worked out when Spark comes to it. */
   Dataset<Row> add(Addition addition, Metadata metadata) {
-    addition.inspect(lineage());
-    return Frames.add(frame, cells(), addition, column + suffix, metadata);
+    addition.inspect(provenance());
+    return DataFrames.add(frame, cells(), addition, column + suffix, metadata);
   }
 
   Dataset<Row> addCodes(Encoding encoding) {
@@ -123,7 +123,7 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
   }
 
   private Expression cells() {
-    return Frames.cast(Frames.column(frame, position()), readAs);
+    return DataFrames.cast(DataFrames.column(frame, position()), readAs);
   }
 
   private int position() {

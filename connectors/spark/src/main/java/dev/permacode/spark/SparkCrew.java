@@ -35,29 +35,29 @@ final class SparkCrew implements Crew {
 
   private final Duties duties;
   private final Snapshot base;
-  private final Input input;
+  private final Passes passes;
 
   private final Map<Integer, Share> shares = new TreeMap<>();
   private final Map<String, Receipt> receiptOfPool = new LinkedHashMap<>();
   private final Set<String> placesUsed = new HashSet<>();
 
   /** New values are judged against {@code base}. */
-  SparkCrew(Duties duties, Snapshot base, Input input) {
+  SparkCrew(Duties duties, Snapshot base, Passes passes) {
     this.duties = duties;
     this.base = base;
-    this.input = input;
+    this.passes = passes;
   }
 
   void gather(Ticket ticket) {
     enlist(
-        input.readAll(
+        passes.readAll(
             gathering(ticket), column -> Inspector.judgeOrigin(column, duties.reading())));
     List<byte[]> scraps =
         shares.values().stream().flatMap(share -> share.scraps().stream()).toList();
     Inspector.judgeTogether(scraps, duties.reading(), base::find);
   }
 
-  private Input.Task<Share> gathering(Ticket ticket) {
+  private Passes.Task<Share> gathering(Ticket ticket) {
     Duties tasks = duties;
     Mark version = base.mark();
     return (turn, rows) -> tasks.gather(turn, rows, ticket, version);
@@ -104,7 +104,7 @@ final class SparkCrew implements Crew {
       }
     }
     if (!lost.isEmpty()) {
-      enlist(input.readAgain(partitionsIn(lost), gathering(ticket)));
+      enlist(passes.readAgain(partitionsIn(lost), gathering(ticket)));
     }
   }
 
@@ -119,8 +119,8 @@ final class SparkCrew implements Crew {
   private List<Deliveries> visit(Set<String> places, Errand errand) {
     List<String> stops = List.copyOf(places);
     int[] all = IntStream.range(0, stops.size()).toArray();
-    JavaRDD<Deliveries> tasks = input.context().parallelize(stops, stops.size()).map(errand::run);
-    return input.run(() -> Jobs.collect(PlacedRdd.of(tasks, stops), all));
+    JavaRDD<Deliveries> tasks = passes.context().parallelize(stops, stops.size()).map(errand::run);
+    return passes.run(() -> Jobs.collect(PlacedRdd.of(tasks, stops), all));
   }
 
   /** Has executors fetch their codes, if they were committed, and let go of everything else. */
@@ -142,7 +142,7 @@ final class SparkCrew implements Crew {
     Duties tasks = duties;
     Mark version = load.mark();
     long misses =
-        input.readAll((turn, rows) -> tasks.check(rows, version)).values().stream()
+        passes.readAll((turn, rows) -> tasks.check(rows, version)).values().stream()
             .mapToLong(Duties.Check::misses)
             .sum();
     if (misses > 0) {

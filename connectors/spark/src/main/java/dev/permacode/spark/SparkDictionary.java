@@ -7,7 +7,7 @@ import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
-import dev.permacode.spark.plan.Frames;
+import dev.permacode.spark.plan.DataFrames;
 import dev.permacode.spark.plan.Planner;
 import java.util.Optional;
 import java.util.UUID;
@@ -66,32 +66,32 @@ public final class SparkDictionary {
    */
   public LoadedFrame load(Dataset<Row> frame, String column, String id) {
     Source source = Source.ofValues(frame, column, reading);
-    Input input = Input.cached(source, "Permacode load " + id);
+    Passes passes = Passes.cached(source, "Permacode load " + id);
     try {
       Duties duties = new Duties(target, reading, UUID.randomUUID().toString(), true);
-      LoadResult result = commit(duties, input, id);
-      LongAccumulator lookedUp = input.context().sc().longAccumulator("Permacode: rows looked up");
+      LoadResult result = commit(duties, passes, id);
+      LongAccumulator lookedUp = passes.context().sc().longAccumulator("Permacode: rows looked up");
       Encoding byString =
           new Encoding(target, result.mark(), reading, Encoding.OnMiss.INPUT_CHANGED);
       KeptCodes kept =
-          new KeptCodes(duties.crew(), input.pass(), input.tallies(), byString, lookedUp);
-      Dataset<Row> withCodes = Frames.stashed(source.addCodes(byString), input.rows(), kept);
-      return new LoadedFrame(withCodes, result, input.rows().batches(), lookedUp);
+          new KeptCodes(duties.crew(), passes.pass(), passes.tallies(), byString, lookedUp);
+      Dataset<Row> withCodes = DataFrames.stashed(source.addCodes(byString), passes.rows(), kept);
+      return new LoadedFrame(withCodes, result, passes.rows().batches(), lookedUp);
     } catch (PermacodeException failure) {
-      input.free();
+      passes.free();
       throw failure;
     }
   }
 
   /** For a backfill: reads no other column, caches nothing and gives no codes. */
   public LoadResult loadValues(Dataset<Row> frame, String column, String id) {
-    Input input = Input.streamed(Source.ofValues(frame, column, reading).columnAlone());
-    return commit(new Duties(target, reading, UUID.randomUUID().toString(), false), input, id);
+    Passes passes = Passes.streamed(Source.ofValues(frame, column, reading).columnAlone());
+    return commit(new Duties(target, reading, UUID.randomUUID().toString(), false), passes, id);
   }
 
-  private LoadResult commit(Duties duties, Input input, String id) {
+  private LoadResult commit(Duties duties, Passes passes, String id) {
     try (Load load = target.dictionary().begin(LoadOptions.defaults().withId(id))) {
-      SparkCrew crew = new SparkCrew(duties, load.base(), input);
+      SparkCrew crew = new SparkCrew(duties, load.base(), passes);
       Optional<Ticket> forCodes = Optional.empty();
       LoadResult result;
       try {
@@ -106,7 +106,7 @@ public final class SparkDictionary {
       if (forCodes.isEmpty()) {
         crew.requireAllIn(result);
       }
-      Tally tally = input.tallies().stream().reduce(Tally.ZERO, Tally::plus);
+      Tally tally = passes.tallies().stream().reduce(Tally.ZERO, Tally::plus);
       return result.withRows(tally.rows(), tally.nulls());
     }
   }

@@ -40,6 +40,11 @@ class MarkChecks extends Checks {
         .select(col("id").as("id_code", new MetadataBuilder().putString(key, text).build()));
   }
 
+  /** Codes of a history that goes on from ours, in an era of its own. */
+  private Dataset<Row> goneOn(long era) {
+    return marked(Mark.KEY, markOf(ours).replace(":1:1", ":2:2") + ",%016x@2".formatted(era));
+  }
+
   private List<String> decoded(Dataset<Row> codes) {
     return snapshot.decode(codes, "id_code").select("id_code_value").collectAsList().stream()
         .map(row -> row.getString(0))
@@ -74,6 +79,7 @@ class MarkChecks extends Checks {
         List.of(
             theirs,
             ours.union(theirs).distinct(),
+            goneOn(8).union(goneOn(9)),
             ours.crossJoin(others).selectExpr("coalesce(id_code, other) AS id_code"),
             ours.crossJoin(others).selectExpr("int(if(id_code > 1, id_code, other)) AS id_code"));
 
@@ -82,6 +88,7 @@ class MarkChecks extends Checks {
     }
     assertThat(decoded(ours.union(ours).join(others, col("id_code").equalTo(col("other")))))
         .containsExactly("ann", "ann");
+    assertThat(decoded(ours.union(goneOn(8)))).containsExactly("ann", "ann");
   }
 
   @Test

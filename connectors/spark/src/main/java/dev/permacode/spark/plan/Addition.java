@@ -12,7 +12,7 @@ public interface Addition extends Serializable {
   DataType type();
 
   /** On the driver, before any task starts. It may refuse the column. */
-  default void inspect(Lineage column) {}
+  default void inspect(Provenance column) {}
 
   Worker start(int partition);
 

@@ -20,11 +20,11 @@ final class Batch {
     this.row = new UnsafeRow(columns);
   }
 
-  static int headerBytes(InputFile file) {
+  static int headerBytes(SourceFile file) {
     return FILE_OFFSET + file.sizeBytes();
   }
 
-  static void writeHeader(byte[] bytes, long origin, int count, InputFile file) {
+  static void writeHeader(byte[] bytes, long origin, int count, SourceFile file) {
     file.write(ByteBuffer.wrap(bytes).putLong(origin).putInt(count));
   }
 
@@ -37,8 +37,8 @@ final class Batch {
     return ByteBuffer.wrap(bytes).getInt(Long.BYTES);
   }
 
-  InputFile file() {
-    return InputFile.read(ByteBuffer.wrap(bytes).position(FILE_OFFSET));
+  SourceFile file() {
+    return SourceFile.read(ByteBuffer.wrap(bytes).position(FILE_OFFSET));
   }
 
   /** Goes to the first row. */

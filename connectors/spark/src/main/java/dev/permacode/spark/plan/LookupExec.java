@@ -27,7 +27,7 @@ public final class LookupExec extends Operator {
     List<Attribute> input = Catalyst.output(child);
     List<Attribute> kept = columns.subList(0, columns.size() - 1);
     Rows rows = new Rows(child, input, lookup.child());
-    lookup.addition().inspect(rows.lineage());
+    lookup.addition().inspect(rows.provenance());
     return rows.append(
         kept.stream().mapToInt(each -> Catalyst.indexOf(input, each)), lookup.addition());
   }

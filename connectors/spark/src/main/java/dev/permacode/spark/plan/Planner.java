@@ -14,7 +14,7 @@ import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
 import scala.collection.immutable.Seq;
 
-/** Turns what {@link Frames} puts in a logical plan into operators. */
+/** Turns what {@link DataFrames} puts in a logical plan into operators. */
 public final class Planner extends SparkStrategy {
   private static final Set<SparkSessionExtensions> JOINED =
       Collections.newSetFromMap(new WeakHashMap<>());

@@ -17,7 +17,7 @@ public final class Query {
   /** {@code matters} is an expression over the frame's columns. Listeners hear of the action. */
   public Query(Dataset<Row> frame, Expression matters, String action) {
     // A frame remembers its first execution, with the files that it listed and its shuffles.
-    this.execution = Catalyst.frame(frame, Frames.plan(frame)).queryExecution();
+    this.execution = Catalyst.frame(frame, DataFrames.plan(frame)).queryExecution();
     this.matters = matters;
     this.action = Option.apply(action);
   }

@@ -25,7 +25,7 @@ public final class Rows {
   }
 
   final SparkPlan plan;
-  private final Lineage lineage;
+  private final Provenance provenance;
   private final JavaRDD<byte[]> batches;
   private final List<DataType> types;
   private final int column;
@@ -44,7 +44,7 @@ public final class Rows {
     this.plan = plan;
     this.batches = plan.execute().toJavaRDD().mapPartitions(rows -> pack(rows, bound, computed));
     // Only now has Spark settled the plan, and chosen its files.
-    this.lineage = new Lineage(plan, input, matters);
+    this.provenance = new Provenance(plan, input, matters);
     this.types = columns.stream().map(Expression::dataType).toList();
     this.column = computed ? input.size() : Catalyst.indexOf(input, (Attribute) matters);
   }
@@ -55,16 +55,16 @@ public final class Rows {
         : expression.mapChildren(child -> bind(child, input));
   }
 
-  private static Packer pack(Iterator<InternalRow> rows, Expression[] columns, boolean computed) {
+  private static Batcher pack(Iterator<InternalRow> rows, Expression[] columns, boolean computed) {
     UnsafeProjection projection = Catalyst.projection(List.of(columns));
     Function<InternalRow, UnsafeRow> toUnsafe =
         row -> !computed && row instanceof UnsafeRow unsafe ? unsafe : projection.apply(row);
-    return new Packer(rows, toUnsafe);
+    return new Batcher(rows, toUnsafe);
   }
 
   /** Of the column that matters. */
-  public Lineage lineage() {
-    return lineage;
+  public Provenance provenance() {
+    return provenance;
   }
 
   public JavaRDD<byte[]> batches() {

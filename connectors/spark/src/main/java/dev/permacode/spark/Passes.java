@@ -1,7 +1,7 @@
 package dev.permacode.spark;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.spark.plan.Lineage;
+import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Query;
 import dev.permacode.spark.plan.Rows;
 import dev.permacode.spark.plan.Window;
@@ -20,13 +20,14 @@ import org.apache.spark.storage.StorageLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A load's rows, on the driver. It sees to it that the partitions add up to the whole frame.
+ * The driver's passes over a load's rows. It sees to it that the partitions add up to the whole
+ * frame.
  *
  * <p>A shuffle that Spark runs again may deal its rows out differently, and Spark can't always
  * tell. So partitions go together only if they are of one <i>pass</i>: one job over all of them,
  * whose stage ran once. One that is read again alone counts only if it has the values that it had.
  */
-final class Input {
+final class Passes {
   private static final int MAX_JOBS = 8;
 
   /** What a task is to read. {@code isRepeat} if this pass has had the partition before. */
@@ -52,7 +53,7 @@ final class Input {
   private int pass = -1;
   private int jobs;
 
-  private Input(Source source, @Nullable String cacheName) {
+  private Passes(Source source, @Nullable String cacheName) {
     this.context = JavaSparkContext.fromSparkContext(source.frame().sparkSession().sparkContext());
     this.query = source.query();
     this.source = source;
@@ -60,12 +61,12 @@ final class Input {
   }
 
   /** Keeps the rows of its last pass in Spark's cache, under this name. */
-  static Input cached(Source source, String name) {
-    return new Input(source, name);
+  static Passes cached(Source source, String name) {
+    return new Passes(source, name);
   }
 
-  static Input streamed(Source source) {
-    return new Input(source, null);
+  static Passes streamed(Source source) {
+    return new Passes(source, null);
   }
 
   JavaSparkContext context() {
@@ -93,8 +94,8 @@ final class Input {
   }
 
   /** The inspection comes first, and may refuse the column for where it comes from. */
-  <R extends Result> Map<Integer, R> readAll(Task<R> task, Consumer<Lineage> inspection) {
-    inspection.accept(source.lineage());
+  <R extends Result> Map<Integer, R> readAll(Task<R> task, Consumer<Provenance> inspection) {
+    inspection.accept(source.provenance());
     while (true) {
       free();
       pass++;
@@ -118,9 +119,9 @@ final class Input {
   }
 
   /** Returns all of the partitions. */
-  private int[] openAnew(Consumer<Lineage> inspection) {
+  private int[] openAnew(Consumer<Provenance> inspection) {
     rows = query.rows();
-    inspection.accept(rows.lineage());
+    inspection.accept(rows.provenance());
     if (cacheName != null) {
       rows.batches().setName(cacheName).persist(StorageLevel.MEMORY_AND_DISK());
     }

@@ -26,7 +26,7 @@ import org.apache.spark.sql.types.BooleanType;
  * Where a column's cells come from, as far back as a plan shows that they are passed on unchanged.
  * Spark itself gives a union the metadata of its first part, and a folder that of one file.
  */
-public final class Lineage {
+public final class Provenance {
   /** A column that is read from files. */
   public record Scan(FileSourceScanExec operator, Attribute column) {}
 
@@ -34,7 +34,7 @@ public final class Lineage {
   private final List<Scan> scans = new ArrayList<>();
 
   /** {@code cells} is an expression over {@code input}, which names the plan's columns. */
-  Lineage(QueryPlan<?> plan, List<Attribute> input, Expression cells) {
+  Provenance(QueryPlan<?> plan, List<Attribute> input, Expression cells) {
     for (Attribute column : passedOnBy(cells)) {
       trace(plan, Catalyst.indexOf(input, column));
     }

@@ -11,7 +11,7 @@ import org.apache.spark.unsafe.Platform;
 import org.jspecify.annotations.Nullable;
 
 /** Packs one partition into {@linkplain Batch batches}, none of them empty. */
-final class Packer implements Iterator<byte[]> {
+final class Batcher implements Iterator<byte[]> {
   /** Under half of G1's smallest region, above which an array wastes the rest of one. */
   private static final int USUAL_BYTES = 255 << 10;
 
@@ -27,9 +27,9 @@ final class Packer implements Iterator<byte[]> {
   private boolean started;
 
   /** Where the source is, while the rows that go on are from further back. */
-  private InputFile file = InputFile.current();
+  private SourceFile file = SourceFile.current();
 
-  Packer(Iterator<InternalRow> rows, Function<InternalRow, UnsafeRow> toUnsafe) {
+  Batcher(Iterator<InternalRow> rows, Function<InternalRow, UnsafeRow> toUnsafe) {
     this.rows = rows;
     this.toUnsafe = toUnsafe;
   }
@@ -39,7 +39,7 @@ final class Packer implements Iterator<byte[]> {
     if (!started) {
       started = true;
       waiting = read();
-      file = InputFile.current();
+      file = SourceFile.current();
     }
     return waiting != null;
   }
@@ -51,7 +51,7 @@ final class Packer implements Iterator<byte[]> {
       throw new NoSuchElementException();
     }
     file.makeCurrent();
-    InputFile from = InputFile.current();
+    SourceFile from = SourceFile.current();
     int end = Batch.headerBytes(from);
     byte[] bytes = new byte[Math.max(USUAL_BYTES, end + space(row))];
     int count = 0;
@@ -64,7 +64,7 @@ final class Packer implements Iterator<byte[]> {
       row = read();
     } while (row != null && space(row) <= bytes.length - end && from.isCurrent());
     waiting = row;
-    file = InputFile.current();
+    file = SourceFile.current();
     Batch.writeHeader(bytes, origin, count, from);
     return end < bytes.length - bytes.length / 8 ? Arrays.copyOf(bytes, end) : bytes;
   }

@@ -8,9 +8,9 @@ import org.apache.spark.unsafe.types.UTF8String;
  * What {@code input_file_name()} and its kin give. Spark keeps it for the thread, as of the last
  * row read, so whatever reads ahead must put it back for each row that it passes on.
  */
-record InputFile(UTF8String path, long start, long length) {
-  static InputFile current() {
-    return new InputFile(
+record SourceFile(UTF8String path, long start, long length) {
+  static SourceFile current() {
+    return new SourceFile(
         InputFileBlockHolder.getInputFilePath(),
         InputFileBlockHolder.getStartOffset(),
         InputFileBlockHolder.getLength());
@@ -23,7 +23,7 @@ record InputFile(UTF8String path, long start, long length) {
   }
 
   void makeCurrent() {
-    InputFile now = current();
+    SourceFile now = current();
     if (equals(now)) {
       return;
     }
@@ -49,11 +49,11 @@ record InputFile(UTF8String path, long start, long length) {
     to.putLong(start).putLong(length).putInt(path.numBytes()).put(path.getBytes());
   }
 
-  static InputFile read(ByteBuffer from) {
+  static SourceFile read(ByteBuffer from) {
     long start = from.getLong();
     long length = from.getLong();
     byte[] path = new byte[from.getInt()];
     from.get(path);
-    return new InputFile(UTF8String.fromBytes(path), start, length);
+    return new SourceFile(UTF8String.fromBytes(path), start, length);
   }
 }

@@ -17,8 +17,8 @@ import org.apache.spark.sql.types.Metadata;
 import scala.Option;
 
 /** Makes frames that have a column from an {@link Addition}, and are otherwise like any other. */
-public final class Frames {
-  private Frames() {}
+public final class DataFrames {
+  private DataFrames() {}
 
   /**
    * The frame, with what the addition makes of an expression over its columns.
@@ -58,8 +58,8 @@ public final class Frames {
   }
 
   /** Of an expression over the frame's columns, as far as it shows before the frame is run. */
-  public static Lineage lineage(Dataset<Row> frame, Expression cells) {
-    return new Lineage(plan(frame), Catalyst.output(plan(frame)), cells);
+  public static Provenance provenance(Dataset<Row> frame, Expression cells) {
+    return new Provenance(plan(frame), Catalyst.output(plan(frame)), cells);
   }
 
   /** For numbers, whose text depends on no time zone. In this mode a decimal's has no exponent. */

@@ -1,10 +1,18 @@
 package dev.permacode.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.RowStream;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.testkit.Cli.Running;
+import dev.permacode.testkit.Page;
 import dev.permacode.testkit.TestCluster;
 import java.util.List;
 import java.util.Locale;
@@ -62,6 +70,45 @@ final class ValuesTest extends Workbench {
     model.load(uuids(0, 4_600));
     assertThat(lines("out/30.txt")).isEqualTo(model.codes(uuids(3_000, 4_500)));
     run("load", write("b.txt", "ann\n"), "--as", "uuid").failed(1, "b.txt, row 1", "not a UUID");
+  }
+
+  @Test
+  void aDictionarysKindHoldsForEveryCallerFromThenOn(TestCluster cluster) throws Exception {
+    List<String> ids = uuids(0, 3);
+    loadAndCheck(List.of(ids.get(0), "ann"));
+    try (Permacode client = Permacode.connect(cluster.address())) {
+      Dictionary reader = client.dictionary(dictionary);
+      Dictionary writer = client.dictionary(dictionary);
+      try (Load open = client.dictionary(dictionary).begin(LoadOptions.defaults())) {
+        RowStream stream = open.newStream();
+        stream.add(Strings.of(upper(ids)));
+        stream.end();
+        run("alter", "--as", "uuid").succeeded();
+        assertThatThrownBy(open::commit).hasMessageContaining("altered");
+      }
+      assertThat(writer.load(Strings.of(upper(ids))).result().added()).isEqualTo(2);
+      model.load(ids);
+      assertThat(reader.latest().encode(Strings.of(upper(ids))).array())
+          .isEqualTo(model.codes(ids).stream().mapToLong(Long::parseLong).toArray());
+      assertThatThrownBy(() -> writer.load(Strings.of(List.of("bob"))))
+          .hasMessageContaining("not a UUID");
+    }
+    write("upper.txt", upper(ids));
+    assertThat(run("load", "upper.txt", "--exact", "--out", "-").succeeded().out().lines())
+        .isEqualTo(model.codes(ids));
+    run("load", "upper.txt", "--as", "integer").failed(1, "holds its values as uuid");
+  }
+
+  @Test
+  void noKindIsSetThatWouldGiveAKnownIdASecondCode() throws Exception {
+    loadAndCheck(List.of("8", "007"));
+    run("alter", "--as", "integer").failed(1, "\"007\"", "unchanged");
+    loadAndCheck(List.of("ann"));
+  }
+
+  @Test
+  void theExampleRuns() throws Exception {
+    Page.read("docs/values.md").section("One spelling").runShell(cli);
   }
 
   private Running part(int part, String file, Object... options) throws Exception {

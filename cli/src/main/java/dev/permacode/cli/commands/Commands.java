@@ -62,6 +62,7 @@ public final class Commands {
     all.put("upgrade", UpgradeCommand::new);
     all.put("resume", ResumeCommand::new);
     all.put("create", CreateCommand::new);
+    all.put("alter", AlterCommand::new);
     all.put("load", () -> new LoadCommand(exit));
     all.put("encode", EncodeCommand::new);
     all.put("decode", DecodeCommand::new);

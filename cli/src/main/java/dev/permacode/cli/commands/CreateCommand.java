@@ -3,6 +3,7 @@ package dev.permacode.cli.commands;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.pipeline.support.UsageException;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ final class CreateCommand extends DictionaryCommand {
 
   @Option(names = "--replicas", paramLabel = "R", description = "Default: ${DEFAULT-VALUE}.")
   int replicas = DictionaryOptions.defaults().replicas();
+
+  @Option(names = "--as", paramLabel = "uuid|integer", description = AlterCommand.KIND_HELP)
+  ValueKind kind = ValueKind.BYTES;
 
   @Option(names = "--test-seed", hidden = true)
   @Nullable Long seed;
@@ -42,7 +46,8 @@ final class CreateCommand extends DictionaryCommand {
             replicas,
             seed == null ? OptionalLong.empty() : OptionalLong.of(seed),
             hashBits,
-            firstCode);
+            firstCode,
+            kind);
     Dictionary made = cluster.firstAnswer(() -> permacode.create(name, options));
     printer.print(
         new Report(name, made.identity(), made.shards(), made.replicas()),

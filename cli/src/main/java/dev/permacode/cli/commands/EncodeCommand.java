@@ -59,7 +59,10 @@ final class EncodeCommand extends FileCommand {
     try (Inputs inputs = findInputs("stdin")) {
       output.checkApartFrom(inputs);
       List<Column> columns =
-          Column.open(inputs.files(), column, framing.toRead(reading::kind, doubts));
+          Column.open(
+              inputs.files(),
+              column,
+              framing.toRead(() -> found.getUnchecked().reading(reading).kind(), doubts));
       Dictionary dictionary = found.get();
       snapshot = version.of(dictionary);
       // Only misses depend on the version. Without them, a run after later loads is a rerun.
@@ -71,7 +74,7 @@ final class EncodeCommand extends FileCommand {
         encoding =
             new Encoding(
                 columns,
-                c -> c.inspection(reading, doubts, snapshot),
+                c -> c.inspection(dictionary.reading(reading), doubts, snapshot),
                 encoder::newStream,
                 progress);
         encoding.read();

@@ -118,7 +118,7 @@ final class LoadCommand extends FileCommand {
                       split ? inputs.share(part) : inputs.files(),
                       inputs.files(),
                       column,
-                      framing.toRead(reading::kind, doubts)));
+                      framing.toRead(() -> found.getUnchecked().reading(reading).kind(), doubts)));
       Dictionary dictionary = found.get();
       Job job = Job.load(dictionary, id, part);
       try (Output out =
@@ -131,7 +131,7 @@ final class LoadCommand extends FileCommand {
         Encoding encoding =
             new Encoding(
                 columns,
-                c -> c.inspection(reading, doubts, load.base()),
+                c -> c.inspection(dictionary.reading(reading), doubts, load.base()),
                 load::newStream,
                 progress);
         pending.takingInput(encoding::read);

@@ -32,8 +32,9 @@ public final class Contribution implements AutoCloseable {
     this.router = Router.forBulk(shardMap);
     long id = shardMap.context.scheduler().randomLong();
     Run.Start start = new Run.Start(id, open.lineage().head(), false, wantCodes);
-    this.run = new Run(shardMap, router, spool, start, () -> attempt);
+    // First, so that the run reads values as the dictionary now does.
     follow(open);
+    this.run = new Run(shardMap, router, spool, start, () -> attempt);
   }
 
   private void follow(LoadState.Open load) {

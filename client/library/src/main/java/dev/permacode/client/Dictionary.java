@@ -12,6 +12,8 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.ValueKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +51,41 @@ public final class Dictionary {
     return shardMap.spec.replicas();
   }
 
+  /**
+   * What its values are, as of this object's last word with the cluster. Every load and encode
+   * takes the canonical text of a value, and refuses one of another kind.
+   */
+  public ValueKind kind() {
+    return shardMap.reading().kind();
+  }
+
+  /** The caller's way of reading a column, with this dictionary's {@link #kind} if it has one. */
+  public Reading reading(Reading wanted) {
+    ValueKind own = kind();
+    if (own != ValueKind.BYTES && wanted.kind() != ValueKind.BYTES && wanted.kind() != own) {
+      throw PermacodeException.invalid(
+          "'%s' holds its values as %s, so they can't be read as %s."
+              .formatted(name(), own, wanted.kind()));
+    }
+    return own == ValueKind.BYTES ? wanted : wanted.withKind(own);
+  }
+
+  /**
+   * Sets the {@link #kind}, and fails the loads that are open. It first reads every string, and
+   * refuses if one is an id in a spelling that is not canonical, which would get a second code.
+   */
+  public void alter(ValueKind wanted) {
+    long checked = 0;
+    for (Lineage newest = newest(); kind() != wanted; newest = newest()) {
+      Snapshot version = new Snapshot(shardMap, lookups, newest);
+      new SpellingAudit(version, wanted).checkFrom(checked, shardMap.context.scheduler());
+      checked = version.count();
+      CatalogRequest.Alter alter =
+          new CatalogRequest.Alter(shardMap.spec.id(), newest.head(), wanted);
+      shardMap.catchUpWith(shardMap.context.ask(alter).revision());
+    }
+  }
+
   /** The newest version: it includes every load that had committed when this was called. */
   public Snapshot latest() {
     return new Snapshot(shardMap, lookups, newest());
@@ -61,6 +98,9 @@ public final class Dictionary {
   private Reply.Versions ask(CatalogRequest<Reply.Versions> request) {
     Reply.Versions answer = shardMap.context.ask(request);
     shardMap.seen.note(answer.lineage());
+    if (answer.kind() != kind()) {
+      shardMap.catchUpWith(shardMap.topology().revision() + 1);
+    }
     return answer;
   }
 

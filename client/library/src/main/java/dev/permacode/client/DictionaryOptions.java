@@ -1,40 +1,47 @@
 package dev.permacode.client;
 
+import dev.permacode.core.values.ValueKind;
 import java.util.OptionalLong;
 
 /**
- * What is fixed when a dictionary is created. The last three are for tests.
+ * What a dictionary is created with. The seed, the hash's bits and the first code are for tests.
  *
  * @param shards 0 lets the cluster choose by its size
  * @param seed keys the hash; random if absent
  * @param hashBits fewer than 64 make strings collide
  * @param firstCode where the numbering starts
+ * @param kind see {@link Dictionary#kind}
  */
 public record DictionaryOptions(
-    int shards, int replicas, OptionalLong seed, int hashBits, long firstCode) {
+    int shards, int replicas, OptionalLong seed, int hashBits, long firstCode, ValueKind kind) {
 
   public static DictionaryOptions defaults() {
-    return new DictionaryOptions(0, 3, OptionalLong.empty(), Long.SIZE, 1);
+    return new DictionaryOptions(0, 3, OptionalLong.empty(), Long.SIZE, 1, ValueKind.BYTES);
   }
 
   public DictionaryOptions withShards(int value) {
-    return new DictionaryOptions(value, replicas, seed, hashBits, firstCode);
+    return new DictionaryOptions(value, replicas, seed, hashBits, firstCode, kind);
   }
 
   public DictionaryOptions withReplicas(int value) {
-    return new DictionaryOptions(shards, value, seed, hashBits, firstCode);
+    return new DictionaryOptions(shards, value, seed, hashBits, firstCode, kind);
   }
 
   public DictionaryOptions withSeed(long value) {
-    return new DictionaryOptions(shards, replicas, OptionalLong.of(value), hashBits, firstCode);
+    return new DictionaryOptions(
+        shards, replicas, OptionalLong.of(value), hashBits, firstCode, kind);
   }
 
   public DictionaryOptions withHashBits(int value) {
-    return new DictionaryOptions(shards, replicas, seed, value, firstCode);
+    return new DictionaryOptions(shards, replicas, seed, value, firstCode, kind);
   }
 
   public DictionaryOptions withFirstCode(long value) {
-    return new DictionaryOptions(shards, replicas, seed, hashBits, value);
+    return new DictionaryOptions(shards, replicas, seed, hashBits, value, kind);
+  }
+
+  public DictionaryOptions withKind(ValueKind value) {
+    return new DictionaryOptions(shards, replicas, seed, hashBits, firstCode, value);
   }
 
   /** Without the seed, which must stay out of logs. */

@@ -54,7 +54,7 @@ public final class Load implements AutoCloseable {
         new Run(shardMap, router, shardMap.context.newSpool(), start, participation::attempt);
     this.waves = run.waves;
     this.base = new Snapshot(shardMap, lookups, participation.base);
-    var unused = participation.refusedElsewhere.thenAccept(waves::fail);
+    var unused = participation.endedElsewhere.thenAccept(waves::fail);
     if (!committedBefore && options.parts() == 1) {
       run.chooseBaseIfLarge(new LargeLoadQueue(shardMap.context, participation)::awaitTurn);
     }

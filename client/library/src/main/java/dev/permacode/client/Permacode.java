@@ -118,7 +118,8 @@ public final class Permacode implements AutoCloseable {
             options.shards(),
             options.replicas(),
             options.hashBits(),
-            options.firstCode());
+            options.firstCode(),
+            options.kind());
     return open(context.ask(new CatalogRequest.Create(spec)));
   }
 

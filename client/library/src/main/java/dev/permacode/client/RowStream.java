@@ -38,10 +38,11 @@ public final class RowStream {
   }
 
   /** Copies the rows, so the batch can be reused. Waits while memory is full. */
-  public void add(Strings batch) {
+  public void add(Strings cells) {
     if (ended) {
       throw new IllegalStateException("The stream has ended.");
     }
+    Strings batch = waves.valuesOf(cells);
     rows += batch.count();
     nulls += batch.nullCount();
     if (gathered.count() == 0 && batch.count() >= Strings.STRIDE) {

@@ -123,7 +123,7 @@ public final class Snapshot {
 
   /** Each row's code, with none for a null or for a string that is not in this version. */
   public Codes find(Strings values) {
-    return lookups.encode(head, values);
+    return lookups.encode(head, shardMap.reading().values(values));
   }
 
   /**

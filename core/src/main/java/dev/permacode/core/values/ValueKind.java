@@ -2,16 +2,20 @@ package dev.permacode.core.values;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.wire.Tag;
 import java.util.Locale;
 import java.util.Optional;
 
 /** What a column's values are. A kind other than bytes has many spellings, and one canonical. */
 public enum ValueKind {
   /** Any bytes, each string of them a value of its own. */
+  @Tag(0)
   BYTES,
   /** In lower case, with hyphens. */
+  @Tag(1)
   UUID,
   /** In plain decimal, of any size. */
+  @Tag(2)
   INTEGER;
 
   public static ValueKind named(String name) {

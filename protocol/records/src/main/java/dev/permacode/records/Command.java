@@ -163,4 +163,12 @@ public sealed interface Command {
   /** Opens a dictionary with a version that retires the codes up to this one, if none is higher. */
   @Tag(31)
   record Resume(@Tag(1) long dictionary, @Tag(2) long after, @Tag(3) long era) implements Command {}
+
+  /**
+   * Sets a dictionary's kind, if the version whose strings were checked against it is still the
+   * head. It aborts the open attempts, whose strings were not.
+   */
+  @Tag(55)
+  record Alter(@Tag(1) long dictionary, @Tag(2) StoredHead checked, @Tag(3) StoredKind kind)
+      implements Command {}
 }

@@ -11,7 +11,8 @@ public record StoredSpec(
     @Tag(4) int shards,
     @Tag(5) int replicas,
     @Tag(6) int hashBits,
-    @Tag(7) long firstCode) {
+    @Tag(7) long firstCode,
+    @Tag(8) StoredKind kind) {
   public static StoredSpec of(DictionarySpec spec) {
     return new StoredSpec(
         spec.id(),
@@ -20,11 +21,12 @@ public record StoredSpec(
         spec.shards(),
         spec.replicas(),
         spec.hashBits(),
-        spec.firstCode());
+        spec.firstCode(),
+        StoredKind.of(spec.kind()));
   }
 
   public DictionarySpec toSpec() {
-    return new DictionarySpec(id, name, seed, shards, replicas, hashBits, firstCode);
+    return new DictionarySpec(id, name, seed, shards, replicas, hashBits, firstCode, kind.toKind());
   }
 
   /** Only the name: the seed must stay out of logs. */

@@ -127,6 +127,7 @@ final class CatalogService implements AutoCloseable {
       case CatalogRequest.Begin _,
           CatalogRequest.Latest _,
           CatalogRequest.Create _,
+          CatalogRequest.Alter _,
           CatalogRequest.Join _ ->
           throw new PermacodeException(Kind.HALTED, whyNoLeader());
       default -> elsewhere();
@@ -188,6 +189,10 @@ final class CatalogService implements AutoCloseable {
       case CatalogRequest.Create create -> {
         office.create(create.spec());
         yield facts.describe(create.spec().name());
+      }
+      case CatalogRequest.Alter alter -> {
+        office.alter(alter);
+        yield new Reply.Revised(catalog.topology().revision());
       }
       case CatalogRequest.Drain drain -> {
         office.drain(drain.node());

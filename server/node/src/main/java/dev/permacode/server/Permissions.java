@@ -36,6 +36,7 @@ final class Permissions {
           NodeRequest.Resolve _ ->
           Role.LOAD;
       case CatalogRequest.Create _,
+          CatalogRequest.Alter _,
           CatalogRequest.Drain _,
           CatalogRequest.Upgrade _,
           CatalogRequest.Resume _,

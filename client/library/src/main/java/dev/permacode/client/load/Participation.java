@@ -12,6 +12,7 @@ import dev.permacode.core.protocol.CatalogRequest.Phase;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Tree;
+import dev.permacode.core.values.ValueKind;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
@@ -32,8 +33,8 @@ public final class Participation {
   /** The history when this run began. */
   public final Lineage base;
 
-  /** Completes if another part ends the load. */
-  public final CompletableFuture<PermacodeException> refusedElsewhere = new CompletableFuture<>();
+  /** Completes if another part, or an operator, ends the load. */
+  public final CompletableFuture<PermacodeException> endedElsewhere = new CompletableFuture<>();
 
   private final ShardMap shardMap;
   private final Scheduler scheduler;
@@ -43,6 +44,7 @@ public final class Participation {
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private volatile long attempt;
   private volatile LoadState.@Nullable Committed committed;
+  private volatile @Nullable ValueKind kind;
   private Phase phase = Phase.READING;
   private long[] crew = new long[0];
   private long deliveredIn;
@@ -69,10 +71,27 @@ public final class Participation {
             shardMap.spec.id(), options.id(), options.parts(), shardMap.seen.heads());
     LoadState state = ask(request, timeout);
     if (state instanceof LoadState.Open open) {
+      checkKind(open);
       // A replaced leader may name an earlier one, and withdrawing from that would stop nothing.
       attempt = Math.max(attempt, open.attempt());
     }
     return learn(state);
+  }
+
+  /** Altering a dictionary aborts its attempts. What was read before must not join the next. */
+  private void checkKind(LoadState.Open next) {
+    shardMap.catchUpWith(next.revision());
+    ValueKind now = shardMap.reading().kind();
+    if (kind != null && kind != now) {
+      throw end("The dictionary was altered to hold values as " + now + ". Run the load again.");
+    }
+    kind = now;
+  }
+
+  private PermacodeException end(String reason) {
+    PermacodeException failure = PermacodeException.invalid(reason);
+    endedElsewhere.complete(failure);
+    return failure;
   }
 
   /** The writers of a large load speak to the leader in crowds, each through a relay. */
@@ -151,9 +170,7 @@ public final class Participation {
     CatalogRequest.Report report = nextReport(hold);
     LoadState state = learn(ask(report, timeout));
     if (state instanceof LoadState.Refused refused) {
-      PermacodeException failure = PermacodeException.invalid(refused.message());
-      refusedElsewhere.complete(failure);
-      throw failure;
+      throw end(refused.message());
     }
     if (state instanceof LoadState.Stopped) {
       beginning.run(

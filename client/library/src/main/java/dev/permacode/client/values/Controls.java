@@ -1,13 +1,11 @@
 package dev.permacode.client.values;
 
-import java.util.SplittableRandom;
-
 /**
  * Changes that are no respelling, made where a respelling made its own. The dictionary holds about
  * as many of their results as it would hold respellings by chance.
  */
 final class Controls {
-  private final SplittableRandom random = new SplittableRandom(0);
+  private final Dice dice = new Dice(0);
 
   /** Like {@code respelled}, with other characters wherever that differs from {@code value}. */
   String beside(String value, String respelled) {
@@ -51,6 +49,6 @@ final class Controls {
 
   private char other(char one, char first, char last) {
     int count = last - first + 1;
-    return (char) (first + (one - first + random.nextInt(1, count)) % count);
+    return (char) (first + (one - first + 1 + (int) (dice.fraction() * (count - 1))) % count);
   }
 }

@@ -2,12 +2,15 @@ package dev.permacode.client.values;
 
 import dev.permacode.client.values.Check.Finding;
 import dev.permacode.core.values.Cells;
+import dev.permacode.core.values.Uuids;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.values.Wording;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds new values that are other spellings of ids in the dictionary. It looks up each {@link
@@ -23,7 +26,7 @@ final class Respellings {
   /** How seldom chance alone may give so many. A load of 1,000 files makes some 2,000 trials. */
   private static final double BY_CHANCE = 1e-6;
 
-  /** Two ids of this length are not alike by chance, however few values there are to go by. */
+  /** A source with few new values can't beat chance by numbers, but can if they are this long. */
   private static final int TELLING_BYTES = 16;
 
   private record Pair(Cell cell, String respelled) {}
@@ -76,6 +79,10 @@ final class Respellings {
 
   private static boolean isNoChance(
       List<Pair> pairs, List<Pair> hits, int newValues, Evidence evidence) {
+    if (hits.stream().anyMatch(Respellings::is128Bits)) {
+      // No two of 2^128 ids are alike by chance, so one is enough.
+      return true;
+    }
     int each = Math.min(MOST_CONTROLS_A_VALUE, CONTROLS / pairs.size());
     Controls maker = new Controls();
     List<String> controls = new ArrayList<>();
@@ -87,11 +94,17 @@ final class Respellings {
     Set<String> known = evidence.known(controls);
     int controlHits = (int) controls.stream().filter(known::contains).count();
     long telling = hits.stream().filter(hit -> hit.respelled().length() >= TELLING_BYTES).count();
-    if (controlHits == 0 && 4 * telling >= newValues) {
+    if (controlHits == 0 && 2 * telling > newValues) {
       return true;
     }
     return hits.size() * each >= FAR_MORE_OFTEN * controlHits
         && atLeast(hits.size(), hits.size() + controlHits, 1.0 / (each + 1)) < BY_CHANCE;
+  }
+
+  private static boolean is128Bits(Pair hit) {
+    return Stream.of(hit.cell().value(), hit.respelled())
+        .anyMatch(
+            text -> text.length() > Uuids.BYTES && ValueKind.UUID.canonical(text).isPresent());
   }
 
   /** The binomial tail: that so many of all the hits fall to the respellings, given their share. */

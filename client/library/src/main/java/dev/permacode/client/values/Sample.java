@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.SplittableRandom;
 
 /**
  * An even sample of any number of rows, which never looks at the rows that it passes over. It is as
@@ -26,19 +25,18 @@ final class Sample {
   }
 
   private final Queue<Drawn> highestFirst = new PriorityQueue<>();
-  private final SplittableRandom random;
+  private final Dice dice;
   private long nextRow;
 
-  /** With a seed, so that an input gets the same verdict every time. */
   Sample(long seed) {
-    random = new SplittableRandom(seed);
+    dice = new Dice(seed);
   }
 
   void drawFrom(Strings batch, long firstRow) {
     for (; nextRow < firstRow + batch.count(); nextRow += 1 + rowsToSkip()) {
       int row = (int) (nextRow - firstRow);
       if (!batch.isNull(row) && batch.length(row) <= MOST_BYTES) {
-        keep(new Drawn(random.nextDouble() * chance(), new Cell(nextRow, Cells.of(batch, row))));
+        keep(new Drawn(dice.fraction() * chance(), new Cell(nextRow, Cells.of(batch, row))));
       }
     }
   }
@@ -49,7 +47,7 @@ final class Sample {
   }
 
   private long rowsToSkip() {
-    return (long) (Math.log(1 - random.nextDouble()) / Math.log(1 - chance()));
+    return (long) (Math.log(1 - dice.fraction()) / Math.log(1 - chance()));
   }
 
   private void keep(Drawn drawn) {

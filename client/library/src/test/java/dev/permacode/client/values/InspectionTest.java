@@ -215,8 +215,9 @@ final class InspectionTest {
 
   @Test
   void oneLongIdIsEnoughAndOneShortIdIsNot() {
-    dictionary.addAll(List.of(uuid(1), "bob"));
-    assertThat(verdict(List.of(upper(uuid(1))))).contains("row 1", uuid(1));
+    dictionary.addAll(List.of(uuid(1), "bob", "ann.lee@example.com"));
+    assertThat(verdict(ids(0, 100, n -> upper(uuid(n))))).contains("row 2", uuid(1));
+    assertThat(verdict(List.of("Ann.Lee@example.com"))).contains("lower case");
     assertThat(verdict(List.of("Bob"))).isEmpty();
   }
 

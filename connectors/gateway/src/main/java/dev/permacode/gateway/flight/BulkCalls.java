@@ -2,6 +2,7 @@ package dev.permacode.gateway.flight;
 
 import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Dictionary;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
@@ -78,9 +79,10 @@ public final class BulkCalls {
   }
 
   private void load(Reading reading, Request.Load request, Exchange exchange) {
-    try (Load load = dictionaries.named(request.dictionary()).begin(request.options())) {
+    Dictionary dictionary = dictionaries.named(request.dictionary());
+    try (Load load = dictionary.begin(request.options())) {
       Doubts doubts = new Doubts(reading, WORDING, load::wasCommittedByAnother);
-      ValueRows rows = valueRows(reading, doubts, load.base());
+      ValueRows rows = valueRows(dictionary.reading(reading), doubts, load.base());
       try {
         rows.read(column(exchange, BulkCalls::refuseCodes), load::newStream);
       } catch (PermacodeException failure) {
@@ -102,7 +104,8 @@ public final class BulkCalls {
   private void encode(Reading reading, Request.Encode request, Exchange exchange) {
     Snapshot snapshot = dictionaries.at(request.pin());
     try (BulkEncoder encoder = snapshot.bulkEncoder()) {
-      ValueRows rows = valueRows(reading, new Doubts(Reading.EXACT, WORDING), snapshot);
+      Reading own = dictionaries.named(request.pin().dictionary()).reading(reading);
+      ValueRows rows = valueRows(own, new Doubts(Reading.EXACT, WORDING), snapshot);
       rows.read(column(exchange, BulkCalls::refuseCodes), encoder::newStream);
       encoder.finish();
       OptionalLong miss = rows.firstMiss();

@@ -9,7 +9,6 @@ import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Wording;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,18 +33,8 @@ public final class PendingLoad implements AutoCloseable {
   }
 
   public Doubts doubts(Reading reading) {
-    return new Doubts(reading, Wording.COMMAND, this::isRerun);
-  }
-
-  private boolean isRerun() {
-    try {
-      return get().wasCommittedByAnother();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return false;
-    }
+    Parallel.Pending<Load> begun = this::get;
+    return new Doubts(reading, Wording.COMMAND, () -> begun.getUnchecked().wasCommittedByAnother());
   }
 
   /**

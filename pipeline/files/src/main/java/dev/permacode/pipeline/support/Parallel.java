@@ -1,6 +1,8 @@
 package dev.permacode.pipeline.support;
 
+import dev.permacode.core.PermacodeException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionService;
@@ -33,6 +35,18 @@ public final class Parallel {
   @FunctionalInterface
   public interface Pending<R> {
     R get() throws IOException, InterruptedException;
+
+    /** For a callback, which can throw neither. */
+    default R getUnchecked() {
+      try {
+        return get();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw PermacodeException.unavailable("Interrupted.");
+      }
+    }
   }
 
   private Parallel() {}

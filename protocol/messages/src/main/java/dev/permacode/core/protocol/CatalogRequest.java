@@ -2,6 +2,7 @@ package dev.permacode.core.protocol;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.core.wire.Tag;
 import java.time.Duration;
@@ -22,6 +23,11 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
 
   @Tag(1)
   record Create(@Tag(1) DictionarySpec spec) implements CatalogRequest<Topology> {}
+
+  /** Sets a dictionary's kind, unless it has a version after {@code checked}. */
+  @Tag(55)
+  record Alter(@Tag(1) long dictionary, @Tag(2) Head checked, @Tag(3) ValueKind kind)
+      implements CatalogRequest<Reply.Revised> {}
 
   /** The members and one dictionary: at least at this revision, or else the leader's. */
   @Tag(2)

@@ -2,6 +2,7 @@ package dev.permacode.core.protocol;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
 import java.util.List;
@@ -51,9 +52,10 @@ public sealed interface Reply
   @Tag(24)
   record Upgraded(@Tag(1) int formatLevel) implements Reply {}
 
-  /** The lineage ends at the last of them. */
+  /** The lineage ends at the last of them. The kind is the dictionary's as it is now. */
   @Tag(5)
-  record Versions(@Tag(1) List<Version> versions, @Tag(2) Lineage lineage) implements Reply {}
+  record Versions(@Tag(1) List<Version> versions, @Tag(2) Lineage lineage, @Tag(3) ValueKind kind)
+      implements Reply {}
 
   /** How one version's codes, from {@code firstCode} on, are spread over shards. */
   record Spread(

@@ -73,6 +73,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
       case Command.Admit admit -> admit(admit);
       case Command.Drain drain -> drain(topology.member(drain.node()));
       case Command.Create create -> create(create);
+      case Command.Alter alter -> alter(alter);
       case Command.Begin begin -> begin(begin);
       case Command.Abort abort -> attempts.remove(abort.attempt());
       case Command.Commit commit -> commit(commit);
@@ -229,12 +230,23 @@ public final class Catalog implements StateMachine, AutoCloseable {
     boolean sameHolders = Arrays.equals(current.holders(), place.layout().holders());
     if (topology.revision() == place.revision()
         && (sameHolders || log(id).head().equals(place.proved()))) {
-      revise(
-          topology.members(),
-          topology.layouts().stream()
-              .map(layout -> layout.spec().id() == id ? place.layout() : layout)
-              .toList());
+      replace(place.layout());
     }
+  }
+
+  private void alter(Command.Alter alter) {
+    if (log(alter.dictionary()).head().equals(alter.checked().toHead())) {
+      attempts.values().removeIf(open -> open.dictionary() == alter.dictionary());
+      replace(topology.layout(alter.dictionary()).withKind(alter.kind().toKind()));
+    }
+  }
+
+  private void replace(Layout next) {
+    revise(
+        topology.members(),
+        topology.layouts().stream()
+            .map(layout -> layout.spec().id() == next.spec().id() ? next : layout)
+            .toList());
   }
 
   private void revise(List<Member> members, List<Layout> layouts) {

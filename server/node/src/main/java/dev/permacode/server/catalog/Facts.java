@@ -70,7 +70,8 @@ public final class Facts {
         lineage.through(
             versions.isEmpty()
                 ? catalog.read(request.dictionary(), log -> log.head(0))
-                : versions.getLast().head()));
+                : versions.getLast().head()),
+        catalog.topology().layout(request.dictionary()).spec().kind());
   }
 
   public Reply.Located locate(CatalogRequest.Locate request) {

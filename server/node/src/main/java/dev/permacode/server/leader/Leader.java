@@ -16,6 +16,8 @@ import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.records.Command;
+import dev.permacode.records.StoredHead;
+import dev.permacode.records.StoredKind;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.server.catalog.Catalog;
 import java.lang.System.Logger.Level;
@@ -104,6 +106,18 @@ public final class Leader {
 
   public Reply.Joined join(CatalogRequest.Join join) {
     return admissions.admit(join);
+  }
+
+  public void alter(CatalogRequest.Alter request) {
+    office.barrier();
+    if (catalog.topology().layout(request.dictionary()).spec().kind() != request.kind()) {
+      office.propose(
+          new Command.Alter(
+              request.dictionary(),
+              StoredHead.of(request.checked()),
+              StoredKind.of(request.kind())));
+      pulses.hurry();
+    }
   }
 
   public void create(DictionarySpec wanted) {

@@ -1,6 +1,8 @@
 package dev.permacode.faults;
 
 import dev.permacode.faults.clients.Gateway;
+import dev.permacode.faults.cluster.FailingCalls;
+import dev.permacode.faults.cluster.Feature;
 import dev.permacode.faults.cluster.Folders;
 import dev.permacode.faults.trials.Plan;
 import dev.permacode.faults.trials.Trial;
@@ -21,7 +23,7 @@ final class RunCommand implements Callable<Integer> {
   private static final int LEAST_FAULTS = 1000;
   private static final int LEAST_LOADS = 2000;
 
-  @Option(names = "--quick", description = "Three small trials, in about a minute.")
+  @Option(names = "--quick", description = "Four small trials, in about a minute.")
   boolean quick;
 
   @Option(names = "--only", paramLabel = "TRIAL", split = ",", description = "Just these trials.")
@@ -43,13 +45,18 @@ final class RunCommand implements Callable<Integer> {
     if (!Gateway.hasFlight()) {
       System.out.println("Flight is left out. Run bin/install-python to have it checked.");
     }
-    Path folder = Files.createTempDirectory("permacode-faults-");
+    Path folder = Files.createTempDirectory("permacode-faults-").toRealPath();
     List<Plan> plans = quick ? Plan.quick() : Plan.full();
     List<Future<Boolean>> trials = new ArrayList<>();
     try (ExecutorService pool = Executors.newFixedThreadPool(atOnce)) {
       for (Plan plan : plans) {
         long own = seed * 100 + plans.indexOf(plan);
-        if (only.isEmpty() || only.contains(plan.name())) {
+        if (!only.isEmpty() && !only.contains(plan.name())) {
+          continue;
+        }
+        if (plan.features().contains(Feature.FAILING_CALLS) && FailingCalls.library().isEmpty()) {
+          System.out.println(plan.name() + " is left out. Install gcc to have it run.");
+        } else {
           trials.add(pool.submit(() -> run(plan, folder.resolve(plan.name()), own)));
         }
       }

@@ -7,6 +7,7 @@ import dev.permacode.faults.check.Event.Outcome;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /** What a patient client must find once faults have ended: progress, healing and the same data. */
 public final class Audit {
@@ -15,6 +16,7 @@ public final class Audit {
   private final CommandLine commandLine;
   private final List<Subject> subjects;
   private final SplittableRandom random;
+  private Runnable whenAllIsWell = () -> {};
 
   Audit(
       Recorder recorder,
@@ -54,17 +56,50 @@ public final class Audit {
           String unverified = verifyAll();
           return unverified.isEmpty() ? ailment(probe.permacode.status()) : unverified;
         });
+    whenAllIsWell.run();
+  }
+
+  /** Sets what follows each wait for healing. */
+  public void whenAllIsWell(Runnable check) {
+    whenAllIsWell = check;
+  }
+
+  /** The check for a client of any copy of the cluster that is made after this call. */
+  public Consumer<Library> confirmedSoFar() {
+    List<Long> versions = subjects.stream().map(Subject::newestSeen).toList();
+    return copy -> {
+      for (int i = 0; i < versions.size(); i++) {
+        Subject subject = subjects.get(i);
+        long version = versions.get(i);
+        // Its answers go on record, so the checker knows if they are from another history.
+        Reader reader = new Reader(copy, new SplittableRandom(version));
+        recorder.expectSoon(
+            "a cold start with one disk wiped has every confirmed version",
+            () -> {
+              String lacking = verify(copy, subject, version);
+              return !lacking.isEmpty()
+                      || copy.at(subject, version)
+                          .filter(pin -> reader.read(subject, pin))
+                          .isPresent()
+                  ? lacking
+                  : "It gives no answer.";
+            });
+      }
+    };
   }
 
   private String verifyAll() {
+    return subjects.stream()
+        .map(subject -> verify(probe, subject, subject.newestSeen()))
+        .filter(problems -> !problems.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  private static String verify(Library client, Subject subject, long version) {
     try {
-      for (Subject subject : subjects) {
-        List<String> problems = probe.open(subject).verify(subject.newestSeen()).problems();
-        if (!problems.isEmpty()) {
-          return subject.name + ": " + problems;
-        }
-      }
-      return "";
+      List<String> problems = client.open(subject).verify(version).problems();
+      return problems.isEmpty() ? "" : subject.name + ": " + problems;
     } catch (PermacodeException e) {
       return e.getMessage();
     }

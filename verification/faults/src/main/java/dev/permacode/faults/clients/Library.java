@@ -48,12 +48,17 @@ public final class Library implements Loader {
 
   @Override
   public Event.Load load(Subject subject, Input input) {
+    return load(subject, input, () -> {});
+  }
+
+  public Event.Load load(Subject subject, Input input, Runnable beforeCommit) {
     return load(
         subject,
         input,
         "library",
         load -> {
           RowStream stream = fill(load.newStream(), input.values());
+          beforeCommit.run();
           return new Answer(versionOf(load.commit()), codesOf(stream));
         });
   }

@@ -20,9 +20,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,6 +54,7 @@ public final class Cluster implements Closeable {
 
   private final Path permacode;
   private final Path folder;
+  private final Path keys;
   private final Recorder recorder;
   private final List<Address> seeds;
   private final Duration repairAfter;
@@ -70,22 +73,75 @@ public final class Cluster implements Closeable {
       Set<Feature> features,
       Recorder recorder)
       throws IOException {
+    this(
+        permacode,
+        folder,
+        folder.resolve("keys"),
+        size,
+        repairAfter,
+        features,
+        recorder,
+        Network.open(size + SPARE_NODES, CLIENT_PLACES, features.contains(Feature.LATE_MESSAGES)));
+    while (nodes.size() < size) {
+      addNode();
+    }
+  }
+
+  private Cluster(
+      Path permacode,
+      Path folder,
+      Path keys,
+      int size,
+      Duration repairAfter,
+      Set<Feature> features,
+      Recorder recorder,
+      Network network)
+      throws IOException {
     this.permacode = permacode;
+    this.keys = keys;
     this.folder = folder;
     this.recorder = recorder;
     this.repairAfter = repairAfter;
     this.features = features;
     this.fanOut = has(Feature.RELAYS) ? SMALL_FAN_OUT : Tree.FAN_OUT;
-    this.network = Network.open(size + SPARE_NODES, CLIENT_PLACES);
+    this.network = network;
     this.seeds = IntStream.range(0, size).mapToObj(network::address).toList();
-    if (has(Feature.TLS)) {
+    if (has(Feature.TLS) && !Files.exists(keys)) {
       makeCredentials();
     }
     this.transport = new NettyTransport(1, credential("admin").map(Credential::read).orElse(null));
     this.gateway = has(Feature.GATEWAY) ? newGateway() : null;
-    while (nodes.size() < size) {
-      addNode();
+  }
+
+  /**
+   * A stopped cluster on a network of its own, with what the disks hold at one moment, and nothing
+   * on the one that is wiped.
+   */
+  public Cluster copyWithout(Node wiped, Path home) throws IOException {
+    Set<Feature> kept = EnumSet.of(Feature.TLS, Feature.RELAYS);
+    kept.retainAll(features);
+    Cluster copy =
+        new Cluster(
+            permacode,
+            Files.createDirectories(home),
+            keys,
+            seeds.size(),
+            repairAfter,
+            kept,
+            recorder,
+            network.twin());
+    nodes.forEach(Node::freeze);
+    try {
+      for (Node node : nodes) {
+        Node twin = copy.addNode(node.index);
+        if (!node.equals(wiped)) {
+          Folders.copy(node.folder, twin.folder);
+        }
+      }
+    } finally {
+      nodes.forEach(Node::thaw);
     }
+    return copy;
   }
 
   public boolean has(Feature feature) {
@@ -94,8 +150,7 @@ public final class Cluster implements Closeable {
 
   private void makeCredentials() throws IOException {
     List<String> arguments =
-        List.of(
-            "credential", "init", "--dir=" + folder.resolve("keys"), "--host=" + jsonPort().host());
+        List.of("credential", "init", "--dir=" + keys, "--host=" + jsonPort().host());
     Process init =
         new Launcher(permacode, "", "", Optional.empty())
             .command(arguments)
@@ -108,11 +163,14 @@ public final class Cluster implements Closeable {
   }
 
   private Optional<Path> credential(String role) {
-    return Optional.of(folder.resolve("keys").resolve(role + ".pem")).filter(_ -> has(Feature.TLS));
+    return Optional.of(keys.resolve(role + ".pem")).filter(_ -> has(Feature.TLS));
   }
 
   public Node addNode() throws IOException {
-    int index = nodesMade++;
+    return addNode(nodesMade++);
+  }
+
+  private Node addNode(int index) throws IOException {
     Path home = folder.resolve("node-" + index);
     ProcessBuilder command =
         server(
@@ -126,7 +184,11 @@ public final class Cluster implements Closeable {
             "--repair-after=" + repairAfter.toSeconds(),
             "--abandon-after=4",
             "--scrub-every=20");
-    nodes.add(new Node(index, network.address(index), home, command, recorder));
+    FailingCalls disk = new FailingCalls(Path.of(home + ".orders"));
+    if (has(Feature.FAILING_CALLS)) {
+      command.environment().putAll(disk.environment(home));
+    }
+    nodes.add(new Node(index, network.address(index), home, disk, command, recorder));
     return nodes.getLast();
   }
 
@@ -201,7 +263,7 @@ public final class Cluster implements Closeable {
     Transport view =
         (to, request) -> {
           note(request);
-          return reachable.test(to)
+          return reachable.test(to) && network.has(to)
               ? transport.call(network.resolve(clientParty(place), to), request)
               : CompletableFuture.failedFuture(PermacodeException.unavailable("No route."));
         };

@@ -28,6 +28,7 @@ public class Daemon {
   private boolean paused;
   private boolean diskFull;
   private boolean stopping;
+  private boolean mayExit;
 
   Daemon(String name, ProcessBuilder command, Path logFile, Recorder recorder) {
     this.name = name;
@@ -46,6 +47,7 @@ public class Daemon {
           this + " exited: " + status);
     }
     noticeExit();
+    mayExit = false;
     if (process == null) {
       Process started = command.start();
       Thread.ofPlatform().daemon().start(() -> keepLog(started));
@@ -61,6 +63,12 @@ public class Daemon {
     paused = false;
   }
 
+  /** Starts a process whose disk is about to fail. It may give up, until it is next mended. */
+  public void startExpectingTrouble() throws IOException {
+    mend();
+    mayExit = true;
+  }
+
   /** Through a pipe, so that the log goes on while the node can't write files. */
   private void keepLog(Process started) {
     try (InputStream output = started.getInputStream();
@@ -74,7 +82,9 @@ public class Daemon {
   private void noticeExit() {
     if (process != null && !stopping && !process.isAlive()) {
       recorder.expect(
-          "no process stops by itself", false, this + " exited: " + process.exitValue());
+          "no process stops by itself, except with 1 when its disk fails as it starts",
+          mayExit && process.exitValue() == 1,
+          this + " exited: " + process.exitValue());
       process = null;
     }
   }
@@ -111,6 +121,18 @@ public class Daemon {
   public void pause() {
     signal(Signals::pause);
     paused = true;
+  }
+
+  /** Returns once none of its threads can change a file. */
+  void freeze() {
+    signal(Signals::pause);
+    signal(Signals::awaitStandstill);
+  }
+
+  void thaw() {
+    if (!paused) {
+      signal(Signals::resume);
+    }
   }
 
   public void fillDisk(int bytesLeftInEachFile) {

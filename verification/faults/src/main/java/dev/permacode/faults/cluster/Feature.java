@@ -12,5 +12,11 @@ public enum Feature {
   /** Rival loads that are large for their writers' memory: they spill, and join in turns. */
   LARGE_LOADS,
   /** SIGTERM is among the random faults. */
-  STOPS
+  STOPS,
+  /** The network knows messages apart, and so can hold some back. */
+  LATE_MESSAGES,
+  /** The nodes' disk calls can be failed. */
+  FAILING_CALLS,
+  /** Whenever status and verify say that all is well, a cold start checks that it is. */
+  COLD_STARTS
 }

@@ -1,13 +1,7 @@
 package dev.permacode.faults.cluster;
 
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -47,26 +41,15 @@ public final class Folders {
     }
   }
 
+  public static List<Path> files(Path folder) {
+    return walk(folder).stream().filter(Files::isRegularFile).toList();
+  }
+
   /** Flips a bit in each of a few files, in place. */
   public static void flipBits(Path folder, RandomGenerator random) throws IOException {
-    List<Path> files = walk(folder).stream().filter(Files::isRegularFile).toList();
+    List<Path> files = files(folder);
     for (int left = random.nextInt(1, 6); left > 0 && !files.isEmpty(); left--) {
-      Path file = files.get(random.nextInt(files.size()));
-      try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-        byte[] bytes = Channels.newInputStream(channel).readAllBytes();
-        // A log's unused tail is zeros, and most of the file.
-        int used = bytes.length;
-        while (used > 0 && bytes[used - 1] == 0) {
-          used--;
-        }
-        if (used > 0) {
-          int at = random.nextInt(used);
-          bytes[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-          channel.write(ByteBuffer.wrap(bytes, at, 1), at);
-        }
-      } catch (NoSuchFileException compactedAway) {
-        // There is nothing left of it to damage.
-      }
+      Harm.ANY_BIT.befall(files.get(random.nextInt(files.size())), random);
     }
   }
 }

@@ -7,8 +7,11 @@ import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** A proxy for the connections that one party makes to one node. */
 final class Link implements Closeable {
@@ -24,10 +27,18 @@ final class Link implements Closeable {
   private final InetSocketAddress exit;
   private final Flow there;
   private final Flow back;
+  private final Optional<Supplier<Sorter>> sorters;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
-  Link(InetSocketAddress address, InetSocketAddress exit, Flow there, Flow back)
+  /** With sorters, connections are passed on message by message, and otherwise as bytes. */
+  Link(
+      InetSocketAddress address,
+      InetSocketAddress exit,
+      Flow there,
+      Flow back,
+      Optional<Supplier<Sorter>> sorters)
       throws IOException {
+    this.sorters = sorters;
     this.exit = exit;
     this.there = there;
     this.back = back;
@@ -53,8 +64,18 @@ final class Link implements Closeable {
     try {
       awaitRoute(there);
       callee.connect(exit);
-      Thread.startVirtualThread(() -> pump(callee, caller, back));
-      pump(caller, callee, there);
+      Sorter.End toCallee = end(callee, there);
+      Sorter.End toCaller = end(caller, back);
+      if (sorters.isEmpty()) {
+        start(callee, caller, back, () -> copy(callee, toCaller));
+        start(caller, callee, there, () -> copy(caller, toCallee));
+      } else {
+        Sorter sorter = sorters.get().get();
+        byte[] preamble = Sorter.greet(caller, toCallee);
+        Sorter.greet(callee, toCaller);
+        start(callee, caller, back, () -> sorter.pump(callee, preamble, toCaller, toCallee));
+        start(caller, callee, there, () -> sorter.pump(caller, preamble, toCallee, toCaller));
+      }
     } catch (IOException nodeIsDown) {
       awaitRoute(back);
       drop(caller);
@@ -62,25 +83,44 @@ final class Link implements Closeable {
     }
   }
 
-  private void pump(Socket from, Socket to, Flow flow) {
-    byte[] buffer = new byte[32 << 10];
-    try {
-      to.setTcpNoDelay(true);
-      InputStream in = from.getInputStream();
-      for (int count; (count = in.read(buffer)) > 0; ) {
-        int delayMillis = flow.delayMillis;
-        if (delayMillis > 0) {
-          Waits.sleep(delayMillis);
-        }
-        awaitRoute(flow);
-        to.getOutputStream().write(buffer, 0, count);
+  private Sorter.End end(Socket socket, Flow flow) throws IOException {
+    socket.setTcpNoDelay(true);
+    return bytes -> {
+      int delayMillis = flow.delayMillis;
+      if (delayMillis > 0) {
+        Waits.sleep(delayMillis);
       }
-    } catch (IOException ended) {
-      // The other side learns of it below.
+      awaitRoute(flow);
+      synchronized (socket) {
+        socket.getOutputStream().write(bytes);
+      }
+    };
+  }
+
+  private static void copy(Socket from, Sorter.End to) throws IOException {
+    byte[] buffer = new byte[32 << 10];
+    InputStream in = from.getInputStream();
+    for (int count; (count = in.read(buffer)) > 0; ) {
+      to.write(Arrays.copyOf(buffer, count));
     }
-    awaitRoute(flow);
-    drop(from);
-    drop(to);
+  }
+
+  private interface Pump {
+    void run() throws IOException;
+  }
+
+  private void start(Socket from, Socket to, Flow flow, Pump pump) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            pump.run();
+          } catch (IOException ended) {
+            // The other side learns of it below.
+          }
+          awaitRoute(flow);
+          drop(from);
+          drop(to);
+        });
   }
 
   private void awaitRoute(Flow flow) {

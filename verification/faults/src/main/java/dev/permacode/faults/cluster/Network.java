@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -22,17 +24,35 @@ import java.util.stream.IntStream;
 public final class Network implements Closeable {
   private static final int MOST_PARTIES = 15;
 
+  public final LateMessages late = new LateMessages();
+
   private final int nodes;
   private final int parties;
   private final Flow[][] flows;
   private final List<List<Link>> linksOf = new ArrayList<>();
   private final String subnet;
   private final int port;
+  private final boolean sortsMessages;
 
   /** Picks its addresses at random, and again if they are taken. */
-  static Network open(int nodes, int clients) throws IOException {
+  static Network open(int nodes, int clients, boolean sortsMessages) throws IOException {
+    return open(
+        () ->
+            new Network(
+                nodes,
+                nodes + clients,
+                ThreadLocalRandom.current().nextInt(10_000, 30_000),
+                sortsMessages));
+  }
+
+  /** A network apart from this one, in which nodes go by the same addresses. */
+  Network twin() throws IOException {
+    return open(() -> new Network(nodes, parties, port, false));
+  }
+
+  private static Network open(Supplier<Network> candidates) throws IOException {
     for (int tries = 1; ; tries++) {
-      Network network = new Network(nodes, nodes + clients);
+      Network network = candidates.get();
       try {
         network.listen();
         return network;
@@ -45,7 +65,7 @@ public final class Network implements Closeable {
     }
   }
 
-  private Network(int nodes, int parties) {
+  private Network(int nodes, int parties, int port, boolean sortsMessages) {
     if (parties > MOST_PARTIES) {
       throw new IllegalArgumentException("Too many parties for one subnet: " + parties);
     }
@@ -53,7 +73,8 @@ public final class Network implements Closeable {
     this.parties = parties;
     ThreadLocalRandom random = ThreadLocalRandom.current();
     subnet = "127." + random.nextInt(1, 255) + "." + random.nextInt(256) + ".";
-    port = random.nextInt(10_000, 30_000);
+    this.port = port;
+    this.sortsMessages = sortsMessages;
     flows = new Flow[parties][parties];
     for (int from = 0; from < parties; from++) {
       linksOf.add(new ArrayList<>());
@@ -67,17 +88,22 @@ public final class Network implements Closeable {
     for (int from = 0; from < parties; from++) {
       for (int to = 0; to < nodes; to++) {
         if (from != to) {
-          Link link =
-              new Link(
-                  new InetSocketAddress(host(from, to), port),
-                  new InetSocketAddress(host(to, to), port),
-                  flows[from][to],
-                  flows[to][from]);
+          Link link = link(from, to);
           linksOf.get(from).add(link);
           linksOf.get(to).add(link);
         }
       }
     }
+  }
+
+  private Link link(int from, int to) throws IOException {
+    InetSocketAddress exit = new InetSocketAddress(host(to, to), port);
+    return new Link(
+        new InetSocketAddress(host(from, to), port),
+        exit,
+        flows[from][to],
+        flows[to][from],
+        sortsMessages ? Optional.of(() -> new Sorter(late, from, exit)) : Optional.empty());
   }
 
   /** Where a party finds a node. Where a node finds itself is where it listens. */
@@ -87,6 +113,11 @@ public final class Network implements Closeable {
 
   Address address(int node) {
     return new Address("n" + node + ".test", port);
+  }
+
+  /** A member that has lost its address to another is left with one that leads nowhere. */
+  boolean has(Address address) {
+    return address.port() == port;
   }
 
   int nodeAt(Address address) {

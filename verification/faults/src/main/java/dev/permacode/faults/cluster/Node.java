@@ -9,12 +9,20 @@ public final class Node extends Daemon {
   public final int index;
   public final Address address;
   public final Path folder;
+  public final FailingCalls disk;
 
-  Node(int index, Address address, Path folder, ProcessBuilder command, Recorder recorder) {
+  Node(
+      int index,
+      Address address,
+      Path folder,
+      FailingCalls disk,
+      ProcessBuilder command,
+      Recorder recorder) {
     super(address.host(), command, Path.of(folder + ".log"), recorder);
     this.index = index;
     this.address = address;
     this.folder = folder;
+    this.disk = disk;
   }
 
   public Path catalog() {

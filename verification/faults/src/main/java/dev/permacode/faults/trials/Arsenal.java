@@ -152,7 +152,6 @@ final class Arsenal {
     Folders.flipBits(folder, detail);
   }
 
-  /** The catalog's files are read at a start, so damage there is a loss only from then on. */
   private void flipDown(Node victim, Path folder) throws IOException {
     victim.kill();
     flip(folder);

@@ -1,17 +1,24 @@
 package dev.permacode.faults.trials;
 
+import static dev.permacode.faults.cluster.Feature.COLD_STARTS;
 import static dev.permacode.faults.cluster.Feature.CREWS;
+import static dev.permacode.faults.cluster.Feature.FAILING_CALLS;
 import static dev.permacode.faults.cluster.Feature.GATEWAY;
 import static dev.permacode.faults.cluster.Feature.LARGE_LOADS;
+import static dev.permacode.faults.cluster.Feature.LATE_MESSAGES;
 import static dev.permacode.faults.cluster.Feature.RELAYS;
 import static dev.permacode.faults.cluster.Feature.STOPS;
 import static dev.permacode.faults.cluster.Feature.TLS;
 
+import dev.permacode.faults.cluster.FailingCalls.Span;
 import dev.permacode.faults.cluster.Feature;
+import dev.permacode.faults.cluster.Harm;
 import dev.permacode.faults.cluster.Node;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A cluster, and what will be done to it. */
 public record Plan(
@@ -30,6 +37,18 @@ public record Plan(
 
   /** A trial's seed follows from its place, so new ones go last. */
   public static List<Plan> full() {
+    return Stream.concat(
+            general().stream().map(Plan::withColdStarts), ofDisksAndMessages().stream())
+        .toList();
+  }
+
+  private Plan withColdStarts() {
+    Set<Feature> more = EnumSet.of(COLD_STARTS);
+    more.addAll(features);
+    return new Plan(name, nodes, repairAfter, script, more);
+  }
+
+  private static List<Plan> general() {
     return List.of(
         new Plan("three-a", 3, NEVER, Nemesis.of(200)),
         new Plan("three-b", 3, NEVER, Nemesis.of(200)),
@@ -53,10 +72,29 @@ public record Plan(
         new Plan("old-voters-relayed", 4, NEVER, new LostHistory(node -> node.folder), RELAYS));
   }
 
+  /** Those that harm disks choose their own moments for cold starts, and the disk to wipe. */
+  private static List<Plan> ofDisksAndMessages() {
+    return List.of(
+        new Plan("calls-fail-once", 3, NEVER, new FailedCalls(Span.ONCE), FAILING_CALLS),
+        new Plan("calls-keep-failing", 3, NEVER, new FailedCalls(Span.LASTING), FAILING_CALLS),
+        new Plan("damage-under-load", 3, NEVER, Damage::underLoad),
+        new Plan("damaged-data", 3, NEVER, Damage.toDataAtRest(Harm.all())),
+        new Plan("damaged-catalog", 3, NEVER, Damage::toCatalogAtRest),
+        new Plan(
+            "late-messages", 3, NEVER, Upheavals.ofVoters(15), LATE_MESSAGES, COLD_STARTS, CREWS),
+        new Plan("moving-folders", 3, NEVER, Upheavals.ofFolders(20), LATE_MESSAGES, COLD_STARTS));
+  }
+
   public static List<Plan> quick() {
     return List.of(
         new Plan("four-moving", 4, HASTY, Nemesis.of(25)),
         OLD_CATALOGS,
-        new Plan("mixed", 3, NEVER, Nemesis.of(12), RELAYS, GATEWAY, CREWS, LARGE_LOADS, STOPS));
+        new Plan("mixed", 3, NEVER, Nemesis.of(12), RELAYS, GATEWAY, CREWS, LARGE_LOADS, STOPS),
+        new Plan(
+            "late-and-damaged",
+            3,
+            NEVER,
+            Upheavals.ofVoters(1).then(Damage.toDataAtRest(List.of(Harm.REPLACED))),
+            LATE_MESSAGES));
   }
 }

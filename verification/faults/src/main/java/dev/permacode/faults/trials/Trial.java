@@ -35,6 +35,13 @@ public final class Trial {
   /** What is done to a cluster while its clients run. */
   interface Script {
     void play(Trial trial) throws IOException;
+
+    default Script then(Script next) {
+      return trial -> {
+        play(trial);
+        next.play(trial);
+      };
+    }
   }
 
   final Cluster cluster;
@@ -42,6 +49,7 @@ public final class Trial {
   final Library probe;
   final Workload workload;
   final Audit audit;
+  final ColdStarts coldStarts;
   final SplittableRandom random;
 
   private Trial(Cluster cluster, Recorder recorder, Path folder, long seed) throws IOException {
@@ -57,6 +65,10 @@ public final class Trial {
             seed);
     this.audit = workload.audit;
     this.random = new SplittableRandom(~seed);
+    this.coldStarts = new ColdStarts(cluster, audit, folder);
+    if (cluster.has(Feature.COLD_STARTS)) {
+      audit.whenAllIsWell(coldStarts::withoutNext);
+    }
   }
 
   /** Leaves the record and the nodes' logs in the folder. */
@@ -87,6 +99,10 @@ public final class Trial {
         status -> status.nodes().stream().filter(NodeStatus::up).count() == cluster.nodes.size());
     workload.createDictionaries();
     audit.awaitProgress();
+    startClients();
+  }
+
+  void startClients() {
     workload.start(clients(ClientOptions.defaults()));
   }
 

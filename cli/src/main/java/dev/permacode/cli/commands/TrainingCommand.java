@@ -77,7 +77,7 @@ final class TrainingCommand implements Callable<Integer> {
   }
 
   private static List<String> mixedIds() {
-    return ids(0).stream()
+    return ids(2 * ROWS).stream()
         .limit(ROWS / 2)
         .map(
             id ->

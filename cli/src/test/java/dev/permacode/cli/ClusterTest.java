@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
-import dev.permacode.pipeline.support.Folders;
+import dev.permacode.cli.support.Folders;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Cli.Running;
 import dev.permacode.testkit.TestCluster;
@@ -187,7 +187,7 @@ final class ClusterTest extends Workbench {
 
       run("load", write("large.txt", users(400_000, 0, 400_000)), "--out", "out").failed(1, "disk");
       assertThat(committedLoads()).isEmpty();
-      assertThat(filesIn("out")).isEmpty();
+      assertWroteNothing("out");
       loadAndCheck(users(100, 0, 100));
     }
   }

@@ -44,8 +44,7 @@ final class CodeColumnsTest extends Workbench {
         .isEqualTo("user_code_value\nann\nbob\n");
     assertOnlyDecodes(users, pages, "twice/sub/b.jsonl", "user_code");
     assertOnlyDecodes(pages, users, "twice/a.csv", "page_code");
-    // No manifest says anything of this one.
-    decode(users, "twice/a.csv", "n").succeeded();
+    decode(users, "twice/a.csv", "n").failed(1, "does not hold codes", "user_code");
   }
 
   @Test
@@ -71,8 +70,24 @@ final class CodeColumnsTest extends Workbench {
     run("export", "--format", "csv", "--out", "export").succeeded();
     assertOnlyDecodes(pages, users, "export", "code");
 
-    run("load", "once/a.csv", "--column", "page", "--id", "p", "--out", "twice").succeeded();
+    run("load", "once", "--column", "page", "--id", "p", "--out", "twice").succeeded();
     assertOnlyDecodes(users, pages, "twice/sub/b.jsonl", "user_code");
+  }
+
+  @Test
+  void aFileWithNoRowsOrColumnsBelongsToNoDictionary() throws Exception {
+    write("in/empty.csv", "");
+    cli.run("load", users, "in", "--column", "user", "--out", "first").succeeded();
+    run("load", "first", "--column", "page", "--out", "second").succeeded();
+    cli.run("bitmap", "second", "--column", "user_code", "--out", "b").succeeded();
+  }
+
+  @Test
+  void aSecondLoadDoesNotHideWhatTheFirstLacks() throws Exception {
+    Files.delete(folder.resolve("once/a.csv"));
+    run("load", "once", "--column", "page", "--out", "x").failed(1, "incomplete", "a.csv");
+    run("encode", "once/sub", "--column", "page", "--out", "x").failed(1, "incomplete", "a.csv");
+    run("encode", "once", "--column", "page", "--out", "x", "--allow-incomplete").succeeded();
   }
 
   @Test

@@ -198,7 +198,7 @@ final class CountsTest extends Workbench {
     cli.run("bitmap", "u.csv").failed(2, "--out");
     cli.run("bitmap", ".", "--out", "out").failed(1, "input folder");
     assertThat(folder.resolve("out")).doesNotExist();
-    assertThat(cli.run("count", "u.csv").failed(1, "u.csv", "not a 64-bit bitmap").out()).isEmpty();
+    assertThat(cli.run("count", "u.csv").failed(1, "u.csv", "not a bitmap").out()).isEmpty();
     cli.run("count", Files.createDirectory(folder.resolve("none"))).failed(1, "no input files");
   }
 
@@ -260,6 +260,6 @@ final class CountsTest extends Workbench {
     run("load", write("odd.csv", "v\n\"a\nb\"\n"), "--column", "v", "--out", "odd").succeeded();
     cli.run("bitmap", "odd", "--column", "v_code", "--out", "c").succeeded();
     run("decode", "c", "--out", "lines").failed(1, "line break", "CSV");
-    assertThat(filesIn("lines")).isEmpty();
+    assertWroteNothing("lines");
   }
 }

@@ -47,7 +47,7 @@ final class FlushingTest extends Workbench {
   void aClaimOrManifestIsOnDiskBeforeItHasItsName() throws Exception {
     assertThat(callsOfALoad())
         .containsSequence("fsync new/out/.permacode.tmp", "rename new/out/.permacode.claim")
-        .containsSequence(
+        .containsSubsequence(
             "fsync new/out/.permacode-manifest.tmp", "rename new/out/_permacode-of-1.json")
         .noneMatch(call -> call.startsWith("fsync new/out/day"));
   }

@@ -121,17 +121,22 @@ final class InputTest extends Workbench {
     }
     write("code.txt", List.of(model.code("two\nlines")));
     run("decode", "code.txt", "--out", "text").failed(1, "code.txt");
-    assertThat(filesIn("text")).isEmpty();
+    assertWroteNothing("text");
   }
 
   @Test
-  void markersAndHiddenFilesArePassedOver() throws Exception {
+  void markersArePassedOverAndHiddenDataNeedsAWord() throws Exception {
     write("in/day=1/a.txt", "a\n");
     for (String name :
         List.of("_SUCCESS", ".a.txt.crc", ".hidden/b.txt", "_temporary/c.txt", "a.txt~")) {
       write("in/" + name, "not data\n");
     }
-    assertThat(run("load", "in", "--json").json().get("rows").asLong()).isEqualTo(1);
+    run("load", "in").failed(1, ".hidden/b.txt", "--hidden");
+    assertThat(run("load", "in", "--hidden", "skip", "--json").json().get("rows").asLong())
+        .isEqualTo(1);
+    run("load", "in", "--hidden", "read", "--out", "out").succeeded();
+    assertThat(run("decode", "out", "--out", "back", "--json").json().get("rows").asLong())
+        .isEqualTo(2);
     assertThat(run("load", "in/_SUCCESS", "in/day=1", "--json").json().get("rows").asLong())
         .isEqualTo(1);
   }
@@ -192,7 +197,7 @@ final class InputTest extends Workbench {
       run("load", "good.txt", bad, "--column", "id", "--out", "out").failed(1, bad);
     }
     run("load", "s3://bucket/a.txt").failed(1, "not a URL");
-    assertThat(filesIn("out")).isEmpty();
+    assertWroteNothing("out");
     assertThat(committedLoads()).isEmpty();
     assertThat(loadAndCheck(List.of("x".repeat(65_535))).get("size").asLong()).isEqualTo(1);
   }

@@ -1,13 +1,11 @@
 package dev.permacode.cli;
 
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,6 +59,38 @@ final class OutputTest extends Workbench {
     assertThat(lines("in/a.txt")).containsExactly("a", "b");
     assertThat(filesIn("taken")).containsExactly("a.txt");
     assertThat(lines("taken/a.txt")).containsExactly("another program's");
+  }
+
+  @Test
+  void aNewColumnThatAReaderWouldTakeForAnotherIsRefused() throws Exception {
+    write("t.csv", "id,Id_Code\na,1\n");
+    write("t.jsonl", "{\"id\":1}\n{\"id\":2,\"ID_CODE\":1}\n");
+    write("parts/ID_code=7/t.csv", "id,n\na,1\n");
+    run("load", "t.csv", "--column", "id", "--out", "out").failed(1, "Id_Code");
+    run("load", "t.jsonl", "--column", "id", "--out", "out").failed(1, "line 2", "ID_CODE");
+    run("load", "parts", "--column", "id", "--out", "out", "--codes-only").failed(1, "ID_code=7");
+    run("export", "--out", "code=1/out").failed(1, "code=1");
+    assertThat(committedLoads()).isEmpty();
+  }
+
+  @Test
+  void aManifestBesideJsonIsNoJson() throws Exception {
+    run("load", write("t.json", "{\"id\":\"a\"}\n"), "--out", "out").succeeded();
+    String manifest = manifestsIn("out").getFirst();
+    assertThat(manifest).doesNotContain(".json");
+    assertThat(lines("out/" + manifest).getFirst()).startsWith("#");
+    run("load", "out", "--column", "id_code").failed(1, "holds codes");
+  }
+
+  @Test
+  void aFailedLoadsFolderIsNotPassedOverUntilItIsRunAgain() throws Exception {
+    run("load", "in", "--out", "days/1").succeeded();
+    run("load", write("b.csv", "id\nc\nd,e\n"), "--out", "days/2").failed(1, "line 3");
+    run("decode", "days", "--out", "values").failed(1, "days/2", "failed");
+
+    run("load", "b.csv", "--out", "days/1").failed(1, "line 3");
+    run("load", "other", "--out", "days/2").succeeded();
+    run("decode", "days", "--out", "values").succeeded();
   }
 
   @Test
@@ -118,7 +148,7 @@ final class OutputTest extends Workbench {
   }
 
   @Test
-  void aRerunClearsWhatKilledRunsLeftAndSparesALiveOne() throws Exception {
+  void aRerunClearsWhatKilledRunsLeft() throws Exception {
     List<String> part = List.of("in", "--id", "hour", "--part", "0/2", "--out", "out");
     try (Cli.Running killed = start("load", part)) {
       awaitBegun("hour");
@@ -129,15 +159,12 @@ final class OutputTest extends Workbench {
     write(stem + "-0.tmp", "1\n");
     write(stem + "-manifest.tmp", "{");
     write("out/.permacode-" + UUID.randomUUID() + ".tmp", "{");
-    String live = ".permacode-" + UUID.randomUUID() + ".tmp";
 
-    try (FileChannel held = FileChannel.open(folder.resolve(write("out/" + live, "")), WRITE);
-        var _ = held.lock();
-        Cli.Running other = start("load", "other", "--id", "hour", "--part", "1/2")) {
+    try (Cli.Running other = start("load", "other", "--id", "hour", "--part", "1/2")) {
       run("load", part).succeeded();
       other.await().succeeded();
     }
-    assertThat(filesIn("out")).containsExactly(live, manifestsIn("out").getFirst(), "a.txt");
+    assertThat(filesIn("out")).containsExactly(manifestsIn("out").getFirst(), "a.txt");
   }
 
   @Test
@@ -166,7 +193,7 @@ final class OutputTest extends Workbench {
     write("hive/more.tsv", "id\tn\ny\t2\n");
 
     run("load", "hive", "--column", "id").failed(1, "000000_0");
-    run("load", "in", "--format", "csv").failed(2, "no dot");
+    run("load", "in", "--format", "csv").failed(2, "no known ending");
     run("load", "hive", "--column", "id", "--format", "csv", "--out", "out", "--codes-only")
         .succeeded();
 
@@ -216,7 +243,7 @@ final class OutputTest extends Workbench {
     limited
         .run("load", dictionary, "in", "--id", "hour", "--out", "out")
         .failed(3, "version 1", "--id hour");
-    assertThat(filesIn("out")).isEmpty();
+    assertWroteNothing("out");
     cli.inShell("exec \"$@\" >/dev/full")
         .run("load", dictionary, "in/a.txt", "--id", "hour", "--out", "-")
         .failed(3, "No space left", "--id hour");

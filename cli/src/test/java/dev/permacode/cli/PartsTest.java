@@ -83,6 +83,34 @@ final class PartsTest extends Workbench {
   }
 
   @Test
+  void eachWriterMayCodeASecondColumnOfItsOwnPart() throws Exception {
+    for (String column : List.of("user", "page")) {
+      List<Running> writers = new ArrayList<>();
+      for (int part = 0; part < 2; part++) {
+        String in =
+            column.equals("user") ? write(part + ".csv", "user,page\nann,home\n") : "user" + part;
+        writers.add(
+            start(
+                "load",
+                in,
+                "--column",
+                column,
+                "--id",
+                column,
+                "--part",
+                part + "/2",
+                "--out",
+                column + part));
+      }
+      for (Running writer : writers) {
+        writer.await().succeeded();
+      }
+    }
+    run("decode", "page0", "--column", "user_code", "--out", "x").failed(1, "part 1/2");
+    run("decode", "page0", "page1", "--column", "user_code", "--out", "x").succeeded();
+  }
+
+  @Test
   void aStalledWriterAndItsReplacementBothFinish() throws Exception {
     model.load(List.of("a", "b"));
     try (Running stalled = part("0/2", write("a.txt", "a\n"), "--timeout", 600)) {
@@ -169,6 +197,6 @@ final class PartsTest extends Workbench {
     part("0/2", write("a.txt", "a\n"), "--timeout", 10).await().failed(1, "part");
     part("1/2", write("b.txt", "b\n"), "--timeout", 10).await().failed(1, "part");
     assertThat(committedLoads()).isEmpty();
-    assertThat(filesIn("out")).isEmpty();
+    assertWroteNothing("out");
   }
 }

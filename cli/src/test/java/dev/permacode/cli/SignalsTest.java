@@ -78,7 +78,7 @@ final class SignalsTest extends Workbench {
       cut.process().toHandle().destroy();
       cut.feed("").await().failed(1, "Interrupted");
     }
-    assertThat(filesIn("out")).isEmpty();
+    assertWroteNothing("out");
     assertThat(committedLoads()).hasSize(1);
   }
 

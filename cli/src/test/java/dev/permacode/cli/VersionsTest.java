@@ -55,7 +55,7 @@ final class VersionsTest extends Workbench {
 
     run("load", write("b.txt", "later\n"), "--id", id).failed(1, "version 1");
     run("load", "b.txt", "--id", id, "--out", "other").failed(1, "version 1");
-    assertThat(filesIn("other")).isEmpty();
+    assertWroteNothing("other");
     assertThat(committedLoads()).hasSize(2);
   }
 
@@ -68,7 +68,7 @@ final class VersionsTest extends Workbench {
 
     run("encode", "values.txt", "--version", 1, "--out", "out")
         .failed(1, "values.txt, row 3", "version 1");
-    assertThat(filesIn("out")).isEmpty();
+    assertWroteNothing("out");
     JsonNode lenient =
         run("encode", "values.txt", "--version", 1, "--missing", "null", "--out", "out", "--json")
             .json();
@@ -84,7 +84,7 @@ final class VersionsTest extends Workbench {
 
     run("decode", "codes.txt", "--version", 1, "--out", "values")
         .failed(1, "codes.txt, row 3", "code 3");
-    assertThat(filesIn("values")).isEmpty();
+    assertWroteNothing("values");
     assertThat(run("decode", "codes.txt", "--out", "-").succeeded().out()).endsWith("\n\nc\n");
     run("decode", write("zero.txt", "0\n"), "--out", "-").failed(1, "zero.txt");
     run("encode", "values.txt", "--version", 3, "--out", "-").failed(1, "version 3");

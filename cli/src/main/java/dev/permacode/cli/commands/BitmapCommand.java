@@ -3,22 +3,13 @@ package dev.permacode.cli.commands;
 import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.Exit;
-import dev.permacode.core.PermacodeException;
-import dev.permacode.formats.Formats;
+import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
-import dev.permacode.pipeline.counts.Grouping;
-import dev.permacode.pipeline.files.Column;
-import dev.permacode.pipeline.files.Inputs;
-import dev.permacode.pipeline.files.Job;
-import dev.permacode.pipeline.files.Origin;
-import dev.permacode.pipeline.files.Output;
-import dev.permacode.pipeline.files.Provenance;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.pipeline.tasks.BitmapTask;
 import java.io.IOException;
-import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +32,7 @@ final class BitmapCommand extends CountingCommand {
       description = "roaring (portable, 64-bit; the default), doris, starrocks or clickhouse.")
   BitmapFormat format = BitmapFormat.ROARING;
 
-  @Option(names = "--input-format", paramLabel = "ENDING", description = FileCommand.FORMAT_HELP)
+  @Option(names = "--input-format", paramLabel = "ENDING", description = PathOptions.FORMAT_HELP)
   @Nullable String inputFormat;
 
   @Option(names = "--exact", description = FramingOptions.EXACT_HELP)
@@ -50,33 +41,23 @@ final class BitmapCommand extends CountingCommand {
   @Mixin final FramingOptions framing = new FramingOptions();
   @Mixin final OutputOptions output = new OutputOptions();
 
-  record Report(long rows, long nulls, int groups) {}
-
   @Override
   public Integer call() throws IOException, InterruptedException {
-    FileCommand.checkPaths(paths, column, "--input-format", inputFormat);
+    PathOptions.check(paths, column, "--input-format", inputFormat);
     output.require();
     UsageException.check(
         by == null || !output.isStandardOutput(), "With --by, --out must be a folder.");
     ReadOptions options = framing.toReadCodes(exact);
-    Report report;
-    try (Inputs inputs = Inputs.find(paths, "stdin", inputFormat, memory.spillFolder());
-        Grouping grouping = new Grouping(memory.spillFolder());
-        Progress progress = new Progress()) {
-      Provenance provenance = checkedProvenance(inputs);
-      output.checkOutside(inputs);
-      List<Column> codes = Column.open(inputs.files(), column, options);
-      Origin origin = provenance.originOfColumns(codes);
-      progress.show("Reading", () -> Column.bytesRead(codes), Column.totalBytes(codes));
-      grouping.read(codes, by == null ? null : openGroups(inputs, by, options));
-      progress.show("Writing");
-      List<String> names = grouping.fileNames(format);
-      Job job = Job.bitmap(origin, FileCommand.request(paths, column, by, format));
-      try (Output out = output.open(job, names, List.of(), printer)) {
-        List<Supplier<byte[]>> files = grouping.build(format);
-        out.write(origin.version(), (file, to) -> to.out().write(files.get(file).get()));
-      }
-      report = new Report(grouping.rows(), grouping.nulls(), names.size());
+    BitmapTask.Result report;
+    try (var opened = input.open(paths, "stdin", inputFormat, memory.spillFolder());
+        ProgressLine progress = new ProgressLine()) {
+      Outlet outlet = output.outlet(printer, progress);
+      report =
+          memory
+              .pipeline()
+              .run(
+                  new BitmapTask(opened.selection(), column, by, options, format, outlet),
+                  progress);
     }
     printer.print(
         report,
@@ -84,19 +65,5 @@ final class BitmapCommand extends CountingCommand {
             .formatted(
                 counted(report.groups(), "bitmap"), counted(report.rows(), "row"), report.nulls()));
     return Exit.DONE;
-  }
-
-  private static List<Column> openGroups(Inputs inputs, String name, ReadOptions options)
-      throws IOException, InterruptedException {
-    for (var file : inputs.files()) {
-      if (!Formats.hasColumns(file.name()) && options.framing().delimiter() == null) {
-        throw file.source().invalid("it has one value a line, and so no column for --by.");
-      }
-    }
-    try {
-      return Column.open(inputs.files(), name, options);
-    } catch (PermacodeException e) {
-      throw new PermacodeException(e.kind(), e.getMessage().replace("--column", "--by"), e);
-    }
   }
 }

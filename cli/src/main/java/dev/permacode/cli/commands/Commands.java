@@ -5,7 +5,7 @@ import dev.permacode.cli.support.Size;
 import dev.permacode.cli.support.Times;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
-import dev.permacode.pipeline.files.Part;
+import dev.permacode.pipeline.manifest.Part;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,6 +66,7 @@ public final class Commands {
     all.put("load", () -> new LoadCommand(exit));
     all.put("encode", EncodeCommand::new);
     all.put("decode", DecodeCommand::new);
+    all.put("mark", MarkCommand::new);
     all.put("export", ExportCommand::new);
     all.put("versions", VersionsCommand::new);
     all.put("verify", VerifyCommand::new);
@@ -81,7 +82,7 @@ public final class Commands {
       return run(
           exit, Stream.concat(Stream.of(args).skip(1), Stream.of("--help")).toArray(String[]::new));
     }
-    if (args.length > 0 && args[0].matches("load|encode|decode|export|bitmap|count")) {
+    if (args.length > 0 && args[0].matches("load|encode|decode|mark|export|bitmap|count")) {
       Preload.start(args);
     }
     CommandLine line = new CommandLine(new Commands());

@@ -3,12 +3,10 @@ package dev.permacode.cli.commands;
 import static java.util.stream.Collectors.joining;
 
 import dev.permacode.cli.support.Exit;
-import dev.permacode.formats.Source;
 import dev.permacode.pipeline.counts.GroupName;
 import dev.permacode.pipeline.counts.Unions;
-import dev.permacode.pipeline.files.InputFile;
-import dev.permacode.pipeline.files.Inputs;
-import dev.permacode.pipeline.files.Provenance;
+import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.tasks.CountTask;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,27 +18,18 @@ final class CountCommand extends CountingCommand {
   @Option(names = "--by-name", description = "Count files of the same name together.")
   boolean byName;
 
-  record Total(long count, int files) {}
-
   /** The files' name without its ending, and the group that it stands for if that is text. */
   record Row(String name, @Nullable String group, long count) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    FileCommand.checkPaths(paths, null, "", null);
-    try (Inputs inputs = Inputs.findOrNone(paths, "stdin", null, memory.spillFolder())) {
-      Provenance provenance = checkedProvenance(inputs);
-      provenance.originOfBitmaps(inputs.files());
-      // A finished folder may have no groups, as a day may have no rows.
-      if (!provenance.hasManifest()) {
-        inputs.requireFiles(paths);
-      }
-      List<Source> files = inputs.files().stream().map(InputFile::source).toList();
+    PathOptions.check(paths, null, "", null);
+    try (var opened = input.open(paths, "stdin", null, memory.spillFolder())) {
       if (byName) {
-        printByName(Unions.countByName(files));
+        printByName(memory.pipeline().run(CountTask.byName(opened.selection()), Progress.NONE));
       } else {
-        long count = Unions.count(files);
-        printer.print(new Total(count, files.size()), Long.toString(count));
+        var total = memory.pipeline().run(CountTask.ofAll(opened.selection()), Progress.NONE);
+        printer.print(total, Long.toString(total.count()));
       }
     }
     return Exit.DONE;

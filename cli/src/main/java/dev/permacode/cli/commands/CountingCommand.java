@@ -1,8 +1,5 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.pipeline.files.Inputs;
-import dev.permacode.pipeline.files.Provenance;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -12,16 +9,8 @@ import picocli.CommandLine.Parameters;
 
 /** A command that works on files of codes alone, with no cluster. */
 abstract class CountingCommand implements Callable<Integer> {
-  @Parameters(
-      arity = "1..*",
-      paramLabel = "PATH",
-      description = "A file, a folder, or - for standard input.")
+  @Parameters(arity = "1..*", paramLabel = "PATH", description = PathOptions.PATH_HELP)
   List<String> paths = new ArrayList<>();
-
-  @Option(
-      names = "--allow-incomplete",
-      description = "Take a folder in which some files are missing.")
-  boolean allowIncomplete;
 
   /** So that a script can give the same options to every command. */
   @Option(
@@ -29,15 +18,7 @@ abstract class CountingCommand implements Callable<Integer> {
       hidden = true)
   List<String> unused = new ArrayList<>();
 
+  @Mixin final PathOptions input = new PathOptions();
   @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final Printer printer = new Printer();
-
-  /** Refuses incomplete folders, unless they are allowed. */
-  Provenance checkedProvenance(Inputs inputs) throws IOException {
-    Provenance provenance = new Provenance(inputs);
-    if (!allowIncomplete) {
-      provenance.checkComplete();
-    }
-    return provenance;
-  }
 }

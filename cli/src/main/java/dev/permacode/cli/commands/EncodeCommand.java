@@ -2,22 +2,9 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
-import dev.permacode.client.BulkEncoder;
-import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
-import dev.permacode.client.Snapshot;
-import dev.permacode.core.values.Doubts;
-import dev.permacode.core.values.Reading;
-import dev.permacode.core.values.Wording;
-import dev.permacode.pipeline.files.Column;
-import dev.permacode.pipeline.files.Encoding;
-import dev.permacode.pipeline.files.Inputs;
-import dev.permacode.pipeline.files.Job;
-import dev.permacode.pipeline.files.Output;
-import dev.permacode.pipeline.support.Parallel;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.tasks.EncodeTask;
 import java.io.IOException;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,7 +28,8 @@ final class EncodeCommand extends FileCommand {
       description = "What a value that has no code gives. Default: error.")
   Missing missing = Missing.ERROR;
 
-  record Report(String dictionary, long version, long rows, long nulls, long missing) {}
+  record Report(
+      String dictionary, long version, long rows, long nulls, long missing, boolean replayed) {}
 
   @Override
   void checkUsage() {
@@ -51,49 +39,31 @@ final class EncodeCommand extends FileCommand {
 
   @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
-    Parallel.Pending<Dictionary> found = findDictionary(permacode);
-    Reading reading = values.reading();
-    Doubts doubts = new Doubts(reading, Wording.COMMAND);
-    Snapshot snapshot;
-    Encoding encoding;
-    try (Inputs inputs = findInputs("stdin")) {
-      output.checkApartFrom(inputs);
-      List<Column> columns =
-          Column.open(
-              inputs.files(),
-              column,
-              framing.toRead(() -> found.getUnchecked().reading(reading).kind(), doubts));
-      Dictionary dictionary = found.get();
-      snapshot = version.of(dictionary);
-      // Only misses depend on the version. Without them, a run after later loads is a rerun.
-      Long missesAt = missing == Missing.NULL ? snapshot.version() : null;
-      Job job = Job.read("encode", dictionary, request(paths, column, missesAt));
-      try (Output out = openForCodes(job, dictionary, inputs, columns, layout(codesOnly));
-          Progress progress = new Progress();
-          BulkEncoder encoder = snapshot.bulkEncoder()) {
-        encoding =
-            new Encoding(
-                columns,
-                c -> c.inspection(dictionary.reading(reading), doubts, snapshot),
-                encoder::newStream,
-                progress);
-        encoding.read();
-        progress.show("Looking up");
-        encoder.finish();
-        if (missing == Missing.ERROR) {
-          encoding.refuseMisses(snapshot.version());
-        }
-        encoding.write(out, snapshot.version(), layout(codesOnly));
-      }
-    }
+    EncodeTask.Result result =
+        runTask(
+            permacode,
+            "stdin",
+            (selection, target, progress) ->
+                new EncodeTask(
+                    coding(selection, target, values, codesOnly),
+                    version::of,
+                    missing == Missing.NULL,
+                    output.outlet(printer, progress)));
     printer.print(
-        new Report(name, snapshot.version(), encoding.rows(), encoding.nulls(), encoding.misses()),
-        "Encoded %s at version %d of %s: %,d null, %,d missing."
+        new Report(
+            name,
+            result.version(),
+            result.rows(),
+            result.nulls(),
+            result.misses(),
+            result.replayed()),
+        "Encoded %s at version %d of %s: %,d null, %,d missing.%s"
             .formatted(
-                counted(encoding.rows(), "row"),
-                snapshot.version(),
+                counted(result.rows(), "row"),
+                result.version(),
                 name,
-                encoding.nulls(),
-                encoding.misses()));
+                result.nulls(),
+                result.misses(),
+                noteOf(result.replayed())));
   }
 }

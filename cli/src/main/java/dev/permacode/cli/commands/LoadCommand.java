@@ -5,28 +5,17 @@ import static dev.permacode.cli.support.Words.counted;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Times;
-import dev.permacode.client.Dictionary;
 import dev.permacode.client.Load;
-import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
-import dev.permacode.core.values.Doubts;
-import dev.permacode.core.values.Reading;
-import dev.permacode.pipeline.files.Column;
-import dev.permacode.pipeline.files.Encoding;
-import dev.permacode.pipeline.files.Inputs;
-import dev.permacode.pipeline.files.Job;
-import dev.permacode.pipeline.files.Output;
-import dev.permacode.pipeline.files.Part;
-import dev.permacode.pipeline.files.PendingLoad;
-import dev.permacode.pipeline.support.Parallel;
-import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.pipeline.tasks.LoadTask;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -62,11 +51,12 @@ final class LoadCommand extends FileCommand {
       @JsonProperty("new") long added,
       long size,
       Map<String, Double> seconds,
-      int strikes) {}
+      int strikes,
+      boolean replayed) {}
 
   private final Exit exit;
   private final long startNanos = System.nanoTime();
-  private final Map<String, Double> seconds = new LinkedHashMap<>();
+  private Duration beforeTask = Duration.ZERO;
   private boolean commitAsked;
 
   LoadCommand(Exit exit) {
@@ -80,7 +70,7 @@ final class LoadCommand extends FileCommand {
         givenPart == null || givenId != null, "--part needs --id, the same for every writer.");
     UsageException.check(!split || givenPart != null, "--split needs --part I/N.");
     UsageException.check(
-        !split || !paths.contains(Inputs.STANDARD_STREAM),
+        !split || !paths.contains(PathOptions.STANDARD_STREAM),
         "--split can't share out standard input.");
     if (codesOnly || output.isGiven()) {
       output.require();
@@ -100,52 +90,21 @@ final class LoadCommand extends FileCommand {
     }
   }
 
-  private LoadResult load(Permacode permacode) throws IOException, InterruptedException {
+  private LoadTask.Result load(Permacode permacode) throws IOException, InterruptedException {
     Part part = Objects.requireNonNullElse(givenPart, Part.WHOLE);
-    String id = givenId == null ? LoadOptions.defaults().id() : givenId;
-    LoadOptions options = new LoadOptions(id, part.index(), part.count(), output.isGiven());
-    Parallel.Pending<Dictionary> found = findDictionary(permacode);
-    LoadResult result;
-    try (Inputs inputs = findInputs(part.count() == 1 ? "stdin" : "stdin-" + part.index());
-        PendingLoad pending = new PendingLoad(found, options)) {
-      Reading reading = values.reading();
-      Doubts doubts = pending.doubts(reading);
-      output.checkApartFrom(inputs);
-      List<Column> columns =
-          pending.takingInput(
-              () ->
-                  Column.open(
-                      split ? inputs.share(part) : inputs.files(),
-                      inputs.files(),
-                      column,
-                      framing.toRead(() -> found.getUnchecked().reading(reading).kind(), doubts)));
-      Dictionary dictionary = found.get();
-      Job job = Job.load(dictionary, id, part);
-      try (Output out =
-              output.isGiven()
-                  ? openForCodes(job, dictionary, inputs, columns, layout(codesOnly))
-                  : null;
-          Progress progress = new Progress()) {
-        Load load = pending.get();
-        seconds.put("prepare", Times.seconds(Times.since(startNanos)));
-        Encoding encoding =
-            new Encoding(
-                columns,
-                c -> c.inspection(dictionary.reading(reading), doubts, load.base()),
-                load::newStream,
-                progress);
-        pending.takingInput(encoding::read);
-        progress.show(part.count() == 1 ? "Committing" : "Waiting for all parts, and the commit");
-        result = commit(load);
-        result.phases().forEach((phase, time) -> seconds.put(phase, Times.seconds(time)));
-        if (out != null) {
-          long writeStart = System.nanoTime();
-          encoding.write(out, result.version(), layout(codesOnly));
-          seconds.put("write", Times.seconds(Times.since(writeStart)));
-        }
-      }
-    }
-    return result;
+    return runTask(
+        permacode,
+        part.count() == 1 ? "stdin" : "stdin-" + part.index(),
+        (selection, target, progress) -> {
+          beforeTask = Times.since(startNanos);
+          return new LoadTask(
+              coding(selection, target, values, codesOnly),
+              givenId,
+              part,
+              split,
+              output.isGiven() ? output.outlet(printer, progress) : null,
+              this::commit);
+        });
   }
 
   private LoadResult commit(Load load) throws InterruptedException {
@@ -165,7 +124,12 @@ final class LoadCommand extends FileCommand {
     }
   }
 
-  private void print(LoadResult result) {
+  private void print(LoadTask.Result run) {
+    LoadResult result = run.load();
+    Map<String, Duration> phases = new LinkedHashMap<>(run.phases());
+    phases.merge("prepare", beforeTask, Duration::plus);
+    Map<String, Double> seconds = new LinkedHashMap<>();
+    phases.forEach((phase, time) -> seconds.put(phase, Times.seconds(time)));
     double total = Times.seconds(Times.since(startNanos));
     seconds.put("total", total);
     printer.print(
@@ -178,8 +142,9 @@ final class LoadCommand extends FileCommand {
             result.added(),
             result.size(),
             seconds,
-            result.strikes()),
-        "Load %s is version %d of %s: %s, %,d null, %s, %,d in all (%.1f s)."
+            result.strikes(),
+            run.replayed()),
+        "Load %s is version %d of %s: %s, %,d null, %s, %,d in all (%.1f s).%s"
             .formatted(
                 result.loadId(),
                 result.version(),
@@ -188,6 +153,7 @@ final class LoadCommand extends FileCommand {
                 result.nulls(),
                 counted(result.added(), "new string"),
                 result.size(),
-                total));
+                total,
+                noteOf(run.replayed())));
   }
 }

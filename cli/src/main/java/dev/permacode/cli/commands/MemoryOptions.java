@@ -1,6 +1,7 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.Size;
+import dev.permacode.pipeline.tasks.Pipeline;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,16 @@ final class MemoryOptions {
       paramLabel = "DIR",
       description = "For what doesn't fit in memory. Default: the temporary folder.")
   @Nullable Path spillFolder;
+
+  private @Nullable Pipeline pipeline;
+
+  /** For this process's one task. */
+  Pipeline pipeline() throws IOException {
+    if (pipeline == null) {
+      pipeline = new Pipeline(Runtime.getRuntime().maxMemory(), spillFolder());
+    }
+    return pipeline;
+  }
 
   Path spillFolder() throws IOException {
     return spillFolder == null

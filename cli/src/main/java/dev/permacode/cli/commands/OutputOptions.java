@@ -1,15 +1,12 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.pipeline.files.CodeColumn;
-import dev.permacode.pipeline.files.Inputs;
-import dev.permacode.pipeline.files.Job;
-import dev.permacode.pipeline.files.Output;
-import dev.permacode.pipeline.files.OutputFolder;
-import dev.permacode.pipeline.files.StandardOutput;
+import dev.permacode.cli.support.ProgressLine;
+import dev.permacode.cli.support.StandardOutput;
+import dev.permacode.formats.store.LocalFile;
+import dev.permacode.pipeline.output.FolderOutlet;
+import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.support.UsageException;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,12 +19,15 @@ final class OutputOptions {
   @Option(names = "--sync", description = "Flush the output files to disk before finishing.")
   boolean sync;
 
+  @Option(names = "--overwrite", description = "Replace files that hold other rows.")
+  boolean overwrite;
+
   boolean isGiven() {
     return out != null;
   }
 
   boolean isStandardOutput() {
-    return Inputs.STANDARD_STREAM.equals(out);
+    return PathOptions.STANDARD_STREAM.equals(out);
   }
 
   void require() {
@@ -35,23 +35,11 @@ final class OutputOptions {
         out != null && !out.isEmpty(), "Say where to write, with --out DIR or --out -.");
   }
 
-  void checkApartFrom(Inputs inputs) throws IOException {
-    if (out != null && !isStandardOutput()) {
-      OutputFolder.checkApart(Path.of(out), inputs);
-    }
-  }
-
-  void checkOutside(Inputs inputs) throws IOException {
-    if (out != null && !isStandardOutput()) {
-      OutputFolder.checkOutside(Path.of(out), inputs);
-    }
-  }
-
-  Output open(Job job, List<String> files, List<CodeColumn> codeColumns, Printer printer) {
+  Outlet outlet(Printer printer, ProgressLine progress) {
     if (isStandardOutput()) {
       printer.useStandardError();
-      return new StandardOutput(files.size());
+      return new StandardOutput(progress);
     }
-    return OutputFolder.claim(Path.of(Objects.requireNonNull(out)), job, files, codeColumns, sync);
+    return new FolderOutlet(new LocalFile(Path.of(Objects.requireNonNull(out))), sync, overwrite);
   }
 }

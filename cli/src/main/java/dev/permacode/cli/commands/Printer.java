@@ -2,8 +2,8 @@ package dev.permacode.cli.commands;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.cli.support.StandardOutputException;
 import dev.permacode.pipeline.support.Json;
-import dev.permacode.pipeline.support.StandardOutputException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;

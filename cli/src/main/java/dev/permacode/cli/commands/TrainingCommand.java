@@ -2,8 +2,8 @@ package dev.permacode.cli.commands;
 
 import dev.permacode.cli.local.ScratchCluster;
 import dev.permacode.cli.support.Exit;
+import dev.permacode.cli.support.Folders;
 import dev.permacode.cli.support.Size;
-import dev.permacode.pipeline.support.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

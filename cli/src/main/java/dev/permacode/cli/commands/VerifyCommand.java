@@ -2,11 +2,11 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
+import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Verification;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.pipeline.support.Progress;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +27,7 @@ final class VerifyCommand extends DictionaryCommand {
   void run(Permacode permacode) {
     Dictionary dictionary = dictionary(permacode);
     Verification found;
-    try (Progress progress = new Progress()) {
+    try (ProgressLine progress = new ProgressLine()) {
       progress.show("Verifying");
       found = dictionary.verify(version.of(dictionary).version());
     }

@@ -2,8 +2,8 @@ package dev.permacode.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.cli.support.Folders;
 import dev.permacode.core.env.Address;
-import dev.permacode.pipeline.support.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;

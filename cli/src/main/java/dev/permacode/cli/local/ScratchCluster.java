@@ -1,7 +1,7 @@
 package dev.permacode.cli.local;
 
+import dev.permacode.cli.support.Folders;
 import dev.permacode.cli.support.Size;
-import dev.permacode.pipeline.support.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package dev.permacode.cli.local;
 
 import dev.permacode.cli.local.LocalNode.Launch;
+import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.cli.support.Times;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
@@ -9,7 +10,6 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.NodeStatus;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.Role;
-import dev.permacode.pipeline.support.Progress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,7 +67,7 @@ public final class Startup {
             .withTimeout(ASK_TIMEOUT)
             .withCredential(credential(Role.NODE).map(Credential::read).orElse(null));
     try (Permacode permacode = Permacode.connect(settings.seedAddresses(), options);
-        Progress progress = new Progress()) {
+        ProgressLine progress = new ProgressLine()) {
       while (true) {
         String obstacle = obstacle(permacode);
         checkLaunches();

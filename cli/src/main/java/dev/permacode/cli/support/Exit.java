@@ -3,8 +3,6 @@ package dev.permacode.cli.support;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.SystemScheduler;
-import dev.permacode.pipeline.support.Signals;
-import dev.permacode.pipeline.support.StandardOutputException;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

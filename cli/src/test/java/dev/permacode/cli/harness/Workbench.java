@@ -120,6 +120,14 @@ public abstract class Workbench {
     }
   }
 
+  /** The folder has no file, or else only word that the command failed. */
+  protected void assertWroteNothing(String name) throws IOException {
+    assertThat(filesIn(name)).hasSizeLessThan(2);
+    for (String file : filesIn(name)) {
+      assertThat(folder.resolve(name).resolve(file)).content().contains("\"failed\":true");
+    }
+  }
+
   protected List<String> dataFilesIn(String name) throws IOException {
     return filesIn(name).stream().filter(file -> !file.matches("[._].*")).toList();
   }

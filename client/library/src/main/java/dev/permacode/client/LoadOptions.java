@@ -9,13 +9,19 @@ import java.util.UUID;
  * @param id names the load. An id commits once; running it again gives the same version and codes
  * @param part which of the load's {@code parts} writers this is, from 0
  * @param wantCodes whether the rows' codes will be read after the commit
+ * @param listing a digest of the whole input, if each writer works out its own share of that; or
+ *     else 0. The load commits only if every part gives the same.
  */
-public record LoadOptions(String id, int part, int parts, boolean wantCodes) {
+public record LoadOptions(String id, int part, int parts, boolean wantCodes, long listing) {
   public LoadOptions {
     if (part < 0 || part >= parts) {
       throw PermacodeException.invalid(
           "Part " + part + " of " + parts + " doesn't exist; parts count from 0.");
     }
+  }
+
+  public LoadOptions(String id, int part, int parts, boolean wantCodes) {
+    this(id, part, parts, wantCodes, 0);
   }
 
   /** One writer, with a new random id. */
@@ -24,14 +30,18 @@ public record LoadOptions(String id, int part, int parts, boolean wantCodes) {
   }
 
   public LoadOptions withId(String value) {
-    return new LoadOptions(value, part, parts, wantCodes);
+    return new LoadOptions(value, part, parts, wantCodes, listing);
   }
 
   public LoadOptions withPart(int index, int count) {
-    return new LoadOptions(id, index, count, wantCodes);
+    return new LoadOptions(id, index, count, wantCodes, listing);
   }
 
   public LoadOptions withWantCodes(boolean value) {
-    return new LoadOptions(id, part, parts, value);
+    return new LoadOptions(id, part, parts, value, listing);
+  }
+
+  public LoadOptions withListing(long value) {
+    return new LoadOptions(id, part, parts, wantCodes, value);
   }
 }

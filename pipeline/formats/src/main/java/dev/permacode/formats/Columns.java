@@ -39,22 +39,32 @@ public final class Columns {
   /** The advice is given unless a name differs only in case or spaces. */
   public static PermacodeException missing(
       Source source, List<String> names, String wanted, String usualAdvice) {
-    boolean nearMiss = names.stream().anyMatch(n -> n.strip().equalsIgnoreCase(wanted.strip()));
+    boolean nearMiss = names.stream().anyMatch(n -> clash(n, wanted));
     String advice = nearMiss ? "Case and spaces count, in names and in values." : usualAdvice;
     return source.invalid(
         "it has no column " + show(wanted) + ", only " + list(names) + ". " + advice);
   }
 
   public static void checkAbsent(Source source, List<String> names, String newName) {
-    if (names.contains(newName)) {
-      throw source.invalid(alreadyHas(newName));
+    for (String name : names) {
+      if (clash(name, newName)) {
+        throw source.invalid(alreadyHas(name, newName));
+      }
     }
   }
 
-  public static String alreadyHas(String newName) {
-    return "the output would have two columns named "
-        + show(newName)
-        + ". Rename or drop the one in the input.";
+  /** Whether a reader would take one name for the other. Many ignore case, and some spaces. */
+  public static boolean clash(String name, String other) {
+    return name.strip().equalsIgnoreCase(other.strip());
+  }
+
+  public static String alreadyHas(String name, String newName) {
+    String problem =
+        name.equals(newName)
+            ? "two columns named " + show(name)
+            : "the columns %s and %s, which readers take for one"
+                .formatted(show(name), show(newName));
+    return "the output would have " + problem + ". Rename or drop the one in the input.";
   }
 
   /** The name in quotes, cut short and with nothing that a terminal would act on. */
@@ -66,7 +76,7 @@ public final class Columns {
     return '"' + shown.replaceAll("[\\p{Cc}\\p{Cf}]", "?") + '"';
   }
 
-  private static String list(List<String> names) {
+  public static String list(List<String> names) {
     String shown = names.stream().limit(MOST_NAMES_SHOWN).map(Columns::show).collect(joining(", "));
     int more = names.size() - MOST_NAMES_SHOWN;
     return more > 0 ? shown + " and " + more + " more" : shown;

@@ -1,6 +1,8 @@
 package dev.permacode.formats;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
 import org.jspecify.annotations.Nullable;
 
 /** One kind of file. {@link Formats} chooses among them. */
@@ -11,6 +13,13 @@ public interface Format {
   /** False for one value a line, which is opened whatever column is asked for. */
   default boolean hasColumns() {
     return true;
+  }
+
+  /** Writes the file as it is, but for the mark on a column of codes if the format has room. */
+  default void copyMarked(Source source, String column, Destination to) throws IOException {
+    try (InputStream in = Channels.newInputStream(source.open())) {
+      in.transferTo(to.out());
+    }
   }
 
   /** Writes a table with the columns {@code value} and {@code code}. */

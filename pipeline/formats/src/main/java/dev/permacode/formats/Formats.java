@@ -15,6 +15,8 @@ public final class Formats {
   /** The column of an {@link #export} that has the codes. */
   public static final String EXPORTED_CODES = "code";
 
+  public static final String EXPORTED_VALUES = "value";
+
   private static final Map<String, Format> BY_ENDING = byEnding();
 
   private Formats() {}
@@ -52,6 +54,11 @@ public final class Formats {
   public static void export(String fileName, Destination to, Batches<Entries> entries)
       throws IOException {
     of(fileName).export(to, entries);
+  }
+
+  /** See {@link Format#copyMarked}. */
+  public static void copyMarked(Source source, String column, Destination to) throws IOException {
+    of(source.name()).copyMarked(source, column, to);
   }
 
   private static Format of(String fileName) {

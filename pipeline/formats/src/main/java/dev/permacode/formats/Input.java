@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.io.IOException;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,14 @@ public interface Input {
   default @Nullable PermacodeException absence() {
     return null;
   }
+
+  /** What the file itself says of whose codes its columns hold, by their names. */
+  default Map<String, String> marks() {
+    return Map.of();
+  }
+
+  /** The {@linkplain Source#fingerprint fingerprint} of the bytes that reading the column takes. */
+  long fingerprintOfColumn();
 
   /** How many sections there are, numbered from 0 in row order. There may be none. */
   int sections();

@@ -193,7 +193,8 @@ public final class Participation {
         deliveredElsewhere ? Phase.SENDING : phase,
         router.choice.strikes(),
         routing,
-        hold);
+        hold,
+        options.listing());
   }
 
   CatalogRequest.Writer writer() {

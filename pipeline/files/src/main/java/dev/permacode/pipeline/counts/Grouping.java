@@ -8,7 +8,7 @@ import dev.permacode.formats.Batches;
 import dev.permacode.formats.Numbering;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
-import dev.permacode.pipeline.files.Column;
+import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,24 +30,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Grouping implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-  /** A batch is copied twice as it is sorted, and a core may have a part in several. */
-  private static final long BATCH_BYTES = Math.min(8 << 20, HEAP_BYTES / CORES / 32);
+  /** A bitmap as its file is to hold it. */
+  public record Built(Supplier<byte[]> bytes, long members) {}
 
   private record Section(Column codes, @Nullable Column names, int index) {}
 
   private final Groups groups = new Groups();
-  private final List<Partition> partitions =
-      Stream.generate(() -> new Partition(BATCH_BYTES)).limit(Dealer.PARTITIONS).toList();
+  private final List<Partition> partitions;
   private final Spool spool;
   private final LongAdder rows = new LongAdder();
   private final LongAdder nulls = new LongAdder();
 
-  public Grouping(Path spillFolder) {
+  public Grouping(long memoryBytes, Path spillFolder) {
+    // A batch is copied twice as it is sorted, and a core may have a part in several.
+    long batchBytes = Math.min(8 << 20, memoryBytes / CORES / 32);
+    partitions = Stream.generate(() -> new Partition(batchBytes)).limit(Dealer.PARTITIONS).toList();
     spool =
         new Spool(
-            new SystemScheduler(), new LocalDisk(spillFolder), new AtomicLong(HEAP_BYTES / 4));
+            new SystemScheduler(), new LocalDisk(spillFolder), new AtomicLong(memoryBytes / 4));
   }
 
   /** Reads two columns of the same files. Without {@code names}, all rows are one group. */
@@ -120,11 +121,10 @@ public final class Grouping implements AutoCloseable {
   }
 
   /** The files' contents, in the order of their names. A group without codes has one too. */
-  public List<Supplier<byte[]>> build(BitmapFormat format)
-      throws IOException, InterruptedException {
+  public List<Built> build(BitmapFormat format) throws IOException, InterruptedException {
     byte[] empty = format.write(Bitmap.of());
-    List<Supplier<byte[]>> files =
-        new ArrayList<>(Collections.nCopies(groups.stems().size(), () -> empty));
+    List<Built> files =
+        new ArrayList<>(Collections.nCopies(groups.stems().size(), new Built(() -> empty, 0)));
     long batches = partitions.stream().mapToLong(Partition::batches).sum();
     Parallel.forEach(
         partitions.stream()
@@ -136,7 +136,10 @@ public final class Grouping implements AutoCloseable {
           int cores = (int) Math.ceilDiv(2L * CORES * partition.batches(), batches);
           partition
               .build(cores)
-              .forEach((group, bitmap) -> files.set(group, spool.keep(format.write(bitmap))));
+              .forEach(
+                  (group, bitmap) ->
+                      files.set(
+                          group, new Built(spool.keep(format.write(bitmap)), bitmap.count())));
         });
     return files;
   }

@@ -17,28 +17,29 @@ import java.util.stream.Stream;
 public final class Unions {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  /** A sparse bitmap is twice as large in memory, and the union needs room too. */
-  private static final long BYTES_AT_ONCE = Runtime.getRuntime().maxMemory() / 12;
-
   /** How many members the files with one stem have between them. */
   public record Named(String stem, long count) {}
 
-  private Unions() {}
+  private final long bytesAtOnce;
 
-  public static long count(List<Source> files) {
-    return count(files, BYTES_AT_ONCE);
+  public Unions(long memoryBytes) {
+    // A sparse bitmap is twice as large in memory, and the union needs room too.
+    bytesAtOnce = memoryBytes / 12;
+  }
+
+  public long count(List<Source> files) {
+    return count(files, bytesAtOnce);
   }
 
   /** In the order of the stems. */
-  public static List<Named> countByName(List<Source> files)
-      throws IOException, InterruptedException {
+  public List<Named> countByName(List<Source> files) throws IOException, InterruptedException {
     Map<String, List<Source>> byStem =
         files.stream().collect(groupingBy(file -> BitmapFormat.stem(file.location().name())));
     List<Map.Entry<String, List<Source>>> largestFirst = new ArrayList<>(byStem.entrySet());
     largestFirst.sort(Comparator.comparingLong(name -> -name.getValue().getFirst().sizeBytes()));
     return Parallel.map(
             largestFirst,
-            name -> new Named(name.getKey(), count(name.getValue(), BYTES_AT_ONCE / CORES)))
+            name -> new Named(name.getKey(), count(name.getValue(), bytesAtOnce / CORES)))
         .stream()
         .sorted(Comparator.comparing(Named::stem))
         .toList();

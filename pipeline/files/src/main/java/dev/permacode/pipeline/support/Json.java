@@ -46,11 +46,15 @@ public final class Json {
   }
 
   public static <T> T read(Path file, Class<T> type) throws IOException {
+    return parse(file.toString(), Files.readAllBytes(file), type);
+  }
+
+  public static <T> T parse(String file, byte[] text, Class<T> type) {
     try {
-      JsonNode tree = MAPPER.readTree(Files.readAllBytes(file));
+      JsonNode tree = MAPPER.readTree(text);
       long format = tree.path("format").asLong(FORMAT);
       if (format > FORMAT) {
-        throw PermacodeException.tooNew(file.toString(), format, FORMAT);
+        throw PermacodeException.tooNew(file, format, FORMAT);
       } else if (!tree.isObject()) {
         throw damaged(file);
       }
@@ -60,7 +64,7 @@ public final class Json {
     }
   }
 
-  private static PermacodeException damaged(Path file) {
+  public static PermacodeException damaged(String file) {
     return PermacodeException.damaged(file + " is damaged. Restore it or remove it.");
   }
 }

@@ -9,10 +9,10 @@ import java.io.InputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** How a bitmap is laid out in a file. The end of the file's name says which. */
@@ -31,6 +31,11 @@ public enum BitmapFormat {
   private static final byte DORIS_BITMAP_32 = 2;
   private static final byte DORIS_SINGLE_64 = 3;
   private static final byte DORIS_BITMAP_64 = 4;
+
+  /** Doris's small sets have a count of one byte. StarRocks's, and Doris's later ones, of four. */
+  private static final byte DORIS_SET = 5;
+
+  private static final byte DORIS_WIDE_SET = 10;
 
   private static final byte CLICKHOUSE_LIST = 0;
   private static final byte CLICKHOUSE_BITMAP = 1;
@@ -107,7 +112,7 @@ public enum BitmapFormat {
         : putVarint(out.put((byte) (value | 0x80)), value >> 7);
   }
 
-  /** Reads and checks a whole file. One whose name has no known ending is portable Roaring. */
+  /** Reads and checks a whole file. One whose name has no known ending is Roaring. */
   public static Bitmap read(Source source) {
     BitmapFormat named = of(source.name());
     BitmapFormat format = named == null ? ROARING : named;
@@ -121,24 +126,36 @@ public enum BitmapFormat {
       throw source.unreadable(e);
     }
     source.checkUnchanged();
-    try {
-      Bitmap bitmap = format.read(in);
-      require(!in.hasRemaining());
-      return bitmap;
-    } catch (IOException | BufferUnderflowException | IllegalArgumentException e) {
-      throw source.invalid(
-          "it is damaged, or is not a 64-bit bitmap in the %s format."
-                  .formatted(format.ending().substring(1))
-              + " 'permacode bitmap' makes bitmaps from a column of codes.");
+    for (Layout layout : format.layouts()) {
+      try {
+        Bitmap bitmap = layout.read(in.clear());
+        require(!in.hasRemaining());
+        return bitmap;
+      } catch (IOException | BufferUnderflowException | IllegalArgumentException notThisOne) {
+        // Each has its magic numbers at other places, so at most one fits a file.
+      }
     }
+    throw source.invalid(
+        "it is damaged, or is not a bitmap in the %s format."
+                .formatted(format.ending().substring(1))
+            + " 'permacode bitmap' makes bitmaps from a column of codes.");
   }
 
-  private Bitmap read(ByteBuffer in) throws IOException {
+  private interface Layout {
+    Bitmap read(ByteBuffer in) throws IOException;
+  }
+
+  /** The one that is written, and then others that files with this ending have. */
+  private List<Layout> layouts() {
     return switch (this) {
-      case ROARING -> Buckets.read(in, in.getLong());
-      case DORIS, STARROCKS -> readDoris(in);
-      case CLICKHOUSE -> readClickHouse(in);
+      case ROARING -> List.of(BitmapFormat::readPortable, Buckets::readLows, Buckets::readOldJava);
+      case DORIS, STARROCKS -> List.of(BitmapFormat::readDoris);
+      case CLICKHOUSE -> List.of(BitmapFormat::readClickHouse);
     };
+  }
+
+  private static Bitmap readPortable(ByteBuffer in) throws IOException {
+    return Buckets.read(in, in.getLong());
   }
 
   private static Bitmap readDoris(ByteBuffer in) throws IOException {
@@ -148,6 +165,8 @@ public enum BitmapFormat {
       case DORIS_SINGLE_64 -> Bitmap.of(in.getLong());
       case DORIS_BITMAP_32 -> Buckets.readLows(in);
       case DORIS_BITMAP_64 -> Buckets.read(in, getVarint(in));
+      case DORIS_SET -> readList(in, Byte.toUnsignedLong(in.get()));
+      case DORIS_WIDE_SET -> readList(in, Integer.toUnsignedLong(in.getInt()));
       default -> throw new IOException("The type is unknown.");
     };
   }
@@ -157,14 +176,17 @@ public enum BitmapFormat {
     long size = getVarint(in);
     if (type == CLICKHOUSE_BITMAP) {
       require(size == in.remaining());
-      return ROARING.read(in);
+      return readPortable(in);
     }
     require(type == CLICKHOUSE_LIST && size <= CLICKHOUSE_MOST_IN_LIST);
-    List<Bitmap> members = new ArrayList<>();
-    while (members.size() < size) {
-      members.add(Bitmap.of(in.getLong()));
-    }
-    return Bitmap.union(members);
+    return readList(in, size);
+  }
+
+  private static Bitmap readList(ByteBuffer in, long size) throws IOException {
+    require(size <= in.remaining() / Long.BYTES);
+    long[] members = LongStream.range(0, size).map(_ -> in.getLong()).toArray();
+    require(LongStream.of(members).allMatch(member -> member >= 0));
+    return Bitmap.of(members);
   }
 
   private static long getVarint(ByteBuffer in) throws IOException {

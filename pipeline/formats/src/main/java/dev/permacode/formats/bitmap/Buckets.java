@@ -100,6 +100,19 @@ final class Buckets {
     return bitmap;
   }
 
+  /** What Java's Roaring64NavigableMap writes by default: a flag, then big-endian numbers. */
+  static Bitmap readOldJava(ByteBuffer in) throws IOException {
+    byte signed = in.get();
+    int count = Integer.reverseBytes(in.getInt());
+    // With the flag and no bucket, it would be the start of a portable file that was cut short.
+    require(count >= 0 && (signed == 0 || (signed == 1 && count > 0)));
+    Bitmap bitmap = new Bitmap(0);
+    for (int left = count; left > 0; left--) {
+      addLows(in, Integer.toUnsignedLong(Integer.reverseBytes(in.getInt())), bitmap);
+    }
+    return bitmap;
+  }
+
   /** Reads the only bucket, which has no top half. */
   static Bitmap readLows(ByteBuffer in) throws IOException {
     Bitmap bitmap = new Bitmap(0);

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.apache.arrow.flatbuf.Binary;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.KeyValue;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.Schema;
@@ -71,8 +72,16 @@ final class ArrowSchema {
     int[] fields = schema.elements(FIELDS, oldStart, 1);
     fields[fields.length - 1] = field(builder, added);
     int fieldVector = Schema.createFieldsVector(builder, fields);
-    int metadataVector =
-        Schema.createCustomMetadataVector(builder, schema.elements(CUSTOM_METADATA, oldStart, 0));
+    int[] notes = schema.elements(CUSTOM_METADATA, oldStart, 0);
+    Schema parsed = (Schema) message.header(new Schema());
+    for (int i = 0; i < notes.length; i++) {
+      KeyValue note = parsed.customMetadata(i);
+      if (PandasLabels.KEY.equals(note.key()) && note.value() != null) {
+        int value = builder.createString(PandasLabels.extend(note.value(), added.name));
+        notes[i] = KeyValue.createKeyValue(builder, builder.createString(note.key()), value);
+      }
+    }
+    int metadataVector = Schema.createCustomMetadataVector(builder, notes);
     Schema.startSchema(builder);
     Schema.addFields(builder, fieldVector);
     Schema.addCustomMetadata(builder, metadataVector);

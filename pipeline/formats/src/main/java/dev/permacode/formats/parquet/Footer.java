@@ -17,8 +17,9 @@ import org.apache.parquet.format.SchemaElement;
  *
  * @param metadata lacks the row groups that have no rows
  * @param columns the top level of the schema
+ * @param start where it is in the file
  */
-record Footer(FileMetaData metadata, List<Footer.Column> columns) {
+record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
   static final String MAGIC = "PAR1";
   private static final String ENCRYPTED_MAGIC = "PARE";
   private static final int TAIL_BYTES = Integer.BYTES + MAGIC.length();
@@ -29,7 +30,7 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns) {
   static Footer read(Source source) {
     try (RangeReader file = new RangeReader(source)) {
       long start = selectMetadata(file, source.sizeBytes());
-      Footer footer = check(Thrift.read(new FileMetaData(), file, "its footer"));
+      Footer footer = check(Thrift.read(new FileMetaData(), file, "its footer"), start);
       Joins.check(footer.metadata, file, start);
       return footer;
     } catch (BadData e) {
@@ -40,6 +41,10 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns) {
 
   List<String> names() {
     return columns.stream().map(column -> column.element().name).toList();
+  }
+
+  static List<String> namesOf(FileMetaData metadata) {
+    return check(metadata, 0).names();
   }
 
   /** Where a chunk's first page is. Some writers give offset 0 for "no dictionary". */
@@ -82,7 +87,7 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns) {
     return new BadData("it is encrypted. Decrypt it first.");
   }
 
-  private static Footer check(FileMetaData metadata) {
+  private static Footer check(FileMetaData metadata, long start) {
     if (metadata.isSetEncryption_algorithm()) {
       throw encrypted();
     }
@@ -124,7 +129,7 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns) {
     if (rowsLeft != 0) {
       throw BadData.damaged("its row groups don't add up to its number of rows");
     }
-    return new Footer(metadata, columns);
+    return new Footer(metadata, columns, start);
   }
 
   private static void checkPresent(ColumnChunk chunk) {

@@ -13,6 +13,7 @@ import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ public final class ParquetFormat implements Format {
   @Override
   public void export(Destination to, Batches<Entries> entries) throws IOException {
     TableWriter table = new TableWriter(to.out());
-    TableWriter.Column values = table.addColumn("value", NewColumn.VALUE);
+    TableWriter.Column values = table.addColumn(Formats.EXPORTED_VALUES, NewColumn.VALUE);
     TableWriter.Column codes = table.addColumn(Formats.EXPORTED_CODES, NewColumn.CODE);
     ExportGroup group;
     do {
@@ -44,7 +45,20 @@ public final class ParquetFormat implements Format {
         table.endRowGroup(group.rows, null);
       }
     } while (!group.last);
-    table.finish();
+    table.finish(to.mark());
+  }
+
+  @Override
+  public void copyMarked(Source source, String column, Destination to) throws IOException {
+    Footer footer = Footer.read(source);
+    FooterMarks.write(footer.metadata(), column, Objects.requireNonNull(to.mark()));
+    try (RangeReader file = new RangeReader(source)) {
+      file.select(0, footer.start());
+      file.copyRemaining(to.out());
+      TableWriter.writeFooter(footer.metadata(), to.out());
+    } catch (BadData e) {
+      throw source.invalid(e.problem());
+    }
   }
 
   private static void writePages(PageEncoder encoder, TableWriter.Column column)

@@ -15,6 +15,7 @@ import dev.permacode.formats.SpareCores;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -33,6 +34,7 @@ final class ParquetInput implements Input {
   private final SchemaElement column;
   private final ValueText text;
   private final List<Section> sections;
+  private final Map<String, String> marks;
   private final long rows;
   private final AtomicLong rowsRead = new AtomicLong();
 
@@ -41,6 +43,7 @@ final class ParquetInput implements Input {
     Footer footer = Footer.read(source);
     Footer.Column chosen = footer.columns().get(Columns.choose(source, footer.names(), name));
     column = chosen.element();
+    marks = FooterMarks.read(footer);
     rows = footer.metadata().num_rows;
     try {
       text = ValueText.of(source, column, options);
@@ -58,6 +61,20 @@ final class ParquetInput implements Input {
   @Override
   public String newColumnName(NewColumn kind, Layout layout) {
     return kind.nameFor(column.name);
+  }
+
+  @Override
+  public Map<String, String> marks() {
+    return marks;
+  }
+
+  @Override
+  public long fingerprintOfColumn() {
+    return source.fingerprint(
+        sections.stream()
+            .flatMap(section -> section.chunks().stream())
+            .map(chunk -> new Source.Range(chunk.start(), chunk.start() + chunk.length()))
+            .toList());
   }
 
   @Override
@@ -107,7 +124,8 @@ final class ParquetInput implements Input {
     source.checkUnchanged();
     if (layout == Layout.WHOLE_TABLE) {
       Columns.checkAbsent(source, footer.names(), kind.nameFor(column.name));
-      try {
+      try (RangeReader file = new RangeReader(source)) {
+        ChunkLengths.mend(footer, file);
         // Fails if a column's type is newer than the library, which then can't write it.
         Thrift.write(footer.metadata());
       } catch (BadData e) {
@@ -154,7 +172,7 @@ final class ParquetInput implements Input {
         }
       }
       source.checkUnchanged();
-      table.finish();
+      table.finish(kind == NewColumn.CODE ? to.mark() : null);
     } catch (BadData e) {
       throw source.invalid(e.problem());
     } finally {

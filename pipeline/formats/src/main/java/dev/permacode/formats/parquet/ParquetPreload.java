@@ -46,6 +46,7 @@ public final class ParquetPreload {
             new DictionaryPageHeader());
     readPages();
     writePages();
+    var _ = String.valueOf(SparkSchema.of(List.of(new SchemaElement("schema"))));
   }
 
   private static void readPages() {

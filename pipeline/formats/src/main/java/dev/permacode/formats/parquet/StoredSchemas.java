@@ -1,13 +1,16 @@
 package dev.permacode.formats.parquet;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Writers leave a schema of their own in the footer, and their readers believe it over Parquet's.
@@ -15,7 +18,6 @@ import tools.jackson.core.io.JsonStringEncoder;
  */
 final class StoredSchemas {
   private static final String ARROW = "ARROW:schema";
-  private static final String SPARK = "org.apache.spark.sql.parquet.row.metadata";
   private static final Set<String> DROPPED =
       Set.of(
           "avro.schema",
@@ -30,31 +32,43 @@ final class StoredSchemas {
   private StoredSchemas() {}
 
   static List<KeyValue> extend(List<KeyValue> metadata, SchemaElement added) {
-    List<KeyValue> kept = new ArrayList<>();
-    for (KeyValue entry : metadata) {
-      if (entry.isSetValue() && (entry.key.equals(ARROW) || entry.key.equals(SPARK))) {
-        String schema =
-            entry.key.equals(ARROW)
-                ? ArrowSchema.extend(entry.value, added)
-                : extendSpark(entry.value, added);
-        if (schema != null) {
-          kept.add(new KeyValue(entry.key).setValue(schema));
-        }
-      } else if (!DROPPED.contains(entry.key)) {
-        kept.add(entry);
-      }
-    }
-    return kept;
+    Map<String, String> stored = asMap(metadata);
+    stored.keySet().removeAll(DROPPED);
+    stored.computeIfPresent(ARROW, (_, text) -> ArrowSchema.extend(text, added));
+    stored.computeIfPresent(PandasLabels.KEY, (_, text) -> PandasLabels.extend(text, added.name));
+    stored.computeIfPresent(SparkSchema.KEY, (_, text) -> extendSpark(text, added));
+    return asList(stored);
   }
 
-  private static @Nullable String extendSpark(String schema, SchemaElement added) {
-    if (!schema.startsWith("{\"type\":\"struct\",\"fields\":[{") || !schema.endsWith("}]}")) {
+  private static @Nullable String extendSpark(String text, SchemaElement added) {
+    SparkSchema schema = SparkSchema.parse(text);
+    if (schema == null) {
       return null;
     }
-    StringBuilder json = new StringBuilder(schema.substring(0, schema.length() - "]}".length()));
-    JsonStringEncoder.getInstance().quoteAsString(added.name, json.append(",{\"name\":\""));
-    String type =
-        added.type == Type.INT64 ? "long" : added.isSetLogicalType() ? "string" : "binary";
-    return json + "\",\"type\":\"" + type + "\",\"nullable\":true,\"metadata\":{}}]}";
+    schema.add(added);
+    return schema.toString();
+  }
+
+  static Map<String, String> asMap(@Nullable List<KeyValue> metadata) {
+    Map<String, String> stored = new LinkedHashMap<>();
+    if (metadata != null) {
+      metadata.forEach(entry -> stored.put(entry.key, Objects.requireNonNullElse(entry.value, "")));
+    }
+    return stored;
+  }
+
+  static List<KeyValue> asList(Map<String, String> stored) {
+    return stored.entrySet().stream()
+        .map(entry -> new KeyValue(entry.getKey()).setValue(entry.getValue()))
+        .toList();
+  }
+
+  /** Null unless the text is JSON. */
+  static @Nullable JsonNode parseJson(@Nullable String text) {
+    try {
+      return text == null ? null : JsonMapper.shared().readTree(text);
+    } catch (JacksonException e) {
+      return null;
+    }
   }
 }

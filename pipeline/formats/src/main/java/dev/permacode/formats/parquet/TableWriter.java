@@ -132,6 +132,13 @@ final class TableWriter {
 
   Column addColumn(String name, NewColumn kind) {
     Column column = new Column(name, kind);
+    // Readers that go by ids, as Iceberg's do, pass over a column that has none.
+    metadata.schema.stream()
+        .skip(1)
+        .filter(SchemaElement::isSetField_id)
+        .mapToInt(element -> element.field_id)
+        .max()
+        .ifPresent(highest -> column.element.setField_id(highest + 1));
     metadata.schema.add(column.element);
     SchemaElement root = metadata.schema.getFirst();
     root.setNum_children(root.num_children + 1);
@@ -173,19 +180,26 @@ final class TableWriter {
     chunks = new ArrayList<>();
   }
 
-  /** Writes the footer and flushes. */
-  void finish() throws IOException {
+  /** Writes the footer, with any mark for the last column, and flushes. */
+  void finish(@Nullable String mark) throws IOException {
     if (metadata.isSetKey_value_metadata()) {
       metadata.setKey_value_metadata(
           StoredSchemas.extend(metadata.key_value_metadata, metadata.schema.getLast()));
     }
+    if (mark != null) {
+      FooterMarks.write(metadata, metadata.schema.getLast().name, mark);
+    }
+    writeFooter(metadata, out);
+    out.flush();
+  }
+
+  static void writeFooter(FileMetaData metadata, OutputStream out) throws IOException {
     byte[] footer = Thrift.write(metadata);
     byte[] length = new byte[Integer.BYTES];
     Bytes.setInt(length, 0, footer.length);
-    write(footer);
-    write(length);
-    write(Footer.MAGIC.getBytes(US_ASCII));
-    out.flush();
+    out.write(footer);
+    out.write(length);
+    out.write(Footer.MAGIC.getBytes(US_ASCII));
   }
 
   private void write(byte[] bytes) throws IOException {

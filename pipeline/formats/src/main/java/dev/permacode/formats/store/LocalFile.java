@@ -44,7 +44,12 @@ public record LocalFile(Path path) implements Location {
   }
 
   @Override
-  public Location real() throws IOException {
+  public Location at(String spelling) {
+    return new LocalFile(Path.of(spelling));
+  }
+
+  @Override
+  public LocalFile real() throws IOException {
     return new LocalFile(real(path));
   }
 
@@ -135,7 +140,7 @@ public record LocalFile(Path path) implements Location {
   public Draft draft(String tag, Audience audience, boolean durable, Contents contents)
       throws IOException {
     if (!Files.isDirectory(folder())) {
-      Files.createDirectories(folder());
+      LocalPermissions.createFolder(folder(), audience);
     }
     Path draft = path.resolveSibling(tag);
     try (FileChannel channel = LocalPermissions.create(draft, audience)) {
@@ -143,6 +148,9 @@ public record LocalFile(Path path) implements Location {
       if (durable) {
         channel.force(true);
       }
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(draft);
+      throw e;
     }
     return mayReplace -> {
       if (mayReplace) {

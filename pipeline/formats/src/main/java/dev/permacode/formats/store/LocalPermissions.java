@@ -16,6 +16,8 @@ final class LocalPermissions {
   private static final int READ = 4;
   private static final int SEARCH = 1;
   private static final int GROUP_SHIFT = 3;
+  private static final int OTHERS = 7;
+  private static final String MODE = "unix:mode";
   private static final String GROUP_ID = "unix:gid";
 
   private LocalPermissions() {}
@@ -32,7 +34,7 @@ final class LocalPermissions {
   }
 
   private static Audience allowedTo(int action, Path path) throws IOException {
-    int mode = (int) Files.getAttribute(path, "unix:mode");
+    int mode = (int) Files.getAttribute(path, MODE);
     if ((mode >> GROUP_SHIFT & action) == 0) {
       return Audience.NOBODY;
     }
@@ -43,6 +45,26 @@ final class LocalPermissions {
     return Integer.toUnsignedLong((int) Files.getAttribute(path, GROUP_ID));
   }
 
+  /** The names in a folder can say as much as its files do, as those of groups' bitmaps do. */
+  static void createFolder(Path folder, Audience audience) throws IOException {
+    Files.createDirectories(folder);
+    if (!audience.equals(Audience.EVERYONE)) {
+      int mode = (int) Files.getAttribute(folder, MODE) & ~OTHERS;
+      boolean shared = !audience.equals(Audience.NOBODY) && giveTo(audience, folder);
+      Files.setAttribute(folder, MODE, shared ? mode : mode & ~(OTHERS << GROUP_SHIFT));
+    }
+  }
+
+  /** Fails for a group that this user is not in. */
+  private static boolean giveTo(Audience group, Path path) {
+    try {
+      Files.setAttribute(path, GROUP_ID, (int) group.group());
+      return true;
+    } catch (IOException notAMember) {
+      return false;
+    }
+  }
+
   /** Makes a file that is at no moment open to others than the audience. The umask holds too. */
   static FileChannel create(Path file, Audience audience) throws IOException {
     if (audience.equals(Audience.EVERYONE)) {
@@ -50,20 +72,17 @@ final class LocalPermissions {
     }
     return audience.equals(Audience.NOBODY)
         ? create(file, "rw-------")
-        : createForGroup(file, (int) audience.group());
+        : createForGroup(file, audience);
   }
 
-  private static FileChannel createForGroup(Path file, int group) throws IOException {
+  private static FileChannel createForGroup(Path file, Audience group) throws IOException {
     // Java can't ask for the umask, but a file that stays empty shows it.
     create(file, "rw-r-----").close();
     Set<PosixFilePermission> allowed = Files.getPosixFilePermissions(file);
     Files.delete(file);
     FileChannel channel = create(file, Audience.NOBODY);
-    try {
-      Files.setAttribute(file, GROUP_ID, group);
+    if (giveTo(group, file)) {
       Files.setPosixFilePermissions(file, allowed);
-    } catch (IOException notAMember) {
-      // It stays its owner's alone.
     }
     return channel;
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.SeekableByteChannel;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,17 @@ public interface Location {
 
   /** Takes a name, or several with {@code /} between them. */
   Location resolve(String below);
+
+  /** Another location in the same store, as it is spelled from the top. */
+  Location at(String spelling);
+
+  /** What {@link #resolve} would make the other from, if it is spelled as being below this. */
+  default Optional<String> nameOf(Location below) {
+    String prefix = toString().endsWith("/") ? toString() : this + "/";
+    return Optional.of(below.toString())
+        .filter(spelling -> spelling.startsWith(prefix))
+        .map(spelling -> spelling.substring(prefix.length()));
+  }
 
   /** The one spelling that all ways to this location share. */
   Location real() throws IOException;

@@ -158,8 +158,8 @@ final class JsonDialect implements Dialect {
               + Columns.show(name)
               + ". Choose one with --column.");
     }
-    if (name.equals(taken)) {
-      throw new BadRow(Columns.alreadyHas(name));
+    if (taken != null && Columns.clash(name, taken)) {
+      throw new BadRow(Columns.alreadyHas(name, taken));
     }
     return false;
   }

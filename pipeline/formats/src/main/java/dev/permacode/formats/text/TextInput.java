@@ -53,6 +53,11 @@ final class TextInput implements Input {
   }
 
   @Override
+  public long fingerprintOfColumn() {
+    return file.source().fingerprint();
+  }
+
+  @Override
   public int sections() {
     return sections.size();
   }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 final class BitmapTest {
@@ -118,6 +119,26 @@ final class BitmapTest {
             .toArray();
     assertThat(HexFormat.of().formatHex(format.write(Bitmap.of(numbers))))
         .isEqualTo(hex.replace(" ", ""));
+  }
+
+  @Test
+  void otherWritersLayoutsAreRead() throws IOException {
+    ByteArrayOutputStream narrow = new ByteArrayOutputStream();
+    RoaringBitmap.bitmapOf(1, 70_000, -1).serialize(new DataOutputStream(narrow));
+    assertThat(read(narrow.toByteArray(), BitmapFormat.ROARING).members())
+        .containsExactly(1L, 70_000L, 4_294_967_295L);
+
+    ByteArrayOutputStream old = new ByteArrayOutputStream();
+    Roaring64NavigableMap.bitmapOf(1, 1L << 32, 3L << 40)
+        .serializeLegacy(new DataOutputStream(old));
+    assertThat(read(old.toByteArray(), BitmapFormat.ROARING).members())
+        .containsExactly(1L, 1L << 32, 3L << 40);
+
+    for (String start : List.of("0502", "0a02000000")) {
+      byte[] set = HexFormat.of().parseHex(start + "0000000001000000" + "0700000000000000");
+      assertThat(read(set, BitmapFormat.DORIS).members()).containsExactly(7L, 1L << 32);
+      assertThat(read(set, BitmapFormat.STARROCKS).members()).containsExactly(7L, 1L << 32);
+    }
   }
 
   @ParameterizedTest

@@ -86,6 +86,7 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
    * A writer's heartbeat. With {@code hold} the answer waits a moment for news.
    *
    * @param crew other runs that belong to the writer's, and are committed with it or not at all
+   * @param listing stands for the whole input that the parts share out, or is 0
    */
   @Tag(9)
   record Report(
@@ -95,7 +96,8 @@ public sealed interface CatalogRequest<R extends Reply> extends Request<R> {
       @Tag(4) Phase phase,
       @Tag(5) Strikes strikes,
       @Tag(6) long routing,
-      @Tag(7) boolean hold)
+      @Tag(7) boolean hold,
+      @Tag(8) long listing)
       implements CatalogRequest<LoadState> {
     @Override
     public Duration heldFor() {

@@ -139,11 +139,19 @@ final class Loads {
         return new LoadState.Refused(refusal.get());
       }
       coordinator.get().hear(reports);
+      coordinator.get().roster().disagreement().ifPresent(this::refuseListings);
     }
     if (!office.isHeld()) {
       throw PermacodeException.unavailable("The catalog is choosing a leader.");
     }
     return coordinator.flatMap(Coordinator::state).orElseGet(() -> outcome(writer));
+  }
+
+  private void refuseListings(List<CatalogRequest.Report> two) {
+    refusals.add(
+        two.getLast().writer(),
+        "It found other files to share out than part %d did. Run every part again, with --split, once no files come or go."
+            .formatted(two.getFirst().writer().part()));
   }
 
   Reply.Line queue(Writer writer) {

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.CatalogRequest.Report;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Strikes;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -76,11 +77,24 @@ final class Roster {
     return report.phase() == Phase.DELIVERED && report.routing() == routing;
   }
 
-  /** The run of each part, with its crew, once all of them have read their input. */
+  /** The run of each part, with its crew, once all have read their shares of one input. */
   synchronized Optional<long[]> runs() {
-    return all(report -> report.phase() != Phase.READING)
+    return all(report -> report.phase() != Phase.READING) && disagreement().isEmpty()
         ? Optional.of(byPart.values().stream().flatMapToLong(Heard::runs).toArray())
         : Optional.empty();
+  }
+
+  /** Two parts that have read their shares of different listings, so that files may be left out. */
+  synchronized Optional<List<Report>> disagreement() {
+    List<Report> read =
+        byPart.values().stream()
+            .map(Heard::report)
+            .filter(r -> r.phase() != Phase.READING)
+            .toList();
+    return read.stream()
+        .filter(report -> report.listing() != read.getFirst().listing())
+        .findFirst()
+        .map(other -> List.of(read.getFirst(), other));
   }
 
   synchronized boolean isDelivered(long routing) {

@@ -45,7 +45,14 @@ class StalledServerTest {
     long routing = Strikes.NONE.routing(layout);
     roster.hear(
         new CatalogRequest.Report(
-            writer, new long[0], 1, CatalogRequest.Phase.DELIVERED, Strikes.NONE, routing, false),
+            writer,
+            new long[0],
+            1,
+            CatalogRequest.Phase.DELIVERED,
+            Strikes.NONE,
+            routing,
+            false,
+            0),
         layout);
     Attempt attempt = new Attempt(1, 1, "id", 1);
     return new StageRound(office, new Signal(clock), attempt, roster, new long[] {7});

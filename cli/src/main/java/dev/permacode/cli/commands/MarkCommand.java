@@ -1,0 +1,50 @@
+package dev.permacode.cli.commands;
+
+import static dev.permacode.cli.support.Words.counted;
+
+import dev.permacode.client.Permacode;
+import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.pipeline.tasks.MarkTask;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    description = "Check every row's code against its value, and copy the files with a fresh mark.")
+final class MarkCommand extends FileCommand {
+  @Mixin final ReadingOptions values = new ReadingOptions();
+
+  @Option(names = "--code-column", paramLabel = "NAME", description = "Default: C_code.")
+  @Nullable String codeColumn;
+
+  record Report(String dictionary, long version, long rows, String mark) {}
+
+  @Override
+  void checkUsage() {
+    super.checkUsage();
+    UsageException.check(column != null, "Name the column of values, with --column C.");
+    output.require();
+  }
+
+  @Override
+  void run(Permacode permacode) throws IOException, InterruptedException {
+    // Each value has its code beside it, which settles any doubt about it.
+    values.exact = true;
+    MarkTask.Result result =
+        runTask(
+            permacode,
+            "stdin",
+            (selection, target, progress) ->
+                new MarkTask(
+                    coding(selection, target, values, false),
+                    codeColumn,
+                    output.outlet(printer, progress)));
+    long version = result.mark().version();
+    printer.print(
+        new Report(name, version, result.rows(), result.mark().toString()),
+        "Checked %s, and marked the codes as those of version %d of %s."
+            .formatted(counted(result.rows(), "row"), version, name));
+  }
+}

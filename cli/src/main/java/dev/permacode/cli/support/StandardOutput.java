@@ -1,0 +1,51 @@
+package dev.permacode.cli.support;
+
+import dev.permacode.client.Mark;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.Destination;
+import dev.permacode.formats.SpareCores;
+import dev.permacode.pipeline.output.Outlet;
+import dev.permacode.pipeline.output.Output;
+import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.support.Parallel;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a task's one file to standard output. */
+public record StandardOutput(ProgressLine progress) implements Outlet {
+  @Override
+  public boolean isStream() {
+    return true;
+  }
+
+  @Override
+  public Output open(Plan plan, SpareCores cores) {
+    int files = plan.files().size();
+    if (files > 1) {
+      throw PermacodeException.invalid(
+          "Standard output takes one file, and there are " + files + ". Give --out a folder.");
+    }
+    return new Output() {
+      @Override
+      public void write(@Nullable Mark mark, Contents contents) throws InterruptedException {
+        progress.hide();
+        // Not System.out, which hides errors.
+        OutputStream out = new FileOutputStream(FileDescriptor.out);
+        Destination to = new Destination(out, cores, mark == null ? null : mark.toString());
+        try {
+          // On another thread, as a full pipe ignores interrupts.
+          Parallel.forEach(Collections.nCopies(files, 0), file -> contents.write(file, to));
+        } catch (IOException e) {
+          throw new StandardOutputException(e);
+        }
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}

@@ -1,0 +1,177 @@
+package dev.permacode.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.Workbench;
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.LoadResult;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.values.Reading;
+import dev.permacode.formats.Framing;
+import dev.permacode.formats.Input;
+import dev.permacode.formats.store.LocalFile;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.output.FolderOutlet;
+import dev.permacode.pipeline.output.Outlet;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.tasks.Coding;
+import dev.permacode.pipeline.tasks.LoadTask;
+import dev.permacode.pipeline.tasks.Pipeline;
+import dev.permacode.pipeline.tasks.Target;
+import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Running a command again into its folder neither doubles rows nor loses any. */
+final class ReplaysTest extends Workbench {
+  @BeforeEach
+  void createDictionary(TestCluster cluster) throws Exception {
+    create(cluster, new Model());
+    write("in/a.csv", "user,n\nann,1\nbob,2\n");
+    write("in/b.csv", "user,n\neve,3\n");
+  }
+
+  private Cli.Result code(String command, Object... options) throws Exception {
+    return run(
+        command.replaceAll(" .*", ""),
+        Stream.of(command.split(" ")).skip(1).toList(),
+        List.of("in", "--column", "user", "--out", "out", "--json"),
+        List.of(options));
+  }
+
+  private void rename(String from, String to) throws IOException {
+    Files.move(folder.resolve(from), folder.resolve(to));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"load --id hour", "load", "encode"})
+  void renamedInputsReplaceTheirOutputs(String command) throws Exception {
+    run("load", "in", "--column", "user").succeeded();
+    assertThat(code(command).json().get("replayed").asBoolean()).isFalse();
+    List<String> rows = lines("out/a.csv");
+    rename("in/a.csv", "in/c.csv");
+    rename("in/b.csv", "in/d.csv");
+
+    assertThat(code(command).json().get("replayed").asBoolean()).isTrue();
+    assertThat(dataFilesIn("out")).containsExactly("c.csv", "d.csv");
+    assertThat(manifestsIn("out")).hasSize(1);
+    assertThat(lines("out/c.csv")).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"load --id hour", "load", "encode"})
+  void fewerOrOtherRowsNeedOverwrite(String command) throws Exception {
+    run("load", "in", "--column", "user").succeeded();
+    code(command).succeeded();
+    List<String> before = filesIn("out");
+
+    write("in/a.csv", "user,n\nann,7\nbob,8\n");
+    code(command).failed(1, "a.csv", "--overwrite");
+    write("in/a.csv", "user,n\nann,1\nbob,2\n");
+    Files.delete(folder.resolve("in/b.csv"));
+    code(command).failed(1, "--overwrite");
+    assertThat(filesIn("out")).isEqualTo(before);
+
+    code(command, "--overwrite").succeeded();
+    assertThat(dataFilesIn("out")).containsExactly("a.csv");
+    run("decode", "out", "--column", "user_code", "--out", "values").succeeded();
+  }
+
+  @Test
+  void anotherLoadAddsItsFilesUnlessTheyAreTheSameFiles() throws Exception {
+    code("load --id first").succeeded();
+    write("day2/c.csv", "user,n\neve,3\n");
+    run("load", "day2", "--column", "user", "--id", "second", "--out", "out").succeeded();
+
+    rename("day2/c.csv", "day2/d.csv");
+    List<String> again = List.of("day2", "--column", "user", "--id", "third", "--out", "out");
+    run("load", again).failed(1, "c.csv", "same rows", "load second");
+    run("load", again, "--overwrite").succeeded();
+    assertThat(dataFilesIn("out")).containsExactly("a.csv", "b.csv", "d.csv");
+  }
+
+  @Test
+  void parquetIsKnownAgainWhicheverLayoutIsWritten() throws Exception {
+    loadAndCheck(users(20_000, 0, 20_000));
+    run("export", "--out", "export").succeeded();
+    Files.copy(folder.resolve("export/part-00000.parquet"), folder.resolve("0.parquet"));
+    for (int time = 0; time < 3; time++) {
+      List<String> layout = time == 1 ? List.of() : List.of("--codes-only");
+      run("encode", time + ".parquet", "--column", "value", "--out", "out", layout).succeeded();
+      assertThat(dataFilesIn("out")).containsExactly(time + ".parquet");
+      rename(time + ".parquet", (time + 1) + ".parquet");
+    }
+  }
+
+  @Test
+  void writersThatShareOutDifferentListingsCommitNothing() throws Exception {
+    List<String> split = List.of("in", "--column", "user", "--id", "hour", "--split", "--part");
+    try (Cli.Running first = start("load", split, "0/2")) {
+      awaitBegun("hour");
+      write("in/late.csv", "user,n\ncat,4\ndan,5\nfay,6\n");
+      run("load", split, "1/2").failed(1, "other files to share out");
+      first.await().failed(1, "other files to share out");
+    }
+    assertThat(committedLoads()).isEmpty();
+
+    try (Cli.Running first = start("load", split, "0/2", "--out", "out")) {
+      assertThat(run("load", split, "1/2", "--out", "out", "--json").json().get("size").asLong())
+          .isEqualTo(6);
+      first.await().succeeded();
+    }
+    rename("in/late.csv", "in/later.csv");
+    run("load", split, "0/2", "--out", "out").succeeded();
+    cli.run("bitmap", "out", "--column", "user_code", "--out", "b").failed(1, "other files");
+  }
+
+  @Test
+  void loadsInOneProcessShareAFolderAndTakeTurnsAtItsMemory(TestCluster cluster) throws Exception {
+    Pipeline pipeline = new Pipeline(128 << 20, 64 << 20, folder);
+    Outlet out = new FolderOutlet(new LocalFile(folder.resolve("out")), false, false);
+    ClientOptions options = pipeline.limit(ClientOptions.defaults());
+    Semaphore room = new Semaphore(2);
+    LoadTask.Committer committer =
+        load -> {
+          assertThat(room.tryAcquire()).isTrue();
+          LoadResult result = load.commit();
+          room.release();
+          return result;
+        };
+    try (Permacode client = Permacode.connect(Address.parseList(cluster.address()), options)) {
+      Target target = new Target(() -> client.dictionary(dictionary), null);
+      Parallel.forEach(
+          IntStream.range(0, 8).boxed().toList(),
+          hour -> {
+            Path file = folder.resolve(write(hour + ".txt", users(2_000, 0, 1_000 + 300 * hour)));
+            Selection files = Selection.of(new LocalFile(file));
+            Coding coding =
+                new Coding(
+                    files,
+                    List.of(target),
+                    Reading.DEFAULT,
+                    Framing.USUAL,
+                    Input.Layout.WHOLE_TABLE);
+            pipeline.run(
+                new LoadTask(coding, null, Part.WHOLE, false, out, committer), Progress.NONE);
+          });
+    }
+    run("decode", "out", "--out", "values").succeeded();
+    for (int hour = 0; hour < 8; hour++) {
+      assertThat(lines("values/" + hour + ".txt")).isEqualTo(lines(hour + ".txt"));
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.permacode.pipeline.columns;
+
+import dev.permacode.client.Snapshot;
+import dev.permacode.client.values.Inspection;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Doubts;
+import dev.permacode.core.values.Reading;
+import dev.permacode.formats.Formats;
+import dev.permacode.formats.Input;
+import dev.permacode.formats.Input.Layout;
+import dev.permacode.formats.NewColumn;
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.Source;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.support.Parallel;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The chosen column of one input file. */
+public record Column(InputFile file, Input input) {
+  public String fileName() {
+    return file.name();
+  }
+
+  public Source source() {
+    return file.source();
+  }
+
+  /** Opens the files, and puts the largest first so that none is left to run alone at the end. */
+  public static List<Column> open(List<InputFile> files, @Nullable String name, ReadOptions options)
+      throws IOException, InterruptedException {
+    return open(files, files, name, options);
+  }
+
+  /** The same, for one writer's share of a table's files. */
+  public static List<Column> open(
+      List<InputFile> share, List<InputFile> table, @Nullable String name, ReadOptions options)
+      throws IOException, InterruptedException {
+    Function<InputFile, Input> open = file -> Formats.open(file.source(), name, options);
+    List<Column> columns =
+        Parallel.map(
+            share.stream()
+                .sorted(Comparator.comparingLong(file -> -file.source().sizeBytes()))
+                .toList(),
+            file -> new Column(file, open.apply(file)));
+    Stream<Input> others = table.stream().filter(file -> !share.contains(file)).map(open);
+    Optional<PermacodeException> absence =
+        columns.stream().flatMap(column -> Stream.ofNullable(column.input.absence())).findFirst();
+    if (absence.isPresent()
+        && Stream.concat(columns.stream().map(Column::input), others)
+            .noneMatch(input -> input.columnName() != null && input.absence() == null)) {
+      throw absence.get();
+    }
+    return columns;
+  }
+
+  /** For the column's values on their way to a load, or to an encoder, at this version. */
+  public Inspection inspection(Reading reading, Doubts doubts, Snapshot version) {
+    Inspection.Subject subject = new Inspection.Subject(source().name(), input.emptyMayBeNull());
+    return new Inspection(subject, reading, doubts, input.sections(), version::find);
+  }
+
+  /** Opens a second column of the same files, in the same order. The option is what named it. */
+  public static List<Column> openAnother(
+      List<InputFile> files, String name, String option, ReadOptions options)
+      throws IOException, InterruptedException {
+    for (InputFile file : files) {
+      if (!Formats.hasColumns(file.name()) && options.framing().delimiter() == null) {
+        throw file.source()
+            .invalid("it has one value a line, and so no column for " + option + ".");
+      }
+    }
+    try {
+      return open(files, name, options);
+    } catch (PermacodeException e) {
+      throw new PermacodeException(e.kind(), e.getMessage().replace("--column", option), e);
+    }
+  }
+
+  /** The file again, with a new column. It refuses a table that can't be given that. */
+  public Plan.File output(NewColumn kind, Layout layout, Plan.@Nullable Fingerprint fingerprint) {
+    input.checkWritable(kind, layout);
+    List<String> added = Optional.ofNullable(input.newColumnName(kind, layout)).stream().toList();
+    return new Plan.File(
+        file.name(),
+        List.of(file),
+        new Plan.NewColumns(added, kind == NewColumn.CODE ? added : List.of()),
+        layout == Layout.WHOLE_TABLE ? Provenance.codeColumnsOf(this) : Map.of(),
+        fingerprint);
+  }
+
+  /** The file as it is, with this column's codes called the job's. */
+  public Plan.File markedCopy() {
+    List<String> codes = Optional.ofNullable(input.columnName()).stream().toList();
+    return new Plan.File(
+        file.name(),
+        List.of(file),
+        new Plan.NewColumns(List.of(), codes),
+        Provenance.codeColumnsOf(this),
+        null);
+  }
+
+  public static long totalBytes(List<Column> columns) {
+    return columns.stream().mapToLong(column -> column.source().sizeBytes()).sum();
+  }
+
+  public static long bytesRead(List<Column> columns) {
+    return columns.stream().mapToLong(column -> column.input.bytesRead()).sum();
+  }
+}

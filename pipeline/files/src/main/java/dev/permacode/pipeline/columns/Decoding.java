@@ -1,0 +1,83 @@
+package dev.permacode.pipeline.columns;
+
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.formats.Batches;
+import dev.permacode.formats.Source;
+import dev.permacode.formats.bitmap.Bitmap;
+import dev.permacode.formats.bitmap.BitmapFormat;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The values for one section of a column of codes. */
+public final class Decoding implements Batches<Strings> {
+  private final Column column;
+  private final int section;
+  private final Snapshot snapshot;
+  private final LongAdder rowsDecoded;
+  private final Batches<Codes> batches;
+  private long rowsBefore;
+
+  public Decoding(Column column, int section, Snapshot snapshot, LongAdder rowsDecoded) {
+    this.column = column;
+    this.section = section;
+    this.snapshot = snapshot;
+    this.rowsDecoded = rowsDecoded;
+    batches = column.input().readCodes(section);
+  }
+
+  @Override
+  public @Nullable Strings next() {
+    Codes codes = batches.next();
+    if (codes == null) {
+      return null;
+    }
+    OptionalInt unused = snapshot.firstUnused(codes);
+    if (unused.isPresent()) {
+      throw outside(codes.get(unused.getAsInt()), rowsBefore + unused.getAsInt());
+    }
+    rowsBefore += codes.count();
+    rowsDecoded.add(codes.count());
+    return snapshot.decode(codes);
+  }
+
+  private PermacodeException outside(long code, long rowInSection) {
+    long row = rowInSection + 1;
+    for (int earlier = 0; earlier < section; earlier++) {
+      try (Batches<Codes> skipped = column.input().readCodes(earlier)) {
+        for (Codes codes; (codes = skipped.next()) != null; ) {
+          row += codes.count();
+        }
+      }
+    }
+    return column.source().invalid("row " + row, outside(code, snapshot));
+  }
+
+  /** A bitmap's codes, in order. It refuses one that reaches outside the version. */
+  public static LongStream membersOf(Source source, Snapshot snapshot) {
+    Bitmap bitmap = BitmapFormat.read(source);
+    if (bitmap.count() > 0) {
+      for (long code : List.of(bitmap.first(), bitmap.last())) {
+        if (!snapshot.holds(code)) {
+          throw source.invalid(outside(code, snapshot));
+        }
+      }
+    }
+    return bitmap.members();
+  }
+
+  private static String outside(long code, Snapshot snapshot) {
+    return "code %s is not in version %d, whose highest is %d. Check the dictionary and --version."
+        .formatted(Long.toUnsignedString(code), snapshot.version(), snapshot.size());
+  }
+
+  @Override
+  public void close() {
+    batches.close();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.permacode.pipeline.columns;
+
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.env.InOrder;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.formats.Batches;
+import dev.permacode.formats.Destination;
+import dev.permacode.formats.Entries;
+import dev.permacode.formats.Formats;
+import dev.permacode.formats.SpareCores;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.PrimitiveIterator;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The entries for a sequence of codes. Where files are fewer than cores, it decodes ahead. */
+public final class EntriesOfCodes implements Batches<Entries> {
+  private final Snapshot snapshot;
+  private final PrimitiveIterator.OfLong codes;
+  private final LongAdder done;
+  private final InOrder<Entries> decoded;
+  private long rows;
+
+  /** Writes the codes with their values, in the format of that name. Returns how many they are. */
+  public static long export(
+      String fileName, Destination to, Snapshot snapshot, LongStream codes, LongAdder done)
+      throws IOException {
+    try (EntriesOfCodes entries = new EntriesOfCodes(snapshot, codes, to.cores(), done)) {
+      Formats.export(fileName, to, entries);
+      return entries.rows;
+    }
+  }
+
+  private EntriesOfCodes(Snapshot snapshot, LongStream codes, SpareCores cores, LongAdder done) {
+    this.snapshot = snapshot;
+    this.codes = codes.iterator();
+    this.done = done;
+    decoded = cores.inOrder(this::nextDecoding);
+  }
+
+  private @Nullable Supplier<Entries> nextDecoding() {
+    long[] some = new long[ROWS];
+    int count = 0;
+    while (count < ROWS && codes.hasNext()) {
+      some[count++] = codes.nextLong();
+    }
+    Codes batch = new Codes(Arrays.copyOf(some, count));
+    return count == 0 ? null : () -> new Entries(snapshot.decode(batch), batch);
+  }
+
+  @Override
+  public @Nullable Entries next() {
+    Entries entries = decoded.next();
+    if (entries != null) {
+      rows += entries.codes().count();
+      done.add(entries.codes().count());
+    }
+    return entries;
+  }
+
+  @Override
+  public void close() {
+    decoded.close();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.permacode.pipeline.columns;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Doubts;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.Wording;
+import dev.permacode.pipeline.support.Parallel;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A load that begins when it is first needed. That is once its files are open, unless one of them
+ * is doubted or refused before.
+ */
+public final class PendingLoad implements AutoCloseable {
+  private final Parallel.Pending<Dictionary> dictionary;
+  private final LoadOptions options;
+  private @Nullable Load load;
+
+  public PendingLoad(Parallel.Pending<Dictionary> dictionary, LoadOptions options) {
+    this.dictionary = dictionary;
+    this.options = options;
+  }
+
+  public synchronized Load get() throws IOException, InterruptedException {
+    if (load == null) {
+      load = dictionary.get().begin(options);
+    }
+    return load;
+  }
+
+  public Doubts doubts(Reading reading) {
+    Parallel.Pending<Load> begun = this::get;
+    return new Doubts(reading, Wording.COMMAND, () -> begun.getUnchecked().wasCommittedByAnother());
+  }
+
+  /**
+   * Runs a step that looks at the input. If it refuses that, the load ends for all of its parts.
+   */
+  public <T> T takingInput(Parallel.Pending<T> step) throws IOException, InterruptedException {
+    try {
+      return step.get();
+    } catch (PermacodeException failure) {
+      if (failure.kind() == PermacodeException.Kind.INVALID && options.parts() > 1) {
+        try {
+          get().refuse(failure.getMessage());
+        } catch (PermacodeException othersWillTimeOut) {
+          failure.addSuppressed(othersWillTimeOut);
+        }
+      }
+      throw failure;
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (load != null) {
+      load.close();
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.permacode.pipeline.input;
+
+import dev.permacode.core.Digests;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.Source;
+import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.support.UsageException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * The files that a task reads. This is the one way to them, so an output is never taken for whole
+ * unless it is: where there are manifests, they say which files there are and what bytes they hold.
+ *
+ * @param files in an order that is the same on every machine
+ * @param folders the real locations of those that were searched
+ */
+public record Inputs(Selection selection, List<InputFile> files, Set<Location> folders) {
+  /** For a load or an encoder. A writer that is given a part of an output needs no other part. */
+  public static Inputs ofValues(Selection selection, Part reader) throws IOException {
+    return find(selection, false, reader).requireFiles();
+  }
+
+  /** There may be none, as a finished output may have no files. */
+  public static Inputs ofCodes(Selection selection) throws IOException {
+    return find(selection, true, Part.WHOLE);
+  }
+
+  private static Inputs find(Selection selection, boolean codes, Part reader) throws IOException {
+    List<Search> searches = new ArrayList<>();
+    for (Location path : selection.paths()) {
+      searches.add(new Search(path, selection));
+    }
+    Outputs outputs = new Outputs(searches, codes);
+    if (!selection.allowIncomplete()) {
+      outputs.checkWhole(reader);
+    }
+    Inputs inputs = new Inputs(selection, new ArrayList<>(), new HashSet<>());
+    for (Search search : searches) {
+      List<InputFile> found = inputs.filesOf(search, outputs);
+      boolean empty =
+          found.isEmpty() && !search.folders.isEmpty() && !outputs.hasManifestIn(search);
+      if (codes && empty && !selection.allowIncomplete()) {
+        throw Outputs.incomplete(search.path, "there are no input files in it, and no manifest");
+      }
+      inputs.files.addAll(found);
+      inputs.folders.addAll(search.folders.keySet());
+    }
+    if (selection.piped() != null) {
+      inputs.files.add(selection.piped());
+    }
+    return inputs.folders.isEmpty() ? inputs.requireFiles() : inputs;
+  }
+
+  private List<InputFile> filesOf(Search search, Outputs outputs) throws IOException {
+    SortedMap<String, Location> byName = new TreeMap<>();
+    for (String name : outputs.namesBelow(search)) {
+      Location file = search.path.resolve(name);
+      if (!selection.allowIncomplete() || file.status() != null) {
+        byName.put(name, file);
+      }
+    }
+    for (Search.Found file : search.files) {
+      if (outputs.listingOf(file.location()) == null) {
+        checkUnlisted(file, outputs);
+      }
+      byName.put(file.name(), file.location());
+    }
+    List<InputFile> found = new ArrayList<>();
+    for (var file : byName.entrySet()) {
+      found.add(inputFile(file.getKey(), file.getValue(), outputs));
+    }
+    return found;
+  }
+
+  private void checkUnlisted(Search.Found file, Outputs outputs) throws IOException {
+    if (file.hidden() && selection.hidden() == Hidden.REFUSE) {
+      throw PermacodeException.invalid(
+          file.location()
+              + " looks like data, but its name or its folder's starts with . or _, and many"
+              + " readers pass over those. Say what to do, with --hidden read or --hidden skip.");
+    }
+    if (!selection.allowIncomplete() && file.location().status() != null) {
+      outputs.checkNotLeftOver(file.location());
+    }
+  }
+
+  /** A name that gains an ending keeps it in the output, so that later commands can read that. */
+  private InputFile inputFile(String name, Location file, Outputs outputs) throws IOException {
+    boolean gainsEnding = selection.format() != null && !FileNames.hasKnownEnding(name);
+    String ending = gainsEnding ? "." + selection.format() : "";
+    Source source = new Source(file, file + (gainsEnding ? " as " + ending : ""));
+    return new InputFile(name + ending, source, outputs.realOf(file), outputs.listingOf(file));
+  }
+
+  /** Refuses a selection that has no files, or a format that applies to none. */
+  public Inputs requireFiles() {
+    if (files.isEmpty()) {
+      throw PermacodeException.invalid(
+          "There are no input files in %s."
+              .formatted(
+                  selection.paths().stream()
+                      .map(String::valueOf)
+                      .collect(Collectors.joining(", "))));
+    }
+    UsageException.check(
+        selection.format() == null
+            || selection.piped() != null
+            || files.stream()
+                .anyMatch(f -> !FileNames.hasKnownEnding(f.source().location().name())),
+        "A format can be given only for standard input, and for files with no known ending."
+            + " Another file's name gives its format.");
+    return this;
+  }
+
+  /**
+   * The files, once each that a manifest lists has been held against its checksum. Later reads of
+   * their sources can then see no other bytes.
+   */
+  public List<InputFile> checked() throws IOException, InterruptedException {
+    List<InputFile> listed = files.stream().filter(file -> file.listed() != null).toList();
+    if (!selection.allowIncomplete() && !listed.isEmpty()) {
+      Parallel.forEach(listed, Inputs::check);
+    }
+    return files;
+  }
+
+  private static void check(InputFile file) {
+    Listed listed = Objects.requireNonNull(file.listed());
+    if (!listed.matches(file.source())) {
+      throw Outputs.changed(listed.folder(), listed.name());
+    }
+  }
+
+  /** Stands for all that {@link #share} goes by. It is never 0. */
+  public long listing() {
+    long digest = 0;
+    for (InputFile file : files) {
+      digest = Digests.fold(digest, file.name().chars().asLongStream().toArray());
+      digest = Digests.fold(digest, -1, file.source().sizeBytes());
+    }
+    return digest | 1;
+  }
+
+  /** One writer's files: the largest first, each goes to the writer that has least so far. */
+  public Inputs share(Part part) {
+    record Share(int writer, long bytes) {}
+    PriorityQueue<Share> shares =
+        new PriorityQueue<>(Comparator.comparingLong(Share::bytes).thenComparingInt(Share::writer));
+    for (int writer = 0; writer < Math.min(part.count(), files.size()); writer++) {
+      shares.add(new Share(writer, 0));
+    }
+    List<InputFile> largestFirst = new ArrayList<>(files);
+    largestFirst.sort(Comparator.comparingLong(file -> -file.source().sizeBytes()));
+    List<InputFile> mine = new ArrayList<>();
+    for (InputFile file : largestFirst) {
+      Share least = shares.remove();
+      shares.add(new Share(least.writer(), least.bytes() + file.source().sizeBytes() + 1));
+      if (least.writer() == part.index()) {
+        mine.add(file);
+      }
+    }
+    return new Inputs(selection, mine, folders);
+  }
+
+  /** The same files, whose outputs have other names. */
+  public Inputs renamed(UnaryOperator<String> rename) {
+    return new Inputs(
+        selection, files.stream().map(f -> f.renamed(rename.apply(f.name()))).toList(), folders);
+  }
+}

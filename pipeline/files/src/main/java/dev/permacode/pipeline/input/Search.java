@@ -1,0 +1,82 @@
+package dev.permacode.pipeline.input;
+
+import dev.permacode.formats.store.Location;
+import java.io.IOException;
+import java.nio.file.FileSystemLoopException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+
+/** What a listing of one PATH shows. Manifests have the last word on which files count. */
+final class Search {
+  /**
+   * A file that may be data.
+   *
+   * @param name relative to the PATH, or its own name if it is the PATH
+   * @param hidden whether it was found under a hidden name
+   */
+  record Found(String name, Location location, boolean hidden) {}
+
+  final Location path;
+  final List<Found> files = new ArrayList<>();
+
+  /** Each folder that was searched, by its real location, with what its files' names start with. */
+  final Map<Location, String> folders = new LinkedHashMap<>();
+
+  private final Selection selection;
+  private final Set<Location> entered = new HashSet<>();
+
+  Search(Location path, Selection selection) throws IOException {
+    this.path = path;
+    this.selection = selection;
+    Tables.refuseIfMarker(path);
+    Location.Status status = path.status();
+    if (status != null && status.kind() == Location.Kind.FOLDER) {
+      Tables.refuseAbove(path.real());
+      search(path, "", false);
+    } else if (isWanted(path.name())) {
+      files.add(new Found(path.name(), path, false));
+    }
+  }
+
+  /** A shell's {@code folder/*} brings markers and manifests with it. */
+  private boolean isWanted(String name) {
+    return FileNames.isPlain(name)
+        || (!FileNames.isLeftover(name)
+            && (FileNames.hasKnownEnding(name) || selection.format() != null));
+  }
+
+  private void search(Location folder, String prefix, boolean hidden) throws IOException {
+    Location real = folder.real();
+    if (!entered.add(real)) {
+      throw new FileSystemLoopException(folder.toString());
+    }
+    folders.putIfAbsent(real, prefix);
+    SortedMap<String, Location.Status> entries = folder.list("");
+    Tables.refuse(folder, entries.keySet());
+    for (var entry : entries.entrySet()) {
+      String name = entry.getKey();
+      boolean hides = hidden || FileNames.isHidden(name);
+      if (FileNames.isLeftover(name) || (hides && selection.hidden() == Hidden.SKIP)) {
+        continue;
+      }
+      if (entry.getValue().kind() == Location.Kind.FOLDER) {
+        search(folder.resolve(name), prefix + name + "/", hides);
+      } else if (!hides || mayBeData(name, entry.getValue())) {
+        files.add(new Found(prefix + name, folder.resolve(name), hides));
+      }
+    }
+    entered.remove(real);
+  }
+
+  /** Of a file whose own name, or whose folder's, is hidden. */
+  private boolean mayBeData(String name, Location.Status status) {
+    return status.sizeBytes() > 0
+        && (FileNames.hasKnownEnding(name)
+            || (selection.format() != null && !name.startsWith(".")));
+  }
+}

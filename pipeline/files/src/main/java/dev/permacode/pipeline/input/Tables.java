@@ -1,0 +1,102 @@
+package dev.permacode.pipeline.input;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.store.Location;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Refuses folders whose own log or markers say which of their files count. The others hold rows
+ * that were deleted, replaced or never committed.
+ */
+final class Tables {
+  /**
+   * A name that gives a kind of table away.
+   *
+   * @param rulesBelow whether it also speaks for the folders below its own
+   */
+  private record Marker(String table, String prefix, Pattern name, boolean rulesBelow) {
+    Marker(String table, String prefix, String rest, boolean rulesBelow) {
+      this(table, prefix, Pattern.compile(Pattern.quote(prefix) + rest), rulesBelow);
+    }
+  }
+
+  private static final String HIVE = "a transactional Hive table";
+  private static final String DATABRICKS = "a folder with Databricks' commit markers";
+  private static final String ICEBERG_FOLDER = "metadata";
+  private static final Pattern ICEBERG_FILE = Pattern.compile(".*\\.metadata\\.json(\\.gz)?");
+
+  private static final List<Marker> MARKERS =
+      List.of(
+          new Marker("a Delta table", "_delta_log", "", true),
+          new Marker("a Hudi table", ".hoodie", "(_partition_metadata.*)?", true),
+          new Marker("the sink of a Spark stream", "_spark_metadata", "", true),
+          new Marker(DATABRICKS, "_started_", "\\d+", false),
+          new Marker(DATABRICKS, "_committed_", "(vacuum)?\\d+", false),
+          new Marker(HIVE, "_orc_acid_version", "", false),
+          new Marker(HIVE, "base_", "\\d{7}(_v\\d+)?", false),
+          new Marker(HIVE, "delta_", "\\d{7}_\\d{7}(_v?\\d+)*", false),
+          new Marker(HIVE, "delete_delta_", "\\d{7}_\\d{7}(_v?\\d+)*", false));
+
+  private Tables() {}
+
+  /** Of a folder with these entries. */
+  static void refuse(Location folder, Set<String> entries) throws IOException {
+    for (String name : entries) {
+      refuseIfMarker(folder, name);
+    }
+    if (entries.contains(ICEBERG_FOLDER)) {
+      refuseIceberg(folder);
+    }
+  }
+
+  /** Of a PATH, which a shell may have found among a table's entries. */
+  static void refuseIfMarker(Location path) {
+    refuseIfMarker(Objects.requireNonNullElse(path.parent(), path), path.name());
+  }
+
+  private static void refuseIfMarker(Location folder, String name) {
+    for (Marker marker : MARKERS) {
+      if (name.startsWith(marker.prefix) && marker.name.matcher(name).matches()) {
+        throw refusal(folder, marker.table, name);
+      }
+    }
+  }
+
+  /** Of a folder that may be one of a table's partitions. */
+  static void refuseAbove(Location realFolder) throws IOException {
+    for (Location above = realFolder.parent(); above != null; above = above.parent()) {
+      for (Marker marker : MARKERS) {
+        if (marker.rulesBelow && above.resolve(marker.prefix).status() != null) {
+          throw refusal(above, marker.table, marker.prefix);
+        }
+      }
+      try {
+        refuseIceberg(above);
+      } catch (AccessDeniedException notThisUsers) {
+        // A table's readers can read its log, so this folder only shares the name.
+      }
+    }
+  }
+
+  private static void refuseIceberg(Location folder) throws IOException {
+    Location metadata = folder.resolve(ICEBERG_FOLDER);
+    Location.Status status = metadata.status();
+    if (status != null
+        && status.kind() == Location.Kind.FOLDER
+        && metadata.list("").keySet().stream().anyMatch(ICEBERG_FILE.asMatchPredicate())) {
+      throw refusal(folder, "an Iceberg table", ICEBERG_FOLDER);
+    }
+  }
+
+  private static PermacodeException refusal(Location folder, String table, String marker) {
+    return PermacodeException.invalid(
+        "%s is %s (see %s in it), so some of its files may hold rows that were removed or never committed."
+                .formatted(folder, table, marker)
+            + " Read it with Spark, or name each of its current files as a PATH.");
+  }
+}

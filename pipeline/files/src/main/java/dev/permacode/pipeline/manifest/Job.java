@@ -1,0 +1,91 @@
+package dev.permacode.pipeline.manifest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.permacode.client.Dictionary;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whose an output file is. Running a job again takes the place of its earlier runs.
+ *
+ * @param id a load's id; for other commands, a digest of what they were asked
+ */
+public record Job(
+    String command, String dictionary, String dictionaryIdentity, String id, int part, int parts) {
+  private static final String LOAD = "load";
+  private static final String DECODE = "decode";
+  private static final String BITMAP = "bitmap";
+
+  public static Job load(Dictionary dictionary, String id, Part part) {
+    return new Job(LOAD, dictionary.name(), dictionary.identity(), id, part.index(), part.count());
+  }
+
+  /** Of a command that only reads the dictionary. Asking the same again is a rerun. */
+  public static Job read(String command, Dictionary dictionary, List<String> request) {
+    return new Job(command, dictionary.name(), dictionary.identity(), digest(request), 0, 1);
+  }
+
+  public static Job decode(Dictionary dictionary, List<String> request) {
+    return read(DECODE, dictionary, request);
+  }
+
+  /** It stays the same job whatever its PATHs come to hold, so a day's can be made again. */
+  public static Job bitmap(@Nullable Origin origin, List<String> request) {
+    return origin == null
+        ? new Job(BITMAP, "", "", digest(request), 0, 1)
+        : new Job(BITMAP, origin.dictionary(), origin.mark().dictionary(), digest(request), 0, 1);
+  }
+
+  /**
+   * Whether its files sum up all of its input, so that nothing of an earlier run is worth keeping.
+   */
+  public boolean isSummary() {
+    return command.equals(BITMAP);
+  }
+
+  /** Whether its files without columns hold values, and not codes. */
+  public boolean writesValues() {
+    return command.equals(DECODE);
+  }
+
+  /** The same for all parts of one job. It is safe in a file's name, as a load's id may not be. */
+  public String wholeKey() {
+    return digest(List.of(command, isSummary() ? "" : dictionaryIdentity, id));
+  }
+
+  /** The same for all runs of this part. */
+  public String key() {
+    return wholeKey() + "-" + part + "-of-" + parts;
+  }
+
+  public boolean isRunOf(Job other) {
+    return key().equals(other.key());
+  }
+
+  /** Whether the two are different writers of one load. */
+  public boolean isSiblingOf(Job other) {
+    return wholeKey().equals(other.wholeKey()) && parts == other.parts && part != other.part;
+  }
+
+  /** The writer after this one, or after the last the first. */
+  public Job nextPart() {
+    return new Job(command, dictionary, dictionaryIdentity, id, (part + 1) % parts, parts);
+  }
+
+  public static String digest(List<String> words) {
+    return UUID.nameUUIDFromBytes(String.join("\0", words).getBytes(UTF_8))
+        .toString()
+        .replace("-", "");
+  }
+
+  @Override
+  public String toString() {
+    if (isSummary()) {
+      return "another bitmap command";
+    }
+    String whole = command.equals(LOAD) ? "load " + id + " into " : "another " + command + " from ";
+    return (parts == 1 ? "" : "part " + part + "/" + parts + " of ") + whole + dictionary;
+  }
+}

@@ -1,0 +1,152 @@
+package dev.permacode.pipeline.manifest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.permacode.client.Mark;
+import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.support.Json;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one job wrote into a folder. It is written last, so it also says that the job finished. An
+ * output is exactly the files that its manifests name.
+ *
+ * @param mark of the job's own codes
+ * @param listing stands for the files that the job's parts shared out, if they did
+ */
+public record Manifest(
+    Job job, long version, @Nullable Mark mark, long listing, SortedMap<String, Entry> files)
+    implements Account {
+  static final String PREFIX = "_permacode-";
+  private static final String ENDING = ".json";
+
+  /** Beside JSON data, a manifest has an ending and a first line that no reader of JSON takes. */
+  private static final String ENDING_BESIDE_JSON = ".manifest";
+
+  private static final String NOT_DATA = "# This is Permacode's manifest, and not data.\n";
+  private static final Pattern JSON_DATA = Pattern.compile("(?is).*\\.(nd)?jsonl?(\\.\\w+)?");
+
+  /**
+   * One file.
+   *
+   * @param codeColumns whether the job added them or found them in its input
+   * @param content null in a manifest of release 0.1.0
+   */
+  public record Entry(long bytes, Map<String, Origin> codeColumns, @Nullable Content content) {
+    public Optional<Input> input() {
+      return content == null ? Optional.empty() : content.input();
+    }
+  }
+
+  /** What tells a file from any other of its size. */
+  public record Content(String crc32c, long rows, Optional<Input> input) {
+    public static String checksumText(CRC32C checksum) {
+      return HexFormat.of().toHexDigits((int) checksum.getValue());
+    }
+  }
+
+  /**
+   * The file that an output was made from.
+   *
+   * @param path a real one, or empty for standard input
+   * @param whole whether the fingerprint is of all of it, or only of the coded column
+   */
+  public record Input(String path, long bytes, boolean whole, String fingerprint) {}
+
+  /** The layout of docs/storage-format.md. */
+  record Stored(
+      Job job,
+      long version,
+      Optional<Long> size,
+      Map<String, Long> files,
+      List<CodeColumn> codeColumns,
+      Optional<String> mark,
+      Optional<List<String>> marks,
+      Optional<Map<String, Content>> contents,
+      Optional<String> listing) {}
+
+  static boolean isManifest(String name) {
+    return name.startsWith(PREFIX) && (name.endsWith(ENDING) || name.endsWith(ENDING_BESIDE_JSON));
+  }
+
+  static Manifest parse(Location file, byte[] text) {
+    int start = text.length > 0 && text[0] == '#' ? Math.min(text.length, NOT_DATA.length()) : 0;
+    Stored stored =
+        Json.parse(file.toString(), Arrays.copyOfRange(text, start, text.length), Stored.class);
+    var origins = CodeColumn.originsOf(stored.codeColumns, stored.marks.orElse(List.of()));
+    Map<String, Content> contents = stored.contents.orElse(Map.of());
+    SortedMap<String, Entry> files = new TreeMap<>();
+    stored.files.forEach(
+        (name, bytes) ->
+            files.put(
+                name, new Entry(bytes, origins.getOrDefault(name, Map.of()), contents.get(name))));
+    String identity = stored.job.dictionaryIdentity();
+    Mark unmarked = identity.isEmpty() ? null : Mark.ofFirstRelease(identity, stored.version);
+    return new Manifest(
+        stored.job,
+        stored.version,
+        stored.mark.isPresent() ? Mark.parse(stored.mark.get()) : unmarked,
+        stored.listing.map(HexFormat::fromHexDigitsToLong).orElse(0L),
+        files);
+  }
+
+  public byte[] text() {
+    Map<String, Long> sizes = new TreeMap<>();
+    Map<String, Map<String, Origin>> origins = new TreeMap<>();
+    Map<String, Content> contents = new TreeMap<>();
+    files.forEach(
+        (name, entry) -> {
+          sizes.put(name, entry.bytes);
+          origins.put(name, entry.codeColumns);
+          contents.put(name, Objects.requireNonNull(entry.content));
+        });
+    List<String> marks = new ArrayList<>();
+    Stored stored =
+        new Stored(
+            job,
+            version,
+            Optional.ofNullable(mark).map(Mark::size),
+            sizes,
+            CodeColumn.listOf(origins, marks),
+            Optional.ofNullable(mark).map(Mark::toString),
+            Optional.of(marks),
+            Optional.of(contents),
+            listing == 0 ? Optional.empty() : Optional.of(HexFormat.of().toHexDigits(listing)));
+    return ((isBesideJson() ? NOT_DATA : "") + Json.stored(stored) + "\n").getBytes(UTF_8);
+  }
+
+  public String fileName() {
+    return PREFIX + job.key() + (isBesideJson() ? ENDING_BESIDE_JSON : ENDING);
+  }
+
+  private boolean isBesideJson() {
+    return files.keySet().stream().anyMatch(JSON_DATA.asMatchPredicate());
+  }
+
+  @Override
+  public Collection<String> names() {
+    return files.keySet();
+  }
+
+  @Override
+  public Map<String, Origin> codeColumnsOf(String name) {
+    return Objects.requireNonNull(files.get(name)).codeColumns;
+  }
+
+  @Override
+  public @Nullable Origin origin() {
+    return mark == null || job.writesValues() ? null : new Origin(job.dictionary(), mark);
+  }
+}

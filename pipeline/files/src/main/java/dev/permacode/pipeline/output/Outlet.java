@@ -1,0 +1,20 @@
+package dev.permacode.pipeline.output;
+
+import dev.permacode.formats.SpareCores;
+import dev.permacode.pipeline.input.Inputs;
+import java.io.IOException;
+
+/** Where a task's files go. */
+public interface Outlet {
+  /** Whether it takes only one file, which has no name. */
+  boolean isStream();
+
+  /** Refuses to write where a later run would take the files for input. */
+  default void checkOutside(Inputs inputs) throws IOException {}
+
+  /** The same, and refuses inputs whose outputs would fall on each other or on an input. */
+  default void checkApart(Inputs inputs) throws IOException {}
+
+  /** Refuses now whatever is known to stand in the plan's way. */
+  Output open(Plan plan, SpareCores cores) throws InterruptedException;
+}

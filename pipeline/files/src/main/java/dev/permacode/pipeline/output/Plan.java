@@ -1,0 +1,86 @@
+package dev.permacode.pipeline.output;
+
+import dev.permacode.formats.Formats;
+import dev.permacode.formats.Input;
+import dev.permacode.formats.Input.Layout;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.Origin;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files that a run is to write.
+ *
+ * @param named whether the user named the job, so that no other job's run is a run of it
+ * @param listing stands for the files that the job's parts share out, or is 0
+ */
+public record Plan(Job job, boolean named, long listing, List<File> files) {
+  /**
+   * One of them.
+   *
+   * @param from the files whose rows go into it
+   * @param keptCodes the columns of codes that it copies
+   * @param fingerprint of its one input, if another run that has the same rows is to be a replay
+   */
+  public record File(
+      String name,
+      List<InputFile> from,
+      NewColumns added,
+      Map<String, Origin> keptCodes,
+      @Nullable Fingerprint fingerprint) {
+
+    public File(String name, List<InputFile> from, NewColumns added) {
+      this(name, from, added, Map.of(), null);
+    }
+  }
+
+  /** The columns that a job gives a table, and those of them that hold its codes. */
+  public record NewColumns(List<String> all, List<String> codes) {
+    public static final NewColumns NONE = new NewColumns(List.of(), List.of());
+
+    /** Of a file that {@link Formats#export} writes. */
+    public static NewColumns exportedTo(String name) {
+      return Formats.hasColumns(name)
+          ? new NewColumns(
+              List.of(Formats.EXPORTED_VALUES, Formats.EXPORTED_CODES),
+              List.of(Formats.EXPORTED_CODES))
+          : NONE;
+    }
+  }
+
+  /**
+   * Stands for an input's rows, and for how they are coded, whatever its name.
+   *
+   * @param layout how much of the input the output depends on
+   * @param request the dictionary, the column, and the options that change the codes
+   */
+  public record Fingerprint(InputFile file, Input input, Layout layout, List<String> request) {
+    /** Once the output is written, this reads next to nothing. */
+    Manifest.Input take() {
+      return new Manifest.Input(
+          Objects.toString(file.real(), ""),
+          file.source().sizeBytes(),
+          layout == Layout.WHOLE_TABLE,
+          as(layout == Layout.WHOLE_TABLE));
+    }
+
+    String as(boolean whole) {
+      long content = whole ? file.source().fingerprint() : input.fingerprintOfColumn();
+      return Job.digest(
+          Stream.concat(request.stream(), Stream.of(Long.toString(content))).toList());
+    }
+  }
+
+  public Plan(Job job, List<File> files) {
+    this(job, false, 0, files);
+  }
+
+  public List<String> names() {
+    return files.stream().map(File::name).toList();
+  }
+}

@@ -1,0 +1,56 @@
+package dev.permacode.pipeline.tasks;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Snapshot;
+import dev.permacode.pipeline.columns.EntriesOfCodes;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.output.Outlet;
+import dev.permacode.pipeline.output.Output;
+import dev.permacode.pipeline.output.Plan;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Writes a whole version as a table of value and code, in the order of codes.
+ *
+ * @param ending of the files, which says what format they have
+ */
+public record ExportTask(Dictionary dictionary, Snapshot snapshot, String ending, Outlet outlet)
+    implements Task<ExportTask.Result> {
+  private static final long LEAST_ROWS_PER_FILE = 250_000;
+  private static final long MOST_ROWS_PER_FILE = 4_000_000;
+
+  /** Enough to keep many cores busy. It is fixed, so every machine writes the same files. */
+  private static final int FILES_WANTED = 32;
+
+  public record Result(long rows, int files) {}
+
+  @Override
+  public Result run(Means means) throws IOException, InterruptedException {
+    long rows = snapshot.count();
+    long target =
+        Math.clamp(Math.ceilDiv(rows, FILES_WANTED), LEAST_ROWS_PER_FILE, MOST_ROWS_PER_FILE);
+    int count = outlet.isStream() ? 1 : (int) Math.max(1, Math.ceilDiv(rows, target));
+    long rowsPerFile = Math.ceilDiv(rows, count);
+    List<Plan.File> files =
+        IntStream.range(0, count)
+            .mapToObj(file -> "part-%05d.%s".formatted(file, ending))
+            .map(name -> new Plan.File(name, List.of(), Plan.NewColumns.exportedTo(name)))
+            .toList();
+    Job job = Job.read("export", dictionary, List.of(Long.toString(snapshot.version()), ending));
+    LongAdder done = new LongAdder();
+    try (Output out = outlet.open(new Plan(job, files), means.cores())) {
+      means.progress().show("Exporting", done::sum, rows);
+      out.write(
+          snapshot.mark(),
+          (file, to) -> {
+            LongStream codes = snapshot.codes(file * rowsPerFile, (file + 1) * rowsPerFile);
+            return EntriesOfCodes.export(files.get(file).name(), to, snapshot, codes, done);
+          });
+    }
+    return new Result(rows, count);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.permacode.pipeline.tasks;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
+import dev.permacode.client.LoadResult;
+import dev.permacode.core.values.Doubts;
+import dev.permacode.pipeline.columns.Column;
+import dev.permacode.pipeline.columns.Encoding;
+import dev.permacode.pipeline.columns.PendingLoad;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.output.Outlet;
+import dev.permacode.pipeline.output.Output;
+import dev.permacode.pipeline.output.Plan;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One writer's run of a load: it reads its files, commits, and writes them with their codes.
+ *
+ * @param id null for a random one
+ * @param split whether every part is given the same files, and takes its share of them
+ * @param outlet null if no codes are wanted
+ */
+public record LoadTask(
+    Coding coding,
+    @Nullable String id,
+    Part part,
+    boolean split,
+    @Nullable Outlet outlet,
+    Committer committer)
+    implements Task<LoadTask.Result> {
+
+  /** Commits a load. A caller that must know whether a failure came after that wraps the call. */
+  @FunctionalInterface
+  public interface Committer {
+    LoadResult commit(Load load) throws InterruptedException;
+  }
+
+  /**
+   * A finished run.
+   *
+   * @param replayed whether the id was committed before, or the same rows were in the output
+   * @param phases where the time went, in order
+   */
+  public record Result(LoadResult load, boolean replayed, Map<String, Duration> phases) {}
+
+  @Override
+  public Result run(Means means) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    Map<String, Duration> phases = new LinkedHashMap<>();
+    Inputs table = Inputs.ofValues(coding.selection(), split ? Part.WHOLE : part);
+    if (outlet != null) {
+      outlet.checkApart(table);
+    }
+    LoadOptions options =
+        new LoadOptions(
+            id == null ? LoadOptions.defaults().id() : id,
+            part.index(),
+            part.count(),
+            outlet != null,
+            split ? table.listing() : 0);
+    try (PendingLoad pending = new PendingLoad(coding.target().dictionary(), options)) {
+      Doubts doubts = pending.doubts(coding.reading());
+      List<Column> columns =
+          pending.takingInput(() -> coding.open(split ? table.share(part) : table, table, doubts));
+      try (Output out = open(columns, options, means)) {
+        Load load = pending.get();
+        phases.put("prepare", since(startNanos));
+        Encoding encoding =
+            new Encoding(
+                columns,
+                column -> column.inspection(coding.fullReading(), doubts, load.base()),
+                load::newStream,
+                means.progress());
+        pending.takingInput(encoding::read);
+        means
+            .progress()
+            .show(part.count() == 1 ? "Committing" : "Waiting for all parts, and the commit");
+        LoadResult result = committer.commit(load);
+        phases.putAll(result.phases());
+        if (out != null) {
+          long writeStartNanos = System.nanoTime();
+          encoding.write(out, result.mark(), coding.layout());
+          phases.put("write", since(writeStartNanos));
+        }
+        boolean replayed = load.wasCommittedByAnother() || (out != null && out.isReplay());
+        return new Result(result, replayed, phases);
+      }
+    }
+  }
+
+  private @Nullable Output open(List<Column> columns, LoadOptions options, Means means)
+      throws IOException, InterruptedException {
+    if (outlet == null) {
+      return null;
+    }
+    Dictionary dictionary = coding.target().dictionary().get();
+    Job job = Job.load(dictionary, options.id(), part);
+    List<Plan.File> files = coding.outputsOf(columns, dictionary, "");
+    return outlet.open(new Plan(job, id != null, options.listing(), files), means.cores());
+  }
+
+  private static Duration since(long startNanos) {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+}

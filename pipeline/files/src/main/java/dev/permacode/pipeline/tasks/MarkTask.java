@@ -1,0 +1,73 @@
+package dev.permacode.pipeline.tasks;
+
+import dev.permacode.client.BulkEncoder;
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Mark;
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.values.Doubts;
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.core.values.Wording;
+import dev.permacode.formats.Formats;
+import dev.permacode.formats.NewColumn;
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.pipeline.columns.Column;
+import dev.permacode.pipeline.columns.Encoding;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.output.Outlet;
+import dev.permacode.pipeline.output.Output;
+import dev.permacode.pipeline.output.Plan;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies tables with a fresh mark on their column of codes, if every row's code is the one that its
+ * value has now. Whatever the old mark said doesn't matter.
+ *
+ * @param coding names the column of values
+ * @param codeColumn null for the one that a load or an export puts beside it
+ */
+public record MarkTask(Coding coding, @Nullable String codeColumn, Outlet outlet)
+    implements Task<MarkTask.Result> {
+
+  public record Result(Mark mark, long rows) {}
+
+  @Override
+  public Result run(Means means) throws IOException, InterruptedException {
+    Inputs inputs = Inputs.ofCodes(coding.selection()).requireFiles();
+    outlet.checkApart(inputs);
+    Doubts doubts = new Doubts(coding.reading(), Wording.COMMAND);
+    List<Column> values = coding.open(inputs, inputs, doubts);
+    String name = Objects.requireNonNullElseGet(codeColumn, this::usualCodeColumn);
+    ReadOptions asCodes = new ReadOptions(coding.framing(), () -> ValueKind.BYTES, doubts);
+    List<Column> codes = Column.openAnother(inputs.files(), name, "--code-column", asCodes);
+    Dictionary dictionary = coding.target().dictionary().get();
+    Snapshot snapshot = dictionary.latest();
+    Job job = Job.read("mark", dictionary, coding.selection().request(name));
+    Plan plan = new Plan(job, codes.stream().map(Column::markedCopy).toList());
+    try (Output out = outlet.open(plan, means.cores());
+        BulkEncoder encoder = snapshot.bulkEncoder()) {
+      Encoding encoding =
+          Encoding.lookUp(
+              values, coding.fullReading(), doubts, snapshot, encoder, means.progress());
+      means.progress().show("Comparing");
+      encoding.checkAgainst(codes, snapshot);
+      out.write(
+          snapshot.mark(),
+          (file, to) -> {
+            Formats.copyMarked(codes.get(file).source(), name, to);
+            return encoding.rowsOf(file);
+          });
+      return new Result(snapshot.mark(), encoding.rows());
+    }
+  }
+
+  private String usualCodeColumn() {
+    String column = Objects.requireNonNull(coding.target().column());
+    return column.equals(Formats.EXPORTED_VALUES)
+        ? Formats.EXPORTED_CODES
+        : NewColumn.CODE.nameFor(column);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.permacode.pipeline.tasks;
+
+import dev.permacode.client.ClientOptions;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.formats.SpareCores;
+import dev.permacode.pipeline.support.MemoryPool;
+import dev.permacode.pipeline.support.Progress;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * The way into this module: it runs tasks, any number of them at once and from any threads. They
+ * share its cores, and take turns at its memory. Nothing else outlives a task.
+ */
+public final class Pipeline {
+  private final MemoryPool memory;
+  private final long bytesPerTask;
+  private final SpareCores cores;
+  private final Path spillFolder;
+
+  /** For a process that runs one task at a time. */
+  public Pipeline(long memoryBytes, Path spillFolder) {
+    this(memoryBytes, memoryBytes, spillFolder);
+  }
+
+  public Pipeline(long memoryBytes, long bytesPerTask, Path spillFolder) {
+    this.memory = new MemoryPool(memoryBytes);
+    this.bytesPerTask = Math.min(bytesPerTask, memoryBytes);
+    this.cores = new SpareCores(new SystemScheduler(), memoryBytes);
+    this.spillFolder = spillFolder;
+  }
+
+  /** What keeps a client's loads within a task's memory. Connect the tasks' clients with it. */
+  public ClientOptions limit(ClientOptions options) {
+    return options.withMemoryBytes(bytesPerTask / 2).withSpillFolder(spillFolder);
+  }
+
+  public <R> R run(Task<R> task, Progress progress) throws IOException, InterruptedException {
+    try (MemoryPool.Lease lease = memory.lease(bytesPerTask)) {
+      return task.run(new Task.Means(lease.bytes(), cores, spillFolder, progress));
+    }
+  }
+}

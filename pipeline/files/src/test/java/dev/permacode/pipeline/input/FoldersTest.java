@@ -1,0 +1,203 @@
+package dev.permacode.pipeline.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.formats.store.LocalFile;
+import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.output.FolderOutlet;
+import dev.permacode.pipeline.output.Outlet;
+import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.tasks.BitmapTask;
+import dev.permacode.pipeline.tasks.CountTask;
+import dev.permacode.pipeline.tasks.Pipeline;
+import dev.permacode.pipeline.tasks.Task;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which files a PATH stands for. */
+final class FoldersTest {
+  @TempDir Path folder;
+
+  private Path write(String name, String text) throws IOException {
+    Files.createDirectories(folder.resolve(name).getParent());
+    return Files.writeString(folder.resolve(name), text);
+  }
+
+  private Location at(String name) {
+    return new LocalFile(folder.resolve(name));
+  }
+
+  private List<String> find(Hidden hidden, String format, String... paths) throws IOException {
+    Selection selection =
+        new Selection(Stream.of(paths).map(this::at).toList(), null, format, hidden, false);
+    return Inputs.ofValues(selection, Part.WHOLE).files().stream().map(InputFile::name).toList();
+  }
+
+  private void bitmap(String text, String out, boolean overwrite) throws Exception {
+    Selection rows = Selection.of(new LocalFile(write(out.replace('/', '-') + ".csv", text)));
+    Outlet outlet = new FolderOutlet(at(out), false, overwrite);
+    run(new BitmapTask(rows, "code", "g", ReadOptions.DEFAULT, BitmapFormat.ROARING, outlet));
+  }
+
+  private <R> R run(Task<R> task) throws Exception {
+    return new Pipeline(64 << 20, folder).run(task, Progress.NONE);
+  }
+
+  private long count(String... paths) throws Exception {
+    Location[] locations = Stream.of(paths).map(this::at).toArray(Location[]::new);
+    return run(CountTask.ofAll(Selection.of(locations))).count();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_delta_log/00000000000000000000.json, Delta, true",
+    "metadata/00001-5b0c.metadata.json, Iceberg, true",
+    ".hoodie/hoodie.properties, Hudi, true",
+    "_spark_metadata/0, Spark stream, true",
+    "_started_4711, Databricks, false",
+    "day=1/_committed_4711, Databricks, true",
+    "day=1/base_0000005/bucket_00000, Hive, true",
+    "delta_0000006_0000006_0000/bucket_00000, Hive, false"
+  })
+  void aTableWhoseLogSaysWhichFilesCountIsRefused(String marker, String table, boolean partition)
+      throws Exception {
+    write("lake/t/day=1/a.csv", "x");
+    write("lake/t/" + marker, "x");
+    for (String path : partition ? List.of("lake", "lake/t/day=1") : List.of("lake", "lake/t")) {
+      assertThatThrownBy(() -> find(Hidden.SKIP, null, path)).hasMessageContaining(table);
+    }
+    assertThat(find(Hidden.REFUSE, null, "lake/t/day=1/a.csv")).containsExactly("a.csv");
+  }
+
+  @Test
+  void namesThatOnlyResembleMarkersAreData() throws Exception {
+    List<String> names = List.of("base_2024/a.csv", "delta_1_2/a.csv", "metadata/a.json");
+    for (String name : names) {
+      write("in/" + name, "x");
+    }
+    assertThat(find(Hidden.REFUSE, null, "in")).isEqualTo(names);
+  }
+
+  @Test
+  void leftoversArePassedOverAndOtherHiddenDataIsNot() throws Exception {
+    for (String name :
+        List.of(
+            "_day=1/a.csv",
+            "_SUCCESS",
+            "._a.csv",
+            ".a.csv.crc",
+            "_temporary/0/a.csv",
+            ".git/a.txt",
+            ".gitignore",
+            ".ipynb_checkpoints/a.csv")) {
+      write("in/" + name, "x");
+    }
+    assertThat(find(Hidden.REFUSE, null, "in")).containsExactly("_day=1/a.csv");
+
+    write("in/.net/a.csv", "x");
+    write("in/_b.csv", "x");
+    assertThatThrownBy(() -> find(Hidden.REFUSE, null, "in"))
+        .hasMessageContainingAll(".net/a.csv", "--hidden read");
+    assertThat(find(Hidden.SKIP, null, "in")).containsExactly("_day=1/a.csv");
+    assertThat(find(Hidden.READ, null, "in"))
+        .containsExactly(".net/a.csv", "_b.csv", "_day=1/a.csv");
+  }
+
+  @Test
+  void aFormatServesEveryFileWithNoKnownEnding() throws Exception {
+    write("in/data.0.parq", "x");
+    write("in/more.csv", "x");
+    assertThat(find(Hidden.REFUSE, "parquet", "in"))
+        .containsExactly("data.0.parq.parquet", "more.csv");
+  }
+
+  @Test
+  void aChangedFileOfTheSameSizeIsRefusedUnderAnyOfItsNames() throws Exception {
+    bitmap("g,code\na,1\n", "one", false);
+    bitmap("g,code\na,2\n", "two", false);
+    Path file = folder.resolve("one/a.roaring");
+    Files.createSymbolicLink(file, Files.move(file, folder.resolve("cached")));
+    Files.createSymbolicLink(folder.resolve("link.roaring"), file);
+    assertThat(count("link.roaring", "two")).isEqualTo(2);
+
+    Files.write(folder.resolve("cached"), Files.readAllBytes(folder.resolve("two/a.roaring")));
+    for (String path : List.of("one", "one/a.roaring", "link.roaring")) {
+      assertThatThrownBy(() -> count(path, "two")).hasMessageContaining("was cut or changed");
+    }
+  }
+
+  @Test
+  void mergedFoldersAndLeftoversAreRefused() throws Exception {
+    bitmap("g,code\na,1\n", "one", false);
+    bitmap("g,code\na,1\nb,2\n", "two", false);
+    Files.copy(folder.resolve("two/b.roaring"), folder.resolve("one/b.roaring"));
+    assertThatThrownBy(() -> count("one")).hasMessageContaining("b.roaring is left over");
+    assertThatThrownBy(() -> count("one/a.roaring", "one/b.roaring"))
+        .hasMessageContaining("left over");
+
+    String manifest = at("two").list("_").firstKey();
+    Files.copy(folder.resolve("two/" + manifest), folder.resolve("one/" + manifest));
+    assertThatThrownBy(() -> count("one")).hasMessageContaining("two manifests");
+
+    Files.createDirectory(folder.resolve("empty"));
+    assertThatThrownBy(() -> count("two", "empty")).hasMessageContaining("no input files");
+  }
+
+  @Test
+  void aManifestThatLeadsOutOfItsFolderDeletesNothing() throws Exception {
+    bitmap("g,code\na,1\n", "out", false);
+    Path outside = write("keep.roaring", "x");
+    Path manifest = folder.resolve("out").resolve(at("out").list("_").firstKey());
+    Files.writeString(manifest, Files.readString(manifest).replace("a.roaring", "../keep.roaring"));
+    assertThatThrownBy(() -> bitmap("g,code\nb,1\n", "out", true)).hasMessageContaining("damaged");
+    assertThat(outside).exists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rw-------, rwxr-xr-x, ------",
+    "rw-r-----, rwxr-xr-x, ...---",
+    "rw-r--r--, rwx------, ------",
+    "rw-r--r--, rwxr-x---, ...---"
+  })
+  void nobodyCanReadAnOutputWhoCouldNotReadItsInput(String file, String above, String others)
+      throws Exception {
+    Path input = write("in/t.txt", "1\n");
+    Files.setPosixFilePermissions(input, PosixFilePermissions.fromString(file));
+    Files.setPosixFilePermissions(input.getParent(), PosixFilePermissions.fromString(above));
+    assertThat(modesOfAnOutputOf(input)).hasSize(3).allMatch(mode -> mode.matches("rw." + others));
+  }
+
+  @Test
+  void anInputThatAllCanReadLeavesItToTheUmask() throws Exception {
+    Path input = write("t.txt", "1\n");
+    String usual = PosixFilePermissions.toString(Files.getPosixFilePermissions(input));
+    assertThat(modesOfAnOutputOf(input)).contains(usual);
+  }
+
+  private List<String> modesOfAnOutputOf(Path input) throws Exception {
+    Outlet outlet = new FolderOutlet(at("out"), false, false);
+    Selection rows = Selection.of(new LocalFile(input));
+    run(new BitmapTask(rows, null, null, ReadOptions.DEFAULT, BitmapFormat.ROARING, outlet));
+    List<String> modes = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(folder.resolve("out"))) {
+      for (Path path : paths.toList()) {
+        modes.add(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)));
+      }
+    }
+    return modes;
+  }
+}

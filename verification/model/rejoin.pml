@@ -1,5 +1,5 @@
 /*
- * Raft behind the rejoin gate (RejoinGate), with voters whose disks go back in time.
+ * Raft behind the rejoin gate (Gate), with voters whose disks go back in time.
  *
  * Each leader appends one entry, so a term names an entry, and a voter's last entry names its whole
  * log. A leader's append may arrive at any later time. A set of voters or terms is a bit mask.
@@ -9,9 +9,10 @@ mtype = {
   shut_at_start,  /* no Raft message passes until the others have been asked */
   ask_everyone,   /* without it, one voter may be left out */
   two_rounds,     /* the answers come from the same runs of the other voters as a round before */
-  leader_floor,   /* no append from a term below the highest heard of */
-  vote_floor,     /* no vote in a term that had begun */
+  leader_floor,   /* the voter enters the highest term heard of */
+  vote_floor,     /* and counts its vote in that term as cast */
   log_floor,      /* no vote for a log shorter than the longest heard of */
+  fence,          /* to do without a voter that is said to be gone, all the rest skip some terms */
   minority_lost   /* the limit, not a rule: only a minority has lost data and not caught up */
 }
 #define RULE(name) (WITHOUT != name)
@@ -34,6 +35,11 @@ mtype = {
 #define RESTARTING EVERYONE
 #endif
 
+/* Who is said to be gone, and still runs. Term 2 then stands for the fence, and has no leader. */
+#ifndef GONE
+#define GONE 0
+#endif
+
 /* With 0, answers come from the last voter first, and from the first leader last. */
 #ifndef ANY_ORDER
 #define ANY_ORDER 1
@@ -50,7 +56,7 @@ typedef Voter {
   unsigned term : 3; unsigned last : 3; bit voted;
   /* In memory. Supporters are a candidate's votes, and then a leader's acknowledgements. */
   bit leads; unsigned supporters : 5;
-  bit shut; bit refilling; unsigned termFloor : 3; unsigned logFloor : 3;
+  bit shut; bit refilling; unsigned logFloor : 3;
   unsigned toAsk : 5; unsigned termHeard : 3; unsigned lastHeard : 3
 }
 Voter voter[VOTERS];
@@ -63,11 +69,9 @@ byte restarts;
 
 hidden byte t, i;
 
-#define UNHEARD (ME.toAsk -> ME.toAsk : EVERYONE & ~(1 << self))
+#define UNHEARD (ME.toAsk -> ME.toAsk : EVERYONE & ~GONE & ~(1 << self))
 #define MAY_RESTART (restarts < RESTARTS && HAS(RESTARTING, self))
-#define ADMITS_LEADER(itsTerm) (!ME.shut && (itsTerm >= ME.termFloor || !RULE(leader_floor)))
-#define ADMITS_CANDIDATE(itsTerm, itsLast) \
-  (!ME.shut && (itsTerm > ME.termFloor || !RULE(vote_floor)) && (itsLast >= ME.logFloor || !RULE(log_floor)))
+#define ADMITS_CANDIDATE(itsLast) (!ME.shut && (itsLast >= ME.logFloor || !RULE(log_floor)))
 
 /* No later leader lacks a committed entry. */
 inline checkLeaders() {
@@ -82,10 +86,8 @@ inline endSurvey(who) {
 
 inline noteProgress() {
   if
-  :: ME.refilling && !ME.shut && ME.term >= ME.termFloor && ME.last >= ME.logFloor ->
-     /* From here on, the term floor means no more than a vote already cast. */
-     ME.voted = ME.voted || (ME.term == ME.termFloor && RULE(vote_floor));
-     ME.refilling = 0; ME.termFloor = 0; ME.logFloor = 0;
+  :: ME.refilling && !ME.shut && ME.last >= ME.logFloor ->
+     ME.refilling = 0; ME.logFloor = 0;
      endSurvey(self);
      lostData = lostData & ~(1 << self)
   :: else
@@ -101,7 +103,7 @@ inline enterTerm(newTerm) {
 
 inline restart() {
   ME.leads = 0; ME.supporters = 0;
-  ME.shut = RULE(shut_at_start); ME.refilling = 1; ME.termFloor = 0; ME.logFloor = 0;
+  ME.shut = RULE(shut_at_start); ME.refilling = 1; ME.logFloor = 0;
   endSurvey(self);
   /* Whoever has yet to hear this voter's second answer will find that its run has changed. */
   for (i : 0 .. VOTERS - 1) {
@@ -118,8 +120,8 @@ proctype Run(byte self) {
   do
   /* Stands for election. */
   :: d_step {
-       ME.term < TERMS && HAS(STANDING, self) && ADMITS_CANDIDATE(ME.term + 1, ME.last) ->
-       ME.term++; ME.voted = 1; ME.leads = 0; ME.supporters = 1 << self;
+       ME.term < TERMS && HAS(STANDING, self) && ADMITS_CANDIDATE(ME.last) ->
+       ME.term = (GONE -> TERMS : ME.term + 1); ME.voted = 1; ME.leads = 0; ME.supporters = 1 << self;
        noteProgress()
      }
   :: d_step {
@@ -134,7 +136,7 @@ proctype Run(byte self) {
   /* Takes a request for a vote. */ \
   :: d_step { \
        other != self && voter[other].supporters && !voter[other].leads && voter[other].term >= ME.term \
-           && !IS_MAJORITY(voter[other].supporters) && ADMITS_CANDIDATE(voter[other].term, voter[other].last) -> \
+           && !IS_MAJORITY(voter[other].supporters) && ADMITS_CANDIDATE(voter[other].last) -> \
        enterTerm(voter[other].term); \
        if \
        :: !ME.voted && voter[other].last >= ME.last -> \
@@ -150,11 +152,20 @@ proctype Run(byte self) {
   :: d_step { \
        ME.refilling && HAS(UNHEARD, other) && (ANY_ORDER || UNHEARD >> other == 1) -> \
        ME.toAsk = UNHEARD & ~(1 << other); \
+       if \
+       :: GONE && RULE(fence) && voter[other].term < 2 -> voter[other].term = 2 \
+       :: else \
+       fi; \
        ME.termHeard = MAX(ME.termHeard, voter[other].term); \
        ME.lastHeard = MAX(ME.lastHeard, voter[other].last); \
        if \
        :: COUNT(ME.toAsk) == (RULE(ask_everyone) -> 0 : 1) -> \
-          ME.shut = 0; ME.termFloor = ME.termHeard; ME.logFloor = ME.lastHeard; \
+          if \
+          :: ME.shut && RULE(leader_floor) -> \
+             enterTerm(ME.termHeard); ME.voted = ME.voted || RULE(vote_floor) \
+          :: else \
+          fi; \
+          ME.shut = 0; ME.logFloor = ME.lastHeard; \
           endSurvey(self); \
           noteProgress() \
        :: else \
@@ -166,7 +177,7 @@ proctype Run(byte self) {
 #endif
 #define APPEND(itsTerm) \
   :: d_step { \
-       logOf[itsTerm] && itsTerm >= ME.term && ADMITS_LEADER(itsTerm) -> \
+       logOf[itsTerm] && itsTerm >= ME.term && !ME.shut -> \
        enterTerm(itsTerm); \
        ME.last = itsTerm; ME.voted = 1; ME.supporters = (ME.leads -> ME.supporters : 0); \
        for (i : 0 .. VOTERS - 1) { \

@@ -40,7 +40,10 @@ record Settings(
   private static final long LEAST_DEFAULT_MEBIBYTES = 96;
   private static final long MOST_DEFAULT_MEBIBYTES = 32 << 10;
 
-  /** Room for Ratis. A voter also gets a mebibyte for each node that it may have to lead. */
+  /**
+   * Room for the catalog's log. A voter also gets a mebibyte for each node that it may have to
+   * lead.
+   */
   private static final long LEAST_VOTER_MEBIBYTES = 256;
 
   Settings with(Wishes wishes) throws IOException {

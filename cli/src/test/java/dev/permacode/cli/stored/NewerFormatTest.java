@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -69,7 +70,9 @@ final class NewerFormatTest {
     try (Cli.Running node = Cli.in(folder).start(node())) {
       Cli.waitUntil(() -> Files.readString(node.err()).contains("snapshot has format version 9"));
     }
-    assertThat(file).hasBinaryContent(snapshot);
+    assertThat(filesNamed(folder.resolve("cluster/node-0"), "snapshot.*").getFirst())
+        .hasBinaryContent(
+            Arrays.copyOfRange(snapshot, Long.BYTES, snapshot.length - Integer.BYTES));
   }
 
   @Test

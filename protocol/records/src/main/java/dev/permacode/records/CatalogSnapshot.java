@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param heads the newest version of each of the topology's dictionaries
  * @param halted only from format 1, which closed all dictionaries at once
+ * @param formerClusters the identities that the cluster had before it was copied or moved
  */
 public record CatalogSnapshot(
     @Tag(1) StoredTopology topology,
@@ -16,4 +17,5 @@ public record CatalogSnapshot(
     @Tag(3) long lastAttempt,
     @Tag(4) List<Attempt> attempts,
     @Tag(5) String halted,
-    @Tag(30) List<Closure> closures) {}
+    @Tag(30) List<Closure> closures,
+    @Tag(10) long[] formerClusters) {}

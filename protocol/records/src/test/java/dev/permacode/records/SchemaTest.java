@@ -20,6 +20,7 @@ class SchemaTest {
               WitnessRecord.class,
               CheckTimes.class,
               PackDirectory.class,
+              LogPage.class,
               Command.class,
               CatalogSnapshot.class,
               VersionRecord.class));

@@ -7,8 +7,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One voter's part in a replicated log. No method blocks. A future fails with {@code UNAVAILABLE}
- * when this voter does not lead, and may stay open while it is cut off.
+ * One node's part in a replicated log. No method blocks, unless it says so. A future fails with
+ * {@code UNAVAILABLE} when this node does not lead, and may stay open while it is cut off.
  */
 public interface Consensus {
   /**
@@ -24,24 +24,46 @@ public interface Consensus {
   /** The term in which this voter believes that it leads and is ready to serve; otherwise 0. */
   long leadingTerm();
 
-  /** Whether this voter has passed the rejoin gate, and so may answer from its local state. */
+  /** Whether this node votes, and has caught up since its start. */
   boolean rejoined();
 
-  /** The leader, as far as this voter knows. */
+  /**
+   * Whether the local state machine may answer what can't go stale: it has rejoined, or the catalog
+   * is stuck and it holds all that this node knows to be committed.
+   */
+  default boolean holdsCommitted() {
+    return rejoined();
+  }
+
+  /** The leader, as far as this node knows. */
   Optional<Address> leader();
 
-  /** The voters, as far as this node knows. They differ from the seeds after a replacement. */
+  /** The voters, as far as this node knows. During a change, both the old and the new. */
   List<Address> voters();
 
-  /**
-   * Gives a voter's seat to a running node that has none, and completes when that node has caught
-   * up. Any voter may be asked, even while there is no leader. The old voter may be up, down or
-   * asked itself; if it ever returns, it is refused and retires.
-   */
-  default CompletableFuture<Boolean> replaceVoter(Address gone, Address replacement) {
-    return CompletableFuture.failedFuture(
-        PermacodeException.invalid("This catalog's voters cannot be replaced."));
+  /** Says where the voters were last heard of, which neither seeds nor an old log may show. */
+  default void noteVoters(List<Address> voters) {}
+
+  /** On the leader, the voters that it can't count on: they are silent, or have lost their logs. */
+  default List<Address> absentVoters() {
+    return List.of();
   }
+
+  /**
+   * Makes these nodes the voters, once the new ones have caught up. Only the leader can, and one
+   * change at a time. After a failure the change may still be finished, by any leader.
+   */
+  default CompletableFuture<Boolean> changeVoters(List<Address> wanted) {
+    return CompletableFuture.failedFuture(
+        PermacodeException.invalid("This catalog's voters cannot be changed."));
+  }
+
+  /**
+   * The operator's word that a voter is gone for good, for when there is no leader to replace it.
+   * The others stop waiting for it. They elect a leader if their own disks prove the history, and
+   * otherwise {@link #awaitsWordOnLoss}. It changes no voter, and is forgotten if that one answers.
+   */
+  default void declareGone(Address voter) {}
 
   /** Asks another voter to lead, if this one does. Completes soon, with whether one took over. */
   default CompletableFuture<Boolean> handOverLead() {
@@ -75,6 +97,6 @@ public interface Consensus {
     return Optional.empty();
   }
 
-  /** While this voter cannot serve, a sentence that says whom it waits for and what to do. */
+  /** While this voter cannot serve, sentences that say whom it waits for and what to do. */
   Optional<String> waitingFor();
 }

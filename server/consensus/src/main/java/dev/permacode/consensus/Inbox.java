@@ -1,192 +1,186 @@
 package dev.permacode.consensus;
 
 import dev.permacode.core.PermacodeException;
-import java.io.IOException;
-import java.util.UUID;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.util.FileUtils;
-import org.apache.ratis.util.LifeCycle;
+import dev.permacode.core.env.Permits;
+import dev.permacode.core.wire.Codec;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Hands other voters' Raft messages to Ratis, if the gate lets them by. */
+/** Answers other nodes' letters. Nothing is acknowledged before it is on disk. */
 final class Inbox {
-  private final RaftServer.Division division;
-  private final RaftServer server;
-  private final RejoinGate gate;
-  private final CatalogFolder folder;
-  private final Unfinished writing = new Unfinished();
+  private static final int LARGE_BYTES = 64 << 10;
 
-  private volatile LogPosition installed = LogPosition.NONE;
-  private volatile @Nullable Exception failure;
-  private long syncedTerm;
-  private String transfer = "";
-  private int nextChunk;
+  private final Voter voter;
+  private final Post post;
+  private final Surveyor surveyor;
+  private final Recovery recovery;
+  private final Permits receiving;
+  private Snapshot expected = Snapshot.NONE;
+  private SnapshotFiles.@Nullable Draft draft;
 
-  Inbox(RaftServer.Division division, RejoinGate gate, CatalogFolder folder) {
-    this.division = division;
-    this.server = division.getRaftServer();
-    this.gate = gate;
-    this.folder = folder;
+  Inbox(Voter voter, Post post, Surveyor surveyor, Recovery recovery) {
+    this.voter = voter;
+    this.post = post;
+    this.surveyor = surveyor;
+    this.recovery = recovery;
+    this.receiving = new Permits(voter.scheduler, 1);
   }
 
-  /**
-   * Pulses may come at any time. The rest must come one at a time: given an entry that it is still
-   * writing, Ratis acknowledges it at once.
-   */
-  byte[] answer(Envelope request) throws IOException {
-    if (failure != null) {
-      throw PermacodeException.unavailable("must open its log again");
+  /** Runs on a network thread, so only what needs no disk is answered at once. */
+  CompletableFuture<byte[]> handle(byte[] bytes) {
+    if (bytes.length > LARGE_BYTES) {
+      return voter.scheduler.fork(() -> encoded(() -> answer(Post.open(bytes))));
     }
-    MessageLite reply =
-        switch (request.topic()) {
-          case VOTE -> vote(RequestVoteRequestProto.parseFrom(request.body()));
-          case APPEND -> append(AppendEntriesRequestProto.parseFrom(request.body()));
-          case PULSE -> pulse(AppendEntriesRequestProto.parseFrom(request.body()));
-          case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(request.body()));
-          case STAND -> stand(StartLeaderElectionRequestProto.parseFrom(request.body()));
-          case STATUS, ANSWER, REFUSAL -> throw new IOException("not a Raft request");
-        };
-    return reply.toByteArray();
-  }
-
-  /** Why Ratis may hold something that the disk does not. Nothing is answered after that. */
-  @Nullable Exception failure() {
-    return failure;
-  }
-
-  private void requireWritten(long term, long index) throws IOException {
+    Letter letter;
     try {
-      if (term > syncedTerm && LogCheck.storedTerm(folder) < term) {
-        throw new IOException("term " + term + " was not written");
-      } else if (index > division.getRaftLog().getFlushIndex()) {
-        throw new IOException("entry " + index + " was not written");
+      letter = Post.open(bytes);
+    } catch (PermacodeException unreadable) {
+      return CompletableFuture.completedFuture(refusal(unreadable));
+    }
+    return letter.request() instanceof Request.Pulse || letter.request() instanceof Request.Ask
+        ? CompletableFuture.completedFuture(encoded(() -> answer(letter)))
+        : voter.scheduler.fork(() -> encoded(() -> answer(letter)));
+  }
+
+  private static byte[] encoded(Supplier<Reply> answer) {
+    try {
+      return Codec.encode(Reply.class, answer.get());
+    } catch (PermacodeException e) {
+      return refusal(e);
+    }
+  }
+
+  private static byte[] refusal(PermacodeException why) {
+    String reason = why.getMessage();
+    boolean isClause = !reason.endsWith(".");
+    return Codec.encode(
+        Reply.class, new Reply.Refusal(isClause ? reason : "failed (" + reason + ")"));
+  }
+
+  private Reply answer(Letter letter) {
+    if (voter.isClosed()) {
+      throw PermacodeException.unavailable("has stopped");
+    }
+    post.noteCaller(letter);
+    Peer from = letter.from();
+    return switch (letter.request()) {
+      case Request.Ask _ -> surveyor.status(letter.cluster());
+      case Request.Pulse pulse -> admitted(letter, () -> voter.pulse(from, pulse));
+      case Request.Stand stand -> admitted(letter, () -> voter.standNow(from, stand));
+      case Request.Vote vote when vote.trial() -> admitted(letter, () -> voter.vote(from, vote));
+      case Request.Vote vote -> onceSaved(admitted(letter, () -> voter.vote(from, vote)));
+      case Request.Append append -> onceSaved(admitted(letter, () -> voter.append(from, append)));
+      case Request.Chunk chunk -> onceSaved(receiving.call(() -> receive(letter, chunk)));
+      case Request.Enlist enlist -> {
+        Reply.Status enlisted =
+            inBoot(
+                enlist.boot(),
+                () -> {
+                  voter.enlist(enlist.cluster());
+                  return surveyor.status(enlist.cluster());
+                });
+        voter.awaitSaved();
+        yield enlisted;
       }
-    } catch (IOException unwritten) {
-      failure = unwritten;
-      throw unwritten;
+      case Request.Fence fence ->
+          onceSaved(
+              inBoot(
+                  fence.boot(),
+                  () -> {
+                    recovery.takeFence(fence);
+                    return voter.ack(true, 0);
+                  }));
+      case Request.AcceptLoss word -> {
+        Reply.Ack ack = inBoot(word.boot(), () -> voter.ack(true, 0));
+        word.gone().forEach(recovery::declareGone);
+        recovery.acceptLoss(word.command(), false);
+        yield ack;
+      }
+    };
+  }
+
+  private Reply.Ack admitted(Letter letter, Supplier<Reply.Ack> rule) {
+    synchronized (voter) {
+      voter.admit(letter);
+      return rule.get();
     }
   }
 
-  /** The end of the last snapshot received. */
-  LogPosition installed() {
-    return installed;
-  }
-
-  private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
-    requireGate(RatisRpc.admits(gate, request));
-    // Until it has loaded that snapshot, Ratis would vote as though its log were shorter.
-    requireNoSnapshotLoading();
-    // No directory sync, which would halve how slow a disk an election can bear. A vote that a
-    // power
-    // loss undoes is an old disk's, and the gate covers that.
-    return server.requestVote(request);
-  }
-
-  private MessageLite stand(StartLeaderElectionRequestProto request) throws IOException {
-    requireGate(gate.isPassed());
-    requireNoSnapshotLoading();
-    return server.startLeaderElection(request);
-  }
-
-  private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
-    // A new term must be durable before its entries are, or the log would look damaged.
-    if (request.getLeaderTerm() > syncedTerm) {
-      pulse(request);
-      requireWritten(request.getLeaderTerm(), RaftLog.INVALID_LOG_INDEX);
-      CatalogFolder.sync(folder.log());
-      syncedTerm = request.getLeaderTerm();
-    }
-    AppendEntriesReplyProto reply = deliver(request);
-    if (reply.getResult() == AppendResult.SUCCESS) {
-      requireWritten(syncedTerm, reply.getMatchIndex());
-    }
-    return reply;
-  }
-
-  private AppendEntriesReplyProto pulse(AppendEntriesRequestProto request) throws IOException {
-    return deliver(
-        request.toBuilder()
-            .clearEntries()
-            .clearPreviousLog()
-            .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
-            .build());
-  }
-
-  private AppendEntriesReplyProto deliver(AppendEntriesRequestProto request) throws IOException {
-    if (!request.hasServerRequest()) {
-      throw new IOException("an append names no sender");
-    }
-    requireGate(gate.admitsLeader(request.getLeaderTerm()));
-    if (request.getLeaderTerm() < division.getInfo().getCurrentTerm()) {
-      // Ratis would say the same, with a warning for each of a deposed leader's heartbeats.
-      return AppendEntriesReplyProto.newBuilder()
-          .setResult(AppendResult.NOT_LEADER)
-          .setTerm(division.getInfo().getCurrentTerm())
-          .build();
-    }
-    return writing.watch(server.appendEntriesAsync(request)).join();
-  }
-
-  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
-      throws IOException {
-    requireGate(gate.admitsLeader(request.getLeaderTerm()));
-    SnapshotChunkProto chunk = request.getSnapshotChunk();
-    requireNoSnapshotLoading();
-    if (chunk.getRequestIndex() == 0 && !chunk.getRequestId().equals(transfer)) {
-      FileUtils.deleteFully(folder.incomingSnapshots());
-      transfer = UUID.fromString(chunk.getRequestId()).toString();
-      nextChunk = 0;
-    }
-    // A chunk out of order would leave Ratis's election timer switched off.
-    if (!chunk.getRequestId().equals(transfer) || chunk.getRequestIndex() != nextChunk) {
-      throw PermacodeException.unavailable("expected another part of the snapshot");
-    }
-    nextChunk++;
-    if (chunk.getDone()) {
-      dropConflictingTail(TermIndex.valueOf(chunk.getTermIndex()));
-    }
-    InstallSnapshotReplyProto reply = server.installSnapshot(request);
-    if (chunk.getDone() && reply.getServerReply().getSuccess()) {
-      installed = RatisRpc.position(TermIndex.valueOf(chunk.getTermIndex()));
-      folder.syncTree();
-    }
-    return reply;
-  }
-
-  /** Ratis keeps a segment that runs past the snapshot, even if its entries were overruled. */
-  private void dropConflictingTail(TermIndex committed) {
-    RaftLog log = division.getRaftLog();
-    TermIndex held = log.getTermIndex(committed.getIndex());
-    if (held != null && !held.equals(committed)) {
-      long _ = writing.watch(log.truncate(committed.getIndex())).join();
+  private <T> T inBoot(long boot, Supplier<T> step) {
+    synchronized (voter) {
+      if (boot != voter.boot() || voter.isClosed()) {
+        throw PermacodeException.unavailable("has started afresh since it was asked");
+      }
+      return step.get();
     }
   }
 
-  private void requireNoSnapshotLoading() {
-    if (division.getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
-      throw PermacodeException.unavailable("is still loading a snapshot");
+  private Reply.Ack onceSaved(Reply.Ack ack) {
+    voter.awaitSaved();
+    // What it acknowledges may have been overruled, and so never written.
+    return inBoot(ack.boot(), () -> voter.log.term() == ack.term() ? ack : voter.ack(false, 0));
+  }
+
+  private Reply.Ack receive(Letter letter, Request.Chunk chunk) {
+    Snapshot snapshot = chunk.snapshot();
+    Reply.Ack first =
+        admitted(
+            letter,
+            () ->
+                voter.ack(
+                    voter.follow(letter.from(), chunk.term()) && voter.covers(snapshot.at()), 0));
+    if (first.accepted() || first.term() != chunk.term()) {
+      return first;
+    }
+    try {
+      SnapshotFiles.Draft file = draftOf(snapshot);
+      if (chunk.offset() == file.bytes()) {
+        file.write(chunk.bytes(), 0, chunk.bytes().length);
+      }
+      if (file.bytes() < snapshot.bytes()) {
+        return voter.ack(false, file.bytes());
+      }
+      Snapshot received = file.finish(snapshot.at(), snapshot.roster());
+      Reply.Ack ack =
+          admitted(
+              letter,
+              () -> {
+                boolean good =
+                    received.checksum() == snapshot.checksum() && voter.log.term() == chunk.term();
+                if (good) {
+                  voter.install(received);
+                }
+                return voter.ack(good, 0);
+              });
+      dropDraft();
+      return ack;
+    } catch (PermacodeException e) {
+      dropDraft();
+      throw e;
     }
   }
 
-  private static void requireGate(boolean admitted) {
-    if (!admitted) {
-      throw PermacodeException.unavailable("is rejoining");
+  private SnapshotFiles.Draft draftOf(Snapshot snapshot) {
+    SnapshotFiles.Draft current = draft;
+    if (current == null || !snapshot.equals(expected)) {
+      dropDraft();
+      current = voter.folder.snapshots.newDraft();
+      draft = current;
+      expected = snapshot;
+    }
+    return current;
+  }
+
+  private void dropDraft() {
+    SnapshotFiles.Draft current = draft;
+    draft = null;
+    if (current != null) {
+      current.close();
     }
   }
 
   void close() {
-    writing.failAll();
+    receiving.run(this::dropDraft);
   }
 }

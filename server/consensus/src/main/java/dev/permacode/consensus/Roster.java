@@ -1,153 +1,84 @@
 package dev.permacode.consensus;
 
-import dev.permacode.core.PermacodeException;
-import dev.permacode.core.env.Address;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
+import dev.permacode.core.wire.Tag;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
- * Who sits in each of the Raft group's seats, and in which catalog.
+ * Who votes. A roster is an entry of the log, and holds from the moment that it is appended.
  *
- * <p>Raft's own membership never changes. A replacement takes over a seat as that voter with an
- * empty disk, so the rejoin gate makes it safe: it cannot vote until every other voter has answered
- * under the new roster, and each of those refuses the old holder from then on. Seats only move
- * forward, so rosters merge without consensus, and a voter can be replaced while there is no
- * leader.
+ * <p>A change takes three entries, each appended once the one before is committed. The first only
+ * names the successors, so that the {@link Gate} knows everyone who might stand for election. In
+ * the second, which is joint, decisions need a majority of both lists. The third has the successors
+ * alone. A voter that leaves neither appends that one nor is sent it.
  *
- * @param cluster the catalog's random identity, or 0 until it is known
+ * @param cluster the identity of the cluster in which the addresses hold
  */
-record Roster(long cluster, List<Seat> seats) {
-  static final int NO_SEAT = -1;
-  private static final int MAX_SEATS = 9;
+record Roster(
+    @Tag(1) long cluster,
+    @Tag(2) List<Peer> voters,
+    @Tag(3) List<Peer> successors,
+    @Tag(4) boolean joint) {
+  static final Roster NONE = of(0, List.of());
 
-  /**
-   * @param generation how often the seat has changed hands; at 0 its address comes from the seeds
-   * @param moves how often this holder has restarted at a new address
-   */
-  record Seat(int generation, int moves, Address address) {
-    private static final Comparator<Seat> SUCCESSION =
-        Comparator.comparingInt(Seat::generation)
-            .thenComparingInt(Seat::moves)
-            .thenComparing(seat -> seat.address().toString());
-
-    boolean isSeed() {
-      return generation == 0;
-    }
+  static Roster of(long cluster, List<Peer> voters) {
+    return new Roster(cluster, List.copyOf(voters), List.of(), false);
   }
 
-  Roster {
-    if (seats.isEmpty() || seats.size() > MAX_SEATS) {
-      throw PermacodeException.invalid("A catalog has 1 to " + MAX_SEATS + " voters.");
-    }
+  boolean isChanging() {
+    return !successors.isEmpty();
   }
 
-  static Roster ofSeeds(List<Address> seeds) {
-    return new Roster(0, seeds.stream().map(seed -> new Seat(0, 0, seed)).toList());
+  Roster changingTo(List<Peer> wanted) {
+    return new Roster(cluster, voters, List.copyOf(wanted), false);
   }
 
-  int size() {
-    return seats.size();
+  Roster nextStep() {
+    return joint ? of(cluster, successors) : new Roster(cluster, voters, successors, true);
   }
 
-  int majority() {
-    return size() / 2 + 1;
+  /** The same voters, as they are found in a cluster that was copied or moved. */
+  Roster movedTo(long newCluster, UnaryOperator<Peer> found) {
+    return new Roster(
+        newCluster,
+        voters.stream().map(found).toList(),
+        successors.stream().map(found).toList(),
+        joint);
   }
 
-  Address address(int seat) {
-    return seats.get(seat).address();
+  /** The voters and their successors, each once. */
+  List<Peer> everyone() {
+    Map<Long, Peer> all = new LinkedHashMap<>();
+    Stream.concat(voters.stream(), successors.stream()).forEach(peer -> all.put(peer.id(), peer));
+    return List.copyOf(all.values());
   }
 
-  List<Address> addresses() {
-    return seats.stream().map(Seat::address).toList();
+  boolean names(long id) {
+    return has(voters, id) || has(successors, id);
   }
 
-  int seatOf(Address node) {
-    return addresses().indexOf(node);
+  boolean givesVoteTo(long id) {
+    return has(voters, id) || (joint && has(successors, id));
   }
 
-  List<Integer> seatsBut(int seat) {
-    return IntStream.range(0, size()).filter(other -> other != seat).boxed().toList();
+  /** Whether the voter still has a vote once any change is over. */
+  boolean keeps(long id) {
+    return has(isChanging() ? successors : voters, id);
   }
 
-  boolean sameHolder(int seat, Roster other) {
-    return seat >= 0 && seat < size() && seats.get(seat).equals(other.seats.get(seat));
+  boolean isQuorum(LongPredicate agrees) {
+    return isMajority(voters, agrees) && (!joint || isMajority(successors, agrees));
   }
 
-  Roster inCluster(long identity) {
-    return new Roster(identity, seats);
+  private static boolean has(List<Peer> peers, long id) {
+    return peers.stream().anyMatch(peer -> peer.id() == id);
   }
 
-  Roster replacing(int seat, Address replacement) {
-    return with(seat, new Seat(seats.get(seat).generation() + 1, 0, replacement));
-  }
-
-  /** This stored roster for a node that was at {@code before}, and now has these seeds. */
-  Roster restarted(Address before, Address now, List<Address> seeds) {
-    Roster result = this;
-    for (int seat = 0; seat < size(); seat++) {
-      Seat held = seats.get(seat);
-      if (held.isSeed()) {
-        result = result.with(seat, new Seat(0, 0, seeds.get(seat)));
-      } else if (held.address().equals(before) && !before.equals(now)) {
-        result = result.with(seat, new Seat(held.generation(), held.moves() + 1, now));
-      }
-    }
-    return result;
-  }
-
-  /** Whether both come from the same seeds, as far as seeds still hold seats. */
-  boolean sameSeeds(Roster other) {
-    return size() == other.size()
-        && IntStream.range(0, size())
-            .allMatch(
-                seat ->
-                    !seats.get(seat).isSeed()
-                        || !other.seats.get(seat).isSeed()
-                        || sameHolder(seat, other));
-  }
-
-  /** Takes the later holder of each seat, unless the other roster is another catalog's. */
-  Roster merge(Roster other) {
-    if (!sameSeeds(other) || (cluster != 0 && cluster != other.cluster)) {
-      return this;
-    }
-    Roster result = this;
-    for (int seat = 0; seat < size(); seat++) {
-      if (Seat.SUCCESSION.compare(other.seats.get(seat), seats.get(seat)) > 0) {
-        result = result.with(seat, other.seats.get(seat)).inCluster(other.cluster);
-      }
-    }
-    return result;
-  }
-
-  private Roster with(int seat, Seat holder) {
-    List<Seat> changed = new ArrayList<>(seats);
-    changed.set(seat, holder);
-    return new Roster(cluster, List.copyOf(changed));
-  }
-
-  void write(DataOutputStream out) throws IOException {
-    out.writeLong(cluster);
-    out.writeByte(size());
-    for (Seat seat : seats) {
-      out.writeInt(seat.generation());
-      out.writeInt(seat.moves());
-      out.writeUTF(seat.address().host());
-      out.writeInt(seat.address().port());
-    }
-  }
-
-  static Roster read(DataInputStream in) throws IOException {
-    long cluster = in.readLong();
-    List<Seat> seats = new ArrayList<>();
-    for (int left = in.readUnsignedByte(); left > 0; left--) {
-      seats.add(new Seat(in.readInt(), in.readInt(), new Address(in.readUTF(), in.readInt())));
-    }
-    return new Roster(cluster, List.copyOf(seats));
+  private static boolean isMajority(List<Peer> peers, LongPredicate agrees) {
+    return 2 * peers.stream().mapToLong(Peer::id).filter(agrees).count() > peers.size();
   }
 }

@@ -17,6 +17,12 @@ public interface StateMachine {
   /** Replaces the whole state with a snapshot's. */
   void restore(InputStream in) throws IOException;
 
+  /**
+   * Comes between two commands, where the cluster was copied or moved. From here on it has this
+   * identity, and must forget every address that it has stored.
+   */
+  void moved(long cluster);
+
   /** Whether it can no longer read part of its state. The log then restores it and replays. */
   default boolean isDamaged() {
     return false;

@@ -2,346 +2,379 @@ package dev.permacode.consensus;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.security.SecureRandom;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.Signal;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.protocol.SnapshotManagementRequest;
-import org.apache.ratis.rpc.CallId;
-import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One opening of the log in one seat: a Ratis server behind a rejoin gate of its own. */
-final class Voter implements AutoCloseable {
-  private static final SecureRandom RANDOM = new SecureRandom();
-  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
+/**
+ * A node's state in Raft, and the rules by which it follows and votes. It does no I/O. Its monitor
+ * guards the whole module's state, and every change to that raises one signal.
+ */
+final class Voter {
+  /** A follower that hears of no leader for between this and twice this stands for election. */
+  static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
 
-  private static final int MAX_SILENT_LOOKS = 50;
+  private static final System.Logger LOG = System.getLogger(Voter.class.getName());
+  private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(5);
 
-  private final long boot = RANDOM.nextLong();
-  private final ClientId client = ClientId.randomId();
-  private final RejoinGate gate = new RejoinGate();
-  private final Unfinished unfinished = new Unfinished();
-  private final int seat;
-  private final Peers peers;
-  private final Tuning tuning;
-  private final Threads threads;
-  private final MachineAdapter adapter;
-  private final RatisRpc rpc;
-  private final RaftServer server;
-  private final RaftServer.Division division;
-  private final CacheEvictor evictor;
-  private final Inbox inbox;
-  private final Barriers barriers;
-  final Abdication abdication;
-  private final boolean beganEmpty;
-  private final boolean setAside;
-  private volatile String obstacle = "This catalog voter is asking the others how far they are.";
-  private volatile boolean closed;
-  private long votesAskedAtLastLook;
-  private int silentLooks;
-  private CompletableFuture<?> snapshotting = CompletableFuture.allOf();
+  /** Stands for a vote that may have been cast and forgotten. No id is even. */
+  private static final long SOMEONE = 2;
 
-  Voter(
-      int seat,
-      CatalogFolder folder,
-      Peers peers,
-      StateMachine machine,
-      Tuning tuning,
-      Threads threads)
-      throws IOException {
-    this.seat = seat;
-    this.peers = peers;
-    this.tuning = tuning;
-    this.threads = threads;
-    RatisSettings.quietLogs();
-    LogCheck.repair(folder, peers.roster());
-    setAside = folder.hasSetAside();
-    boolean alone = peers.roster().size() == 1;
-    if (alone) {
-      peers.update(roster -> roster.cluster() == 0 ? roster.inCluster(newCluster()) : roster);
+  final Scheduler scheduler;
+  final Setup setup;
+  final Folder folder;
+  final Log log;
+  private final Signal changed;
+  private long boot;
+  private long cluster;
+  private Gate gate;
+  private @Nullable Leadership leadership;
+  private @Nullable Address leader;
+  private long heardAtNanos;
+  private boolean askedToStand;
+  private boolean leftOut;
+  private String diskTrouble = "";
+  private String stopped = "";
+  private boolean closed;
+
+  Voter(Scheduler scheduler, Setup setup, Folder folder) {
+    this.scheduler = scheduler;
+    this.setup = setup;
+    this.folder = folder;
+    this.changed = new Signal(scheduler);
+    Owner blank = newOwner(0);
+    this.log = folder.open(blank);
+    this.boot = scheduler.randomLong();
+    this.cluster = log.owner().clusterAt(setup, log.roster());
+    this.gate = new Gate(log.owner().id() != blank.id());
+    this.heardAtNanos = scheduler.nanoTime();
+  }
+
+  private Owner newOwner(long inCluster) {
+    return new Owner(scheduler.randomLong() | 1, inCluster, setup.self(), setup.seeds());
+  }
+
+  /** Starts one of the module's tasks. If it fails, which is a bug, the voter stops. */
+  void spawn(Runnable task) {
+    scheduler.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException bug) {
+            LOG.log(Level.ERROR, "A task of the catalog's log failed.", bug);
+            stop("This catalog voter stopped after " + bug + ". See its log, and restart it.");
+          }
+        });
+  }
+
+  /** Runs a step under the monitor, and wakes those who wait for a change. */
+  synchronized void change(Runnable step) {
+    step.run();
+    changed.raise();
+  }
+
+  synchronized <T> T read(Supplier<T> query) {
+    return query.get();
+  }
+
+  /** Waits until the condition, which is tested under the monitor, holds or the voter closes. */
+  boolean await(BooleanSupplier condition, Duration timeout) {
+    return changed.await(() -> read(() -> closed || condition.getAsBoolean()), timeout)
+        && !isClosed();
+  }
+
+  /** Waits until everything up to now is on disk. Throws if it isn't soon. */
+  void awaitSaved() {
+    long change = read(log::changes);
+    await(() -> log.hasSaved(change) || !diskTrouble.isEmpty(), SAVE_TIMEOUT);
+    if (!read(() -> log.hasSaved(change))) {
+      throw PermacodeException.unavailable("can't write its log");
     }
-    adapter = new MachineAdapter(machine, folder);
-    rpc = new RatisRpc(seat, peers, gate);
-    server =
-        RaftServer.newBuilder()
-            .setServerId(RatisSettings.id(seat))
-            .setGroup(RatisSettings.group(peers.roster().size()))
-            .setProperties(RatisSettings.properties(folder, tuning, alone))
-            .setParameters(rpc.asParameters())
-            .setStateMachine(adapter)
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .build();
-    try {
-      server.start();
-      folder.syncTree();
-      division = server.getDivision(RatisSettings.GROUP);
-      evictor = new CacheEvictor(division.getRaftLog());
-    } catch (IOException | RuntimeException failure) {
-      server.close();
-      throw failure;
+  }
+
+  synchronized long id() {
+    return log.owner().id();
+  }
+
+  synchronized Peer peer() {
+    return new Peer(id(), setup.self());
+  }
+
+  synchronized long boot() {
+    return boot;
+  }
+
+  synchronized long cluster() {
+    return cluster;
+  }
+
+  synchronized Gate gate() {
+    return gate;
+  }
+
+  synchronized Optional<Leadership> leadership() {
+    return Optional.ofNullable(leadership);
+  }
+
+  synchronized Optional<Address> leader() {
+    return Optional.ofNullable(leader);
+  }
+
+  synchronized Duration silence() {
+    return scheduler.since(heardAtNanos);
+  }
+
+  synchronized boolean isAskedToStand() {
+    return askedToStand;
+  }
+
+  /** Whether the voters have gone on without this one, which its own log may not show. */
+  synchronized boolean isLeftOut() {
+    return leftOut;
+  }
+
+  synchronized boolean isClosed() {
+    return closed;
+  }
+
+  /** Why it takes no part for now; empty if it does. */
+  synchronized String trouble() {
+    return stopped.isEmpty() ? diskTrouble : stopped;
+  }
+
+  synchronized boolean mayStand() {
+    return !closed
+        && leadership == null
+        && trouble().isEmpty()
+        && !leftOut
+        && log.roster().givesVoteTo(id())
+        && gate.admitsCandidate(log.last());
+  }
+
+  /** Refuses one of Raft's own requests, unless it is for this voter and may be answered. */
+  synchronized void admit(Letter letter) {
+    if (letter.cluster() != cluster || letter.to() != id()) {
+      throw PermacodeException.unavailable("does not have that voter's log");
+    } else if (closed || !trouble().isEmpty()) {
+      throw PermacodeException.unavailable("can't use its log");
+    } else if (gate.stage() == Gate.Stage.SHUT) {
+      throw PermacodeException.unavailable("is rejoining");
     }
-    inbox = new Inbox(division, gate, folder);
-    abdication = new Abdication(division, rpc, peers, threads.callers());
-    beganEmpty = lastEntry().equals(LogPosition.NONE);
-    barriers = new Barriers(this::confirmLead, threads.callers());
   }
 
-  private static long newCluster() {
-    return RANDOM.nextLong() | 1;
+  synchronized Reply.Ack ack(boolean accepted, long index) {
+    return new Reply.Ack(log.term(), boot, accepted, index);
   }
 
-  int seat() {
-    return seat;
-  }
-
-  @Nullable Throwable applyFailure() {
-    return adapter.applyFailure();
-  }
-
-  /** Why the log must be opened afresh, if it must. */
-  Optional<String> fault() {
-    Throwable failure = adapter.diskFailure() != null ? adapter.diskFailure() : inbox.failure();
-    if (failure != null) {
-      return Optional.of(Failures.reason(failure));
+  /** Enters the term, if it is a later one. */
+  synchronized void observe(long term) {
+    if (term > log.term()) {
+      log.setTerm(term, 0);
+      stepDown();
     }
-    if (electionHasDied()) {
-      return Optional.of("its election stopped, as it does when the disk is full");
+  }
+
+  synchronized void stepDown() {
+    if (leadership != null) {
+      leadership.end();
+      heardAtNanos = scheduler.nanoTime();
     }
-    return division.getInfo().isAlive() && division.getRaftLog().isOpened()
-        ? Optional.empty()
-        : Optional.of("the log closed itself");
+    leadership = null;
+    leader = null;
+    askedToStand = false;
+    changed.raise();
   }
 
-  /**
-   * If Ratis can't write its new term, the election's thread ends and the voter stays a candidate
-   * for ever. Looks are counted, not time, so that a paused process is not taken for that.
-   */
-  private boolean electionHasDied() {
-    long asked = rpc.votesAsked();
-    boolean silent = division.getInfo().isCandidate() && asked == votesAskedAtLastLook;
-    votesAskedAtLastLook = asked;
-    silentLooks = silent && gate.isOpen() ? silentLooks + 1 : 0;
-    return silentLooks > MAX_SILENT_LOOKS;
+  synchronized Reply.Ack vote(Peer candidate, Request.Vote vote) {
+    boolean fit = vote.last().reaches(log.last()) && gate.admitsCandidate(vote.last());
+    if (vote.trial()) {
+      boolean led =
+          leadership != null || (leader != null && silence().compareTo(ELECTION_TIMEOUT) < 0);
+      return ack(fit && !led && vote.term() > log.term(), 0);
+    }
+    observe(vote.term());
+    if (!fit || log.votedFor() != 0 || vote.term() != log.term()) {
+      return ack(false, 0);
+    }
+    heardAtNanos = scheduler.nanoTime();
+    change(() -> log.setTerm(vote.term(), candidate.id()));
+    return ack(true, 0);
   }
 
-  /** Asks the other voters how far they are, while that matters. Blocks for up to a second. */
-  void rejoin() {
-    noteProgress();
-    if (gate.isPassed() && leader().isPresent()) {
-      obstacle = "This catalog voter is catching up.";
+  /** Begins the next term with a vote for itself. */
+  synchronized void stand() {
+    settleHere();
+    observe(log.term() + 1);
+    log.setTerm(log.term(), id());
+  }
+
+  synchronized void lead(Leadership won) {
+    leadership = won;
+    leader = setup.self();
+    changed.raise();
+  }
+
+  /** Hears from the leader of a term, and returns false if that term is over. */
+  synchronized boolean follow(Peer from, long term) {
+    observe(term);
+    if (term < log.term()) {
+      return false;
+    }
+    heardAtNanos = scheduler.nanoTime();
+    if (!from.address().equals(leader) || leftOut) {
+      leader = from.address();
+      leftOut = false;
+      change(this::settleHere);
+    }
+    return true;
+  }
+
+  /** Only now, so that a start at a wrong address or with wrong seeds leaves no trace. */
+  synchronized void settleHere() {
+    log.setOwner(new Owner(id(), cluster, setup.self(), setup.seeds()));
+  }
+
+  synchronized Reply.Ack pulse(Peer from, Request.Pulse pulse) {
+    boolean follows = follow(from, pulse.term());
+    if (follows && pulse.committed().index() > log.commit() && log.holds(pulse.committed())) {
+      change(() -> log.commitThrough(pulse.committed().index()));
+    }
+    return ack(follows, 0);
+  }
+
+  synchronized Reply.Ack standNow(Peer from, Request.Stand stand) {
+    boolean follows = follow(from, stand.term());
+    change(() -> askedToStand |= follows);
+    return ack(follows, 0);
+  }
+
+  synchronized Reply.Ack append(Peer from, Request.Append append) {
+    long index = append.previous().index();
+    if (!follow(from, append.term()) || index > log.lastIndex()) {
+      return ack(false, log.lastIndex());
+    } else if (!log.holds(append.previous())) {
+      if (index >= log.start().index()) {
+        requireUncommitted(index);
+      }
+      return ack(false, log.commit());
+    }
+    for (Entry entry : append.entries()) {
+      if (!log.holds(new Position(entry.term(), ++index))) {
+        requireUncommitted(index);
+        log.cutAfter(index - 1);
+        log.append(entry);
+      }
+    }
+    log.commitThrough(Math.min(append.commit(), index));
+    change(() -> gate.reached(log.last()));
+    return ack(true, index);
+  }
+
+  /** Whether it has no need of a leader's snapshot that ends here. */
+  synchronized boolean covers(Position committed) {
+    return committed.index() < log.start().index() || log.holds(committed);
+  }
+
+  synchronized void install(Snapshot snapshot) {
+    if (!covers(snapshot.at())) {
+      requireUncommitted(snapshot.at().index());
+      log.restartFrom(snapshot);
+      change(() -> gate.reached(log.last()));
+    }
+  }
+
+  /** Only a cluster that has lost history can overrule a committed entry. */
+  private void requireUncommitted(long index) {
+    if (index <= log.commit()) {
+      LOG.log(Level.ERROR, "The leader overrules entry " + index + ", which was committed.");
+      stop(
+          "This catalog voter stopped, because it holds committed changes that the leader lacks."
+              + " Its catalog folder may have their only copy: move that away, and restart it.");
+      throw PermacodeException.unavailable("has another history");
+    }
+  }
+
+  /** Acts on a survey: with no gaps in it, it may open the gate. */
+  synchronized void heard(Survey survey) {
+    if (survey.own().boot() != boot) {
       return;
     }
-    Survey survey = Survey.take(peers, seat);
-    try {
-      long cluster = survey.cluster(seat, status(), newCluster());
-      peers.update(roster -> roster.inCluster(cluster));
-      noteProgress();
-      gate.heardFromAll(List.copyOf(survey.answers().values()));
-      noteProgress();
-      obstacle =
-          leader().isPresent()
-              ? "This catalog voter is catching up."
-              : "The catalog voters " + survey.roster().addresses() + " are electing a leader.";
-    } catch (PermacodeException unclear) {
+    if (survey.twin().isPresent() && gate.stage() == Gate.Stage.SHUT) {
+      stop(
+          ("The node at %s runs on a copy of this node's folder, and has its vote in the catalog."
+                  + " To use this folder, stop that node and restart this one.")
+              .formatted(survey.twin().get()));
+      close();
+      return;
+    }
+    leftOut = leader == null && survey.leavesOut(id());
+    if (!survey.opensGate()) {
       gate.missedSomeone();
-      obstacle =
-          gate.isPassed() && !survey.silent().isEmpty()
-              ? "The catalog has no leader. It needs "
-                  + survey.roster().majority()
-                  + " of its "
-                  + survey.roster().size()
-                  + " voters, and "
-                  + String.join(", and ", survey.silent())
-                  + ". Start the voters that are down."
-              : unclear.getMessage();
+    } else if (gate.heardFromAll(survey.boots(), survey.floor())) {
+      observe(survey.highestTerm());
+      log.setTerm(log.term(), SOMEONE);
+    }
+    change(() -> gate.reached(log.last()));
+  }
+
+  /** Starts an empty log under a new id, unless the node has just such a log or is needed. */
+  synchronized void enlist(long inCluster) {
+    if (!log.isEmpty() && (inCluster != cluster || (!leftOut && log.roster().names(id())))) {
+      throw PermacodeException.unavailable("has a catalog's log already");
+    } else if (!log.isEmpty() || inCluster != cluster || gate.stage() != Gate.Stage.PASSED) {
+      startAfresh(inCluster);
     }
   }
 
-  boolean isGateOpen() {
-    return gate.isOpen();
+  synchronized void startAfresh(long inCluster) {
+    if (!log.isEmpty()) {
+      folder.setAsideBeforeNextSave();
+    }
+    log.restartFrom(Snapshot.NONE);
+    log.setOwner(newOwner(inCluster));
+    log.setTerm(0, 0);
+    boot = scheduler.randomLong();
+    cluster = inCluster;
+    gate = new Gate(false);
+    leftOut = false;
+    stepDown();
   }
 
-  private void noteProgress() {
-    if (!gate.isPassed()) {
-      gate.reached(division.getInfo().getCurrentTerm(), lastEntry());
+  /** Appends an entry that no leader sent: a cluster's first, or the first after lost history. */
+  synchronized void decree(Entry entry) {
+    settleHere();
+    observe(entry.term());
+    log.append(entry);
+    log.commitThrough(log.lastIndex());
+    leftOut = false;
+    change(() -> askedToStand = true);
+  }
+
+  /** Empty once the log is on disk again. Until then the voter promises nothing. */
+  synchronized void setDiskTrouble(String trouble) {
+    if (!trouble.equals(diskTrouble)) {
+      LOG.log(
+          trouble.isEmpty() ? Level.INFO : Level.WARNING,
+          trouble.isEmpty() ? "This catalog voter has written its log afresh." : trouble);
+      diskTrouble = trouble;
+      stepDown();
     }
   }
 
-  private LogPosition lastEntry() {
-    RaftLog log = division.getRaftLog();
-    LogPosition logged = RatisRpc.position(log.getLastEntryTermIndex());
-    SnapshotInfo snapshot = adapter.getLatestSnapshot();
-    LogPosition covered = RatisRpc.position(snapshot == null ? null : snapshot.getTermIndex());
-    // For a moment after a snapshot is installed, neither shows how far this voter is.
-    LogPosition installed = inbox.installed();
-    return Collections.max(List.of(logged, covered, installed));
+  /** For good. */
+  synchronized void stop(String why) {
+    LOG.log(Level.WARNING, why);
+    stopped = why;
+    stepDown();
   }
 
-  private VoterStatus status() {
-    return new VoterStatus(
-        boot,
-        peers.roster().cluster(),
-        division.getInfo().getCurrentTerm(),
-        lastEntry(),
-        stage(),
-        setAside);
-  }
-
-  private VoterStatus.Stage stage() {
-    if (rejoined()) {
-      return VoterStatus.Stage.REJOINED;
-    }
-    return beganEmpty || gate.isOpen() ? VoterStatus.Stage.REFILLING : VoterStatus.Stage.RESTARTED;
-  }
-
-  byte[] answer(Envelope request) throws IOException {
-    if (request.topic() == Envelope.Topic.STATUS) {
-      return status().toBytes();
-    }
-    byte[] reply = inbox.answer(request);
-    noteProgress();
-    return reply;
-  }
-
-  /** Ratis counts entries, but a few large ones also make a log that is slow to read. */
-  void snapshotIfLarge() {
-    if (adapter.bytesSinceSnapshot() > tuning.snapshotEveryBytes() && snapshotting.isDone()) {
-      snapshotting =
-          server.snapshotManagementAsync(
-              SnapshotManagementRequest.newCreate(
-                  client,
-                  division.getId(),
-                  RatisSettings.GROUP,
-                  CallId.getAndIncrement(),
-                  APPLY_TIMEOUT.toMillis(),
-                  1));
-    }
-  }
-
-  boolean rejoined() {
-    return isSound() && gate.isCurrent(RatisRpc.position(adapter.getLastAppliedTermIndex()));
-  }
-
-  private boolean isSound() {
-    return !closed
-        && adapter.applyFailure() == null
-        && adapter.diskFailure() == null
-        && peers.ownSeat() == seat;
-  }
-
-  long leadingTerm() {
-    DivisionInfo info = division.getInfo();
-    long term = info.getCurrentTerm();
-    return info.isLeader() && info.isLeaderReady() && info.getCurrentTerm() == term && rejoined()
-        ? term
-        : 0;
-  }
-
-  Optional<Address> leader() {
-    return Optional.ofNullable(division.getInfo().getLeaderId())
-        .map(id -> peers.roster().address(RatisSettings.seat(id)));
-  }
-
-  Optional<String> waitingFor() {
-    return rejoined() && leader().isPresent() ? Optional.empty() : Optional.of(obstacle);
-  }
-
-  CompletableFuture<byte[]> submit(byte[] command) {
-    long term = leadingTerm();
-    return unfinished
-        .watch(
-            CompletableFuture.completedFuture(command)
-                .thenComposeAsync(bytes -> append(bytes, term), threads.submits()))
-        .handleAsync(
-            (reply, failure) -> {
-              if (failure != null || !reply.isSuccess()) {
-                throw PermacodeException.unavailable(
-                    "This node does not lead the catalog, or has too many changes waiting. Try again.");
-              }
-              return reply.getMessage().getContent().toByteArray();
-            },
-            threads.callers());
-  }
-
-  private CompletableFuture<RaftClientReply> append(byte[] command, long term) {
-    // A command that waited out an election was decided on a state that may be old by now.
-    if (term == 0 || term != leadingTerm()) {
-      throw Failures.notLeading();
-    }
-    try {
-      return server.submitClientRequestAsync(
-          RaftClientRequest.newBuilder()
-              .setClientId(client)
-              .setServerId(division.getId())
-              .setGroupId(RatisSettings.GROUP)
-              .setCallId(CallId.getAndIncrement())
-              .setMessage(Message.valueOf(ByteString.copyFrom(command)))
-              .setType(RaftClientRequest.writeRequestType())
-              .build());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
-  CompletableFuture<Boolean> barrier() {
-    return barriers.next();
-  }
-
-  /**
-   * Raft's read index. Ratis's own skips the round of heartbeats when nothing was committed since
-   * the last one, so a leader that is cut off would go on answering from its old state.
-   */
-  private CompletableFuture<Boolean> confirmLead() {
-    long term = leadingTerm();
-    if (term == 0) {
-      return CompletableFuture.failedFuture(Failures.notLeading());
-    }
-    long committed = division.getRaftLog().getLastCommittedIndex();
-    Roster roster = peers.roster();
-    AtomicInteger needed = new AtomicInteger(roster.majority() - 1);
-    CompletableFuture<Boolean> confirmed =
-        needed.get() == 0 ? CompletableFuture.completedFuture(true) : new CompletableFuture<>();
-    for (int other : roster.seatsBut(seat)) {
-      var _ =
-          rpc.pulse(other, term)
-              .thenAccept(
-                  follows -> {
-                    if (follows && needed.decrementAndGet() == 0) {
-                      confirmed.complete(true);
-                    }
-                  });
-    }
-    return confirmed
-        .orTimeout(Peers.QUICK_CALL.toMillis(), TimeUnit.MILLISECONDS)
-        .thenCompose(_ -> unfinished.watch(adapter.whenApplied(committed)))
-        .orTimeout(APPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-  }
-
-  @Override
-  public void close() throws IOException {
+  synchronized void close() {
     closed = true;
-    inbox.close();
-    try {
-      server.close();
-    } finally {
-      evictor.close();
-      unfinished.failAll();
-    }
+    stepDown();
   }
 }

@@ -1,6 +1,8 @@
 package dev.permacode.consensus;
 
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.LocalDisk;
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.net.NettyTransport;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -10,6 +12,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -146,6 +149,9 @@ final class CatalogBenchmark {
     }
 
     @Override
+    public void moved(long cluster) {}
+
+    @Override
     public void snapshot(OutputStream out) throws IOException {
       new DataOutputStream(out).writeLong(commands);
     }
@@ -156,9 +162,15 @@ final class CatalogBenchmark {
     }
   }
 
-  private static void serve(Path folder, Address self, List<Address> seeds) {
+  private static void serve(Path folder, Address self, List<Address> seeds) throws IOException {
     try (NettyTransport transport = new NettyTransport(2);
-        RatisConsensus log = RatisConsensus.start(folder, self, seeds, transport, new Counter())) {
+        RaftConsensus log =
+            RaftConsensus.start(
+                Setup.of(self, seeds, true, Runtime.getRuntime().maxMemory()),
+                new SystemScheduler(),
+                transport,
+                new LocalDisk(Files.createDirectories(folder)),
+                new Counter())) {
       transport.listen(self, log);
       for (String command; (command = IO.readln()) != null; ) {
         IO.println(

@@ -39,7 +39,6 @@ final class CatalogService implements AutoCloseable {
   private final Catalog catalog;
   private final Consensus consensus;
   private final Facts facts;
-  private final LeaderlessDrain leaderlessDrain;
   private final AtomicLong lossToken;
   private @Nullable Leader leader;
   private volatile boolean closed;
@@ -57,7 +56,6 @@ final class CatalogService implements AutoCloseable {
     this.consensus = consensus;
     this.facts = new Facts(catalog);
     this.lossToken = new AtomicLong(scheduler.randomLong());
-    this.leaderlessDrain = new LeaderlessDrain(options, scheduler, catalog, consensus);
   }
 
   /** Takes office whenever this node is elected, until the service is closed. */
@@ -88,18 +86,21 @@ final class CatalogService implements AutoCloseable {
 
   Reply answer(Envelope envelope, CatalogRequest<?> request) {
     long cluster = catalog.topology().cluster();
-    boolean ours = envelope.cluster() == cluster || envelope.cluster() == Envelope.ANY_CLUSTER;
+    boolean ours =
+        envelope.cluster() == cluster
+            || envelope.cluster() == Envelope.ANY_CLUSTER
+            || (request instanceof CatalogRequest.Join && catalog.wasOnce(envelope.cluster()));
     Optional<Reply> known =
-        ours && (consensus.rejoined() || consensus.awaitsWordOnLoss())
-            ? localFact(request)
-            : Optional.empty();
+        ours && consensus.holdsCommitted() ? localFact(request) : Optional.empty();
     if (known.isPresent()) {
       return known.get();
     }
     Optional<Leader> office = leader();
     if (office.isEmpty()) {
-      if (ours) {
-        leaderlessDrain.notice(request);
+      // A voter that has restarted may not know the cluster yet. The sender repeats its request.
+      if (request instanceof CatalogRequest.Drain drain
+          && (ours || cluster == Envelope.ANY_CLUSTER)) {
+        consensus.declareGone(drain.node());
       }
       return ours && consensus.awaitsWordOnLoss() ? inDoubt(request) : elsewhere();
     } else if (!ours) {
@@ -109,7 +110,9 @@ final class CatalogService implements AutoCloseable {
               .formatted(options.address()));
     }
     holdBack(office.get(), envelope);
-    return lead(office.get(), request);
+    Reply reply = lead(office.get(), request);
+    // A state that is being rebuilt is old, and the lead is given up before that begins.
+    return consensus.rejoined() ? reply : elsewhere();
   }
 
   /** Refuses a request above the cluster's format level, once that is known not to be stale. */
@@ -220,6 +223,10 @@ final class CatalogService implements AutoCloseable {
     return consensus.rejoined() || !isVoter()
         ? ""
         : "Its catalog has not caught up. " + consensus.waitingFor().orElse("");
+  }
+
+  void noteVoters(List<Address> voters) {
+    consensus.noteVoters(voters);
   }
 
   boolean isVoter() {

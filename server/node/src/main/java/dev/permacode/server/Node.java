@@ -186,7 +186,11 @@ public final class Node implements Transport.Handler, AutoCloseable {
 
   private Reply dispatch(Envelope envelope) {
     return switch (envelope.request()) {
-      case NodeRequest.Pulse pulse -> replicas.pulse(envelope, pulse, catalog.trouble());
+      case NodeRequest.Pulse pulse -> {
+        Reply.Health health = replicas.pulse(envelope, pulse, catalog.trouble());
+        catalog.noteVoters(pulse.voters());
+        yield health;
+      }
       case NodeRequest.Probe _ -> pace.vitals();
       case NodeRequest.Identify _ -> membership.identify();
       case NodeRequest.Scoped<?> request -> replicas.answer(envelope, request);

@@ -3,7 +3,9 @@ package dev.permacode.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.permacode.consensus.RatisConsensus;
+import dev.permacode.consensus.FirstFormat;
+import dev.permacode.consensus.RaftConsensus;
+import dev.permacode.consensus.Setup;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
@@ -15,6 +17,7 @@ import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.net.Service;
+import dev.permacode.server.replica.Membership;
 import dev.permacode.storage.MappedDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -73,6 +76,14 @@ public final class NodeProcess implements AutoCloseable {
         new NettyTransport(networkThreads, security.credential().orElse(null));
     started.push(transport);
     transport.listen(options.address(), security, this::route, options.memoryBytes() / 16);
+    Path catalogFolder = createDurably(folder.resolve("catalog"));
+    Setup setup =
+        Setup.of(
+            options.address(),
+            options.initialVoters(),
+            Membership.isNew(disk),
+            options.memoryBytes());
+    Disk catalogDisk = new MappedDisk(catalogFolder, options.memoryBytes());
     Node node =
         new Node(
             options,
@@ -80,18 +91,18 @@ public final class NodeProcess implements AutoCloseable {
             transport,
             disk,
             machine -> {
-              RatisConsensus consensus =
-                  RatisConsensus.start(
-                      folder.resolve("catalog"),
-                      options.address(),
-                      options.initialVoters(),
-                      transport,
-                      machine);
+              // Not before the node has found that it understands the rest of the folder.
+              FirstFormat.convert(catalogFolder, setup, scheduler);
+              RaftConsensus consensus =
+                  RaftConsensus.start(setup, scheduler, transport, catalogDisk, machine);
               started.push(consensus);
-              services.put(RatisConsensus.SERVICE, (_, request) -> consensus.handle(request));
+              services.put(RaftConsensus.SERVICE, (_, request) -> consensus.handle(request));
               return consensus;
             });
+    // The log stops first, so that it applies nothing to a node that has closed.
+    AutoCloseable consensus = started.pop();
     started.push(node);
+    started.push(consensus);
     services.put(Envelope.SERVICE, node::handle);
     node.start();
     running = node;

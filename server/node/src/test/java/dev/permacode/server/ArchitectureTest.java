@@ -27,6 +27,8 @@ class ArchitectureTest {
           "UncachedFile",
           "PageCache",
           "NodeProcess",
+          "FirstFormat",
+          "RatisSegments",
           "PortSecurity",
           "Credential.read",
           "Identity.checkDates",
@@ -47,7 +49,7 @@ class ArchitectureTest {
           | java\\..*Random\\..* | .*\\.(random|randomUUID|shuffle)
           | java\\.io\\.(File|FileInputStream|FileOutputStream|RandomAccessFile)\\..*
           | java\\.nio\\.(file\\.Files|channels)\\..* | java\\.net\\..* | dev\\.permacode\\.net\\..*
-          | dev\\.permacode\\..*\\.(SystemScheduler|LocalDisk|MappedDisk|RatisConsensus)\\..*
+          | dev\\.permacode\\..*\\.(SystemScheduler|LocalDisk|MappedDisk|FirstFormat)\\..*
           """,
           Pattern.COMMENTS);
 
@@ -78,6 +80,7 @@ class ArchitectureTest {
                 "dev.permacode.core",
                 "dev.permacode.client",
                 "dev.permacode.storage",
+                "dev.permacode.consensus",
                 "dev.permacode.server");
     assertThat(product).extracting(JavaClass::getSimpleName).contains("Load", "Slab", "Spool");
     RULE.check(product);

@@ -11,10 +11,15 @@ import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.LocalDisk;
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.records.WitnessRecord;
+import dev.permacode.storage.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +115,15 @@ class LostHistoryTest {
     }
   }
 
+  /** A node may take a second to write down the last of many quick loads. */
+  private boolean hasWrittenDown(int node, long version) {
+    Disk data = new LocalDisk(nodes.folderOf(node).resolve("data"));
+    return new RecordFile<>(new SystemScheduler(), data, "witness", WitnessRecord.class)
+        .read().stream()
+            .flatMap(record -> record.toWitnessed().stream())
+            .anyMatch(seen -> seen.head().version() == version);
+  }
+
   private void awaitProblem(String words) {
     LocalNodes.await(() -> admin.status().problems().stream().anyMatch(p -> p.contains(words)));
   }
@@ -133,6 +147,7 @@ class LostHistoryTest {
     IntStream.range(1, 12).forEach(i -> before.load(ids(100 * i, 100 * i + 100)));
     Snapshot lost = before.latest();
     LocalNodes.await(() -> IntStream.of(ALL).allMatch(node -> packs(node).size() < 8));
+    LocalNodes.await(() -> IntStream.of(ALL).allMatch(node -> hasWrittenDown(node, 12)));
     whileStopped(ALL, node -> putBack(node, "old", "catalog"));
 
     awaitProblem("with codes up to 1200");

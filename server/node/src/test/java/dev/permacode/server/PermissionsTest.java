@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.authority.Authority;
-import dev.permacode.consensus.RatisConsensus;
+import dev.permacode.consensus.RaftConsensus;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.CatalogRequest;
@@ -83,7 +83,7 @@ class PermissionsTest {
 
       var large = new NodeRequest.Salvage(1, 1, new long[100_000], new int[100_000], false);
       assertThat(isDenied(client, at, large)).isTrue();
-      for (byte service : new byte[] {RatisConsensus.SERVICE, 99}) {
+      for (byte service : new byte[] {RaftConsensus.SERVICE, 99}) {
         assertThatThrownBy(client.call(at, new byte[] {service, 0, 0})::get)
             .hasMessageContaining("role 'node'");
       }

@@ -22,7 +22,11 @@ public final class Call<R extends Reply> {
   Call(Scheduler scheduler, Transport transport, Address address, Envelope envelope) {
     this.scheduler = scheduler;
     this.address = address;
-    this.future = transport.call(address, envelope.encodeInParts());
+    this.future =
+        address.port() == 0
+            ? CompletableFuture.failedFuture(
+                PermacodeException.unavailable("Node " + address + " has no address."))
+            : transport.call(address, envelope.encodeInParts());
     this.startNanos = scheduler.nanoTime();
   }
 

@@ -52,6 +52,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
   private final Map<Long, Closure> closures = new LinkedHashMap<>();
   private Spool spool;
   private long lastAttempt;
+  private long[] formerClusters = {};
   private volatile boolean damaged;
 
   private volatile Topology topology =
@@ -94,6 +95,33 @@ public final class Catalog implements StateMachine, AutoCloseable {
     }
   }
 
+  /** The nodes join again, from wherever they are now. Nobody dials port 0. */
+  @Override
+  public synchronized void moved(long cluster) {
+    if (topology.cluster() != Envelope.ANY_CLUSTER) {
+      formerClusters =
+          LongStream.concat(Arrays.stream(formerClusters), LongStream.of(topology.cluster()))
+              .toArray();
+      topology =
+          new Topology(
+              cluster,
+              topology.revision() + 1,
+              topology.members().stream().map(Catalog::nowhere).toList(),
+              topology.layouts(),
+              topology.level());
+    }
+  }
+
+  private static Member nowhere(Member member) {
+    Address address = new Address(member.address().host(), 0);
+    return new Member(member.id(), address, member.rack(), member.draining());
+  }
+
+  /** Whether this was the cluster's identity before it was copied or moved. */
+  public synchronized boolean wasOnce(long cluster) {
+    return Arrays.stream(formerClusters).anyMatch(former -> former == cluster);
+  }
+
   private void upgrade(int level) {
     FormatLevel.requireKnown("The catalog", level);
     if (level > topology.level()) {
@@ -118,9 +146,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
       members.add(new Member(id, admit.address(), admit.rack(), false));
     } else {
       // One id an address, so that no process is ever counted twice (R10).
-      Address nowhere = new Address(admit.address().host(), 0);
-      occupant.ifPresent(
-          old -> members.set(old.id(), new Member(old.id(), nowhere, old.rack(), old.draining())));
+      occupant.ifPresent(old -> members.set(old.id(), nowhere(old)));
       // A drained node that comes back with an empty folder is a new machine.
       boolean draining = members.get(id).draining() && admit.node() >= 0;
       members.set(id, new Member(id, admit.address(), admit.rack(), draining));
@@ -425,7 +451,8 @@ public final class Catalog implements StateMachine, AutoCloseable {
         lastAttempt,
         attempts(),
         "",
-        List.copyOf(closures.values()));
+        List.copyOf(closures.values()),
+        formerClusters);
   }
 
   @Override
@@ -440,6 +467,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
     lastAttempt = saved.lastAttempt();
     closures.clear();
     saved.closures().forEach(closure -> closures.put(closure.dictionary(), closure));
+    formerClusters = saved.formerClusters();
     attempts.clear();
     saved.attempts().forEach(attempt -> attempts.put(attempt.id(), attempt));
     logs.clear();

@@ -39,6 +39,7 @@ public final class Leader {
   private final Loads loads;
   private final Mover mover;
   private final Admissions admissions;
+  private final Seats seats;
   private final Recent<ClusterStatus> recentStatus;
 
   public Leader(
@@ -55,6 +56,7 @@ public final class Leader {
     this.loads = new Loads(office, pulses);
     this.mover = new Mover(office, pulses, loads, options.repairAfter());
     this.admissions = new Admissions(office, pulses);
+    this.seats = new Seats(office, pulses, options.initialVoters().size());
     this.recentStatus = new Recent<>(scheduler, Duration.ofSeconds(1), this::gatherStatus);
   }
 
@@ -88,6 +90,7 @@ public final class Leader {
       Duration pause = pulses.interval().multipliedBy(2);
       office.scheduler.sleep(pause);
       try {
+        seats.tend();
         loads.abortAbandoned(options.abandonAfter());
         for (Layout layout : catalog.topology().layouts()) {
           if (office.isHeld() && catalog.closure(layout.spec().id()).isEmpty()) {
@@ -170,6 +173,10 @@ public final class Leader {
 
   public void drain(Address address) {
     office.barrier();
+    if (catalog.memberAt(address).isEmpty() && office.consensus.voters().contains(address)) {
+      seats.vacate(address);
+      return;
+    }
     Member member =
         catalog
             .memberAt(address)
@@ -185,31 +192,12 @@ public final class Leader {
         catalog.topology().layouts().stream().filter(l -> l.spec().replicas() > others).findAny();
     if (others == 0 || homeless.isPresent()) {
       String tooFew = "Too few nodes would be left to hold every replica. Add a node first.";
-      // A node that took the seat while there was no leader is about to join.
-      boolean stillJoining =
-          office.consensus.voters().stream().anyMatch(voter -> catalog.memberAt(voter).isEmpty());
-      throw stillJoining
+      throw office.isNew()
           ? PermacodeException.unavailable(tooFew)
           : PermacodeException.invalid(tooFew);
     }
     office.propose(new Command.Drain(member.id()));
-    handOverVote(address);
-  }
-
-  private void handOverVote(Address leaving) {
-    List<Address> voters = office.consensus.voters();
-    if (voters.contains(leaving)) {
-      Member successor =
-          mover.eligible().stream()
-              .filter(member -> pulses.isUp(member.id()) && !voters.contains(member.address()))
-              .findFirst()
-              .orElseThrow(
-                  () ->
-                      PermacodeException.invalid(
-                          "The node is draining, but it votes in the catalog and no other node can"
-                              + " take its seat. Add a node, and drain this one again."));
-      office.await(office.consensus.replaceVoter(leaving, successor.address()));
-    }
+    seats.vacate(address);
   }
 
   public Reply.Upgraded upgrade() {

@@ -3,6 +3,7 @@ package dev.permacode.server.leader;
 import dev.permacode.consensus.Consensus;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Transport;
@@ -36,6 +37,7 @@ final class Office {
   private final Transport transport;
   private final long term;
   private final Map<Long, Permits> turns = new ConcurrentHashMap<>();
+  private final Deadline settling;
   private volatile boolean left;
 
   Office(
@@ -51,11 +53,17 @@ final class Office {
     this.consensus = consensus;
     this.term = term;
     this.era = scheduler.randomLong() | 1;
+    this.settling = new Deadline(scheduler, Duration.ofSeconds(5));
     this.relays = new Relays(scheduler, fanOut);
   }
 
   boolean isHeld() {
     return !left && consensus.leadingTerm() == term;
+  }
+
+  /** Whether nodes that waited for a leader may have yet to join. */
+  boolean isNew() {
+    return !settling.passed();
   }
 
   void leave() {

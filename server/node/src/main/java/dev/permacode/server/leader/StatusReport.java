@@ -57,6 +57,7 @@ final class StatusReport {
             .toList();
     problems.addAll(pulses.witnesses.lostDictionaries());
     noteProblemsOf(nodes);
+    noteAbsentVoters(nodes);
     return new ClusterStatus(
         "%016x".formatted(topology.cluster()),
         self.toString(),
@@ -70,7 +71,7 @@ final class StatusReport {
   }
 
   private boolean hasLeft(Member member, List<Address> voters) {
-    return member.draining()
+    return (member.draining() || member.address().port() == 0)
         && replicas[member.id()] == 0
         && health.get(member.id()).isEmpty()
         && !voters.contains(member.address());
@@ -168,6 +169,19 @@ final class StatusReport {
       problems.add(
           "%d nodes in all are in trouble. 'permacode status --json' says why."
               .formatted(troubled.size()));
+    }
+  }
+
+  /** Those that no other sentence names. */
+  private void noteAbsentVoters(List<NodeStatus> nodes) {
+    for (Address voter : office.consensus.absentVoters()) {
+      if (nodes.stream()
+          .filter(node -> node.address().equals(voter.toString()))
+          .allMatch(node -> node.up() && node.trouble().isEmpty())) {
+        problems.add(
+            "The catalog's voter at %s is not taking part. If that lasts, restart it or drain it."
+                .formatted(voter));
+      }
     }
   }
 

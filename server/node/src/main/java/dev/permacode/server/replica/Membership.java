@@ -3,6 +3,7 @@ package dev.permacode.server.replica;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Who this node is, in which cluster (R10), and how it reaches the catalog and the other nodes. */
 public final class Membership {
+  private static final String IDENTITY = "identity";
   private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration JOIN_AGAIN_AFTER = Duration.ofSeconds(10);
 
@@ -46,6 +48,7 @@ public final class Membership {
   private final Permits refreshing;
   private final CatalogClient.Search<Reply.Joined> firstJoin;
   private final Duration ownSpread;
+  private final Deadline seedsFirst;
   private final CompletableFuture<PermacodeException> refusal = new CompletableFuture<>();
   private volatile long heardAtNanos;
   private volatile long lastAttemptAtJoin;
@@ -58,16 +61,22 @@ public final class Membership {
     this.options = options;
     this.scheduler = scheduler;
     this.transport = transport;
-    this.file = new RecordFile<>(scheduler, disk, "identity", NodeIdentity.class);
+    this.file = new RecordFile<>(scheduler, disk, IDENTITY, NodeIdentity.class);
     this.catalog = new CatalogClient(scheduler, transport, options.seeds());
     this.relayed = new RelayedCatalog(scheduler, transport, catalog);
     this.refreshing = new Permits(scheduler, 1);
+    this.seedsFirst = new Deadline(scheduler, JOIN_AGAIN_AFTER);
     this.ownSpread = scheduler.randomUpTo(SPREAD_PER_MEMBER);
     // Without its identity a node takes that of its address, and deletes what isn't placed there.
     this.identity = file.readOrFail().orElse(unknown(disk));
     FormatLevel.requireKnown("identity", identity.level());
     catalog.pin(identity.cluster());
     this.firstJoin = catalog.search(joinRequest());
+  }
+
+  /** Whether the folder has never been part of a cluster. */
+  public static boolean isNew(Disk disk) {
+    return !disk.list().contains(IDENTITY);
   }
 
   private static NodeIdentity unknown(Disk disk) {
@@ -196,12 +205,15 @@ public final class Membership {
     return node >= 0 && node < topology().members().size();
   }
 
-  boolean isInCluster(long cluster) {
-    return identity.cluster() == cluster;
-  }
-
-  void learnVoters(List<Address> voters) {
-    catalog.learn(voters);
+  /**
+   * Learns where the voters are, which the seeds may no longer tell. A node with an empty folder
+   * believes any leader that looks for a member at its address, unless its own seeds answer first.
+   */
+  void learnVoters(long cluster, List<Address> voters) {
+    if (identity.cluster() == cluster
+        || (identity.cluster() == Envelope.ANY_CLUSTER && seedsFirst.passed())) {
+      catalog.learn(voters);
+    }
   }
 
   Topology topology() {

@@ -114,9 +114,7 @@ public final class ReplicaService implements AutoCloseable {
 
   /** Never waits for anything: the work that a pulse calls for is done in the background. */
   public Reply.Health pulse(Envelope envelope, NodeRequest.Pulse pulse, String catalogTrouble) {
-    if (membership.isInCluster(envelope.cluster())) {
-      membership.learnVoters(pulse.voters());
-    }
+    membership.learnVoters(envelope.cluster(), pulse.voters());
     membership.checkAddressee(envelope);
     Topology topology = membership.topology();
     membership.notePulse(pulse.tree());

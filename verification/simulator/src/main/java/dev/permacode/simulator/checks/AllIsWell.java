@@ -84,6 +84,8 @@ public final class AllIsWell extends Check {
     boolean nodeIsGone = hasLostAMember();
     if (!status.ready()
         || status.dictionaries().getFirst().shardsDegraded() > 0
+        || status.problems().stream().anyMatch(problem -> problem.contains("catalog"))
+        || status.nodes().stream().anyMatch(node -> node.voter() && !node.up())
         || !(status.problems().isEmpty() || nodeIsGone)) {
       return "status says " + status;
     } else if (harms != cluster.harms()

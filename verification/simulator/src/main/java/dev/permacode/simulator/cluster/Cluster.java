@@ -8,11 +8,11 @@ import dev.permacode.core.protocol.Member;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.simulator.world.Chance;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.simulator.world.ModelLog;
 import dev.permacode.simulator.world.Network;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.World;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,7 @@ public final class Cluster {
   public final Chance chance;
   public final Settings settings;
   public final Network network;
-  public final ModelLog log;
+  public final LogTap log;
   public final Truth truth;
   public final Ledger ledger;
   public final Coverage coverage = new Coverage();
@@ -48,7 +48,6 @@ public final class Cluster {
   public Cluster(World world, Settings settings) {
     this(world, settings, Map.of());
     observers.add(truth);
-    log.aroundCommit(truth::beforeLogged, truth::apply);
     while (hosts.size() < settings.nodes()) {
       addHost();
     }
@@ -60,17 +59,15 @@ public final class Cluster {
     this.settings = settings;
     seeds = IntStream.range(0, settings.seeds()).mapToObj(Cluster::address).toList();
     network = new Network(world, new Wiretap(world, observers));
-    log = new ModelLog(world, network, options(address(0)).initialVoters());
     ledger = new Ledger(settings);
     truth = new Truth(world, ledger, observers);
+    log = new LogTap(world, truth, disks.isEmpty());
     disks.forEach(this::addHost);
   }
 
   /** New machines in another world, which start on these disks. Nothing watches them. */
   public Cluster coldCopy(World elsewhere, Map<Address, Drive.Image> disks) {
-    Cluster copy = new Cluster(elsewhere, settings, disks);
-    copy.log.adopt(log);
-    return copy;
+    return new Cluster(elsewhere, settings, disks);
   }
 
   private static Address address(int node) {
@@ -134,7 +131,9 @@ public final class Cluster {
   }
 
   public Optional<Host> leader() {
-    return Optional.ofNullable(log.leader()).flatMap(address -> host(address.host()));
+    return hosts().stream()
+        .filter(host -> host.leadingTerm() > 0)
+        .max(Comparator.comparingLong(Host::leadingTerm));
   }
 
   public SimProcess newClient(String role) {

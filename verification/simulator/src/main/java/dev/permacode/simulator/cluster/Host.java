@@ -1,18 +1,29 @@
 package dev.permacode.simulator.cluster;
 
+import dev.permacode.consensus.RaftConsensus;
+import dev.permacode.consensus.Setup;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Transport;
 import dev.permacode.server.Node;
 import dev.permacode.server.NodeOptions;
+import dev.permacode.server.replica.Membership;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A machine that runs one production node. */
 public final class Host {
+  /** Starts the names of the files of the catalog's log. */
+  public static final String CATALOG = "catalog/";
+
   private final Cluster cluster;
   private final NodeOptions options;
   private Drive drive;
   private SimProcess process;
+  private @Nullable RaftConsensus log;
   private boolean retired;
 
   Host(Cluster cluster, NodeOptions options, Drive.Image disk) {
@@ -24,6 +35,7 @@ public final class Host {
   }
 
   private SimProcess launch() {
+    log = null;
     SimProcess launched = new SimProcess(cluster.world, name());
     launched.execute(() -> boot(launched));
     return launched;
@@ -31,14 +43,30 @@ public final class Host {
 
   private void boot(SimProcess launched) {
     try {
+      Disk data = cluster.mount(drive, launched);
+      Transport transport = cluster.network.transportFor(launched);
+      Setup setup =
+          new Setup(
+              address(), options.initialVoters(), Membership.isNew(data), 32, 1 << 20, 1 << 10);
       Node node =
           new Node(
               options,
               launched,
-              cluster.network.transportFor(launched),
-              cluster.mount(drive, launched),
-              machine -> cluster.log.join(address(), launched, machine));
-      cluster.network.listen(address(), launched, node);
+              transport,
+              data,
+              machine -> {
+                Disk folder = drive.mount(launched, CATALOG);
+                log =
+                    RaftConsensus.start(
+                        setup, launched, transport, folder, cluster.log.watch(machine));
+                return cluster.log.watch(log, launched, cluster.network);
+              });
+      RaftConsensus started = Objects.requireNonNull(log);
+      cluster.network.listen(
+          address(),
+          launched,
+          request ->
+              request[0] == RaftConsensus.SERVICE ? started.handle(request) : node.handle(request));
       node.start();
       launched.execute(() -> leave(launched.join(node.refusal())));
     } catch (PermacodeException diskError) {
@@ -62,8 +90,21 @@ public final class Host {
     return address().host();
   }
 
+  /** Whether it has a log, as voters and former voters do, or is one of the first voters. */
   public boolean isVoter() {
-    return options.isVoter();
+    return options.isVoter() || drive.names().stream().anyMatch(name -> name.startsWith(CATALOG));
+  }
+
+  long leadingTerm() {
+    return log != null && process.isAlive() ? log.leadingTerm() : 0;
+  }
+
+  /** Has the node pass the lead on, as it does before it stops. */
+  public void handOverLead() {
+    RaftConsensus running = log;
+    if (running != null) {
+      process.execute(() -> process.join(running.handOverLead()));
+    }
   }
 
   public Drive drive() {

@@ -2,6 +2,7 @@ package dev.permacode.simulator.cluster;
 
 import static dev.permacode.simulator.cluster.TraceText.describe;
 
+import dev.permacode.consensus.RaftConsensus;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
@@ -24,6 +25,9 @@ public final class Wiretap implements Network.Tap {
 
   @Override
   public void request(SimProcess from, SimProcess to, byte[] bytes) {
+    if (bytes[0] == RaftConsensus.SERVICE) {
+      return;
+    }
     Request<?> request = Envelope.decode(bytes).request();
     if (!isPulse(request)) {
       world.log(from.name(), () -> "-> " + to.name() + " " + describe(request));
@@ -36,6 +40,9 @@ public final class Wiretap implements Network.Tap {
 
   @Override
   public void reply(SimProcess from, SimProcess to, byte[] requestBytes, byte[] bytes) {
+    if (requestBytes[0] == RaftConsensus.SERVICE) {
+      return;
+    }
     Request<?> request = Envelope.decode(requestBytes).request();
     Reply reply = Codec.decode(Reply.class, bytes);
     if (!isPulse(request)) {
@@ -54,7 +61,9 @@ public final class Wiretap implements Network.Tap {
 
   /** The name of a request, with that of any that it carries for a relay. */
   public static String kindOf(byte[] request) {
-    return kindOf(Envelope.decode(request).request());
+    return request[0] == RaftConsensus.SERVICE
+        ? "the log's " + RaftConsensus.kindOf(request)
+        : kindOf(Envelope.decode(request).request());
   }
 
   private static String kindOf(Request<?> request) {

@@ -52,17 +52,19 @@ final class DiskHarm {
       cluster.world.log("FAULT", () -> name + " vanishes from " + host.name());
       host.drive().loseFile(name);
     } else {
-      rot(host);
+      rot(host, host.drive().names());
     }
     return host::startIfDown;
   }
 
-  /** While every replica is known to be whole, all but one may rot. */
+  /**
+   * While every replica is known to be whole, all but one may rot. The catalog's log needs more.
+   */
   void rotAllButOne() {
     for (int rotten = 1; rotten < cluster.settings.replicas(); rotten++) {
       Host host = chance.pick(cluster.hosts());
       cluster.noteHarm(host);
-      rot(host);
+      rot(host, host.drive().names().stream().filter(it -> !it.startsWith(Host.CATALOG)).toList());
     }
   }
 
@@ -81,8 +83,7 @@ final class DiskHarm {
     return backups.computeIfAbsent(host.drive(), _ -> new ArrayList<>(List.of(Drive.Image.EMPTY)));
   }
 
-  private void rot(Host host) {
-    List<String> names = host.drive().names();
+  private void rot(Host host, List<String> names) {
     for (int left = chance.between(1, 4); left > 0 && !names.isEmpty(); left--) {
       String name = chance.pick(names);
       int from = chance.below(host.drive().size(name) + 1);

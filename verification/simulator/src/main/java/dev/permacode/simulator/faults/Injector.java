@@ -71,8 +71,7 @@ final class Injector {
           }
           case UNREADABLE_FILE -> host.map(this::restartWithUnreadableFile).orElse(() -> {});
           case ELECTION -> {
-            // As an event of its own, since the log may be in the middle of a commit.
-            cluster.world.after(Duration.ZERO, cluster.log::elect);
+            cluster.leader().ifPresent(Host::handOverLead);
             yield () -> {};
           }
           case BLACKOUT -> {

@@ -13,6 +13,7 @@ import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /**
@@ -91,7 +92,7 @@ public final class Nemesis {
   private void planUpheaval(Duration span, List<Fault> kinds) {
     Host host = chance.pick(cluster.hosts());
 
-    boolean copied = cluster.settings.majority() > 1;
+    boolean copied = cluster.settings.majority() > 1 && (cluster.voters() > 1 || !host.isVoter());
     switch (chance.below(11)) {
       case 0, 1, 2 -> {
         if (copied) {
@@ -104,8 +105,8 @@ public final class Nemesis {
           within(
               span,
               () -> {
-                if (copied && canSpareAHost() && (!host.isVoter() || canSpareAVoter())) {
-                  diskHarm.loseForGood(host);
+                if (copied && canSpareAHost()) {
+                  loseForGood(host);
                 }
               });
       case 5 -> within(span, () -> drain(host));
@@ -137,8 +138,36 @@ public final class Nemesis {
     return possible;
   }
 
-  private boolean canSpareAVoter() {
-    return 2 * (cluster.hosts().stream().filter(Host::isVoter).count() - 1) > cluster.voters();
+  /** The others wait for a voter at every restart, so an operator must drain it. */
+  private void loseForGood(Host host) {
+    boolean voted = host.isVoter();
+    diskHarm.loseForGood(host);
+    if (voted) {
+      cluster.addHost();
+      drainPatiently(host);
+    }
+  }
+
+  private void drainPatiently(Host host) {
+    SimProcess operator = cluster.newClient("admin");
+    AtomicBoolean done = new AtomicBoolean();
+    operator.atDeath(
+        () -> {
+          if (!done.get()) {
+            cluster.world.after(Duration.ofSeconds(1), () -> drainPatiently(host));
+          }
+        });
+    operator.execute(
+        () -> {
+          try (Permacode client = cluster.connect(operator, ClientOptions.defaults())) {
+            client.drain(host.address());
+            done.set(true);
+          } catch (PermacodeException e) {
+            cluster.world.log(operator.name(), e::getMessage);
+            done.set(e.kind() == PermacodeException.Kind.NOT_FOUND);
+          }
+          operator.kill();
+        });
   }
 
   private void addHost() {

@@ -3,13 +3,17 @@ package dev.permacode.simulator.workload;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.server.catalog.Catalog;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Takes every voter back to before the last commit. That can't be survived: the nodes must stop the
@@ -25,12 +29,20 @@ public final class AmnesiaDrill {
   public static void run(Workload workload) {
     Cluster cluster = workload.cluster;
     cluster.clients().forEach(SimProcess::kill);
+    Map<Host, Drive.Image> before = new LinkedHashMap<>();
+    cluster.hosts().forEach(host -> before.put(host, host.drive().durableImage()));
+    int kept = cluster.ledger.latest();
+    workload.commitOneMore();
     cluster.world.runFor(TIME_TO_WITNESS);
-    cluster.world.log("FAULT", () -> "every voter forgets version " + cluster.ledger.latest());
-    cluster.hosts().stream()
-        .filter(host -> host.isVoter() || cluster.chance.oneIn(2))
-        .forEach(Host::losePower);
-    cluster.log.forgetFrom(Catalog.encode(cluster.ledger.entries().getLast().commit()));
+    cluster.world.log("FAULT", () -> "every voter forgets the versions after " + kept);
+    before.forEach(
+        (host, old) -> {
+          if (host.isVoter()) {
+            host.stopWith(withCatalogOf(old, host.drive().imageAfterPowerLoss()));
+          } else if (cluster.chance.oneIn(2)) {
+            host.losePower();
+          }
+        });
     cluster.truth.freeze();
     cluster.world.allowLoggedErrors(true);
     cluster
@@ -49,6 +61,15 @@ public final class AmnesiaDrill {
     workload.checks.recovery().await(() -> writer.isAlive() ? List.of("no halt") : List.of());
     cluster.world.runFor(TIME_TO_WITNESS);
     cluster.coverage.reach(Case.LOST_CATALOG_HISTORY_HALTS_LOADS);
+  }
+
+  private static Drive.Image withCatalogOf(Drive.Image old, Drive.Image current) {
+    SortedMap<String, byte[]> files = new TreeMap<>(current.files());
+    files.keySet().removeIf(name -> name.startsWith(Host.CATALOG));
+    old.files().entrySet().stream()
+        .filter(file -> file.getKey().startsWith(Host.CATALOG))
+        .forEach(file -> files.put(file.getKey(), file.getValue()));
+    return new Drive.Image(files);
   }
 
   private static boolean isRefusedAsHalted(Workload workload, SimProcess writer, Permacode client) {

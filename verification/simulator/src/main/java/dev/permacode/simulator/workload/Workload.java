@@ -86,6 +86,13 @@ public final class Workload {
     cluster.world.runUntil(job::isFinished, limit);
   }
 
+  void commitOneMore() {
+    int before = cluster.ledger.latest();
+    newJob().start();
+    checks.recovery().await(() -> cluster.ledger.latest() > before ? unfinished() : List.of("it"));
+    cluster.clients().forEach(SimProcess::kill);
+  }
+
   LoadJob newJob() {
     jobs.add(new LoadJob(this, "load-" + (jobs.size() + 1)));
     return jobs.getLast();

@@ -66,7 +66,14 @@ public final class Network {
     garblers.put(host, garbler);
   }
 
-  boolean straggles() {
+  /** In weather that holds messages up, a thread may be held up too. */
+  public void mayStall(SimProcess process) {
+    if (straggles()) {
+      process.spend(chance.millis(100, 10_000));
+    }
+  }
+
+  private boolean straggles() {
     return chance.percent(weather.stragglerPercent);
   }
 

@@ -1,0 +1,77 @@
+package dev.permacode.consensus;
+
+import dev.permacode.core.wire.Tag;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a voter back after a start, when its disk may have gone back in time without its knowing.
+ *
+ * <p>Every vote or acknowledgement that it has forgotten went to another voter, whose term and log
+ * still show it. So it hears from them all, and then acts as though it had voted in their highest
+ * term and held their best log.
+ */
+final class Gate {
+  /** How far a voter has come. */
+  enum Stage {
+    /** It takes no part in Raft. */
+    @Tag(0)
+    SHUT,
+    /** It takes part, and its log is still behind the best that it has heard of. */
+    @Tag(1)
+    OPEN,
+    @Tag(2)
+    PASSED
+  }
+
+  private Stage stage;
+  private Position floor = Position.NONE;
+  private @Nullable Map<Long, Long> earlierBoots;
+
+  /** An id that was made since the start has no past to forget. */
+  Gate(boolean hasPast) {
+    stage = hasPast ? Stage.SHUT : Stage.PASSED;
+  }
+
+  Stage stage() {
+    return stage;
+  }
+
+  /**
+   * Takes a round of answers from every voter, and returns whether that has just opened the gate.
+   * Later rounds move the floor, since the log that set it may be lost before it is copied.
+   */
+  boolean heardFromAll(Map<Long, Long> boots, Position best) {
+    // A single round is not a picture of any one moment: an entry could move from a voter that was
+    // not yet asked to one that was, and the first then roll back.
+    boolean steady = boots.equals(earlierBoots);
+    earlierBoots = boots;
+    if (!steady || stage == Stage.PASSED) {
+      return false;
+    }
+    boolean opens = stage == Stage.SHUT;
+    stage = Stage.OPEN;
+    floor = best;
+    return opens;
+  }
+
+  void missedSomeone() {
+    earlierBoots = null;
+  }
+
+  void reached(Position last) {
+    if (stage == Stage.OPEN && last.reaches(floor)) {
+      stage = Stage.PASSED;
+    }
+  }
+
+  /** For this voter's own candidacy as for any other. */
+  boolean admitsCandidate(Position last) {
+    return stage != Stage.SHUT && last.reaches(floor);
+  }
+
+  /** Whether a state machine that has applied this entry is no older than the voter ever was. */
+  boolean isCurrent(Position applied) {
+    return stage == Stage.PASSED && applied.reaches(floor);
+  }
+}

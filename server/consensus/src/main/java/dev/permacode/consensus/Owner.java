@@ -1,0 +1,31 @@
+package dev.permacode.consensus;
+
+import dev.permacode.core.Digests;
+import dev.permacode.core.env.Address;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Whose log it is, and where that voter last took part.
+ *
+ * @param cluster 0 for a blank node, which has not been enlisted
+ */
+record Owner(long id, long cluster, Address address, List<Address> seeds) {
+  /**
+   * A copy of a cluster and a cluster that has moved look alike: the same bytes at a new address,
+   * with seeds that share nothing with the old place. Either is a new cluster, whose identity all
+   * of its voters work out alike before they dial anyone.
+   */
+  long clusterAt(Setup now, Roster roster) {
+    List<Address> oldPlace = new ArrayList<>(seeds);
+    roster.everyone().forEach(peer -> oldPlace.add(peer.address()));
+    if (cluster == 0
+        || address.equals(now.self())
+        || !Collections.disjoint(oldPlace, now.seeds())) {
+      return cluster;
+    }
+    long[] place = now.seeds().stream().mapToLong(seed -> seed.toString().hashCode()).toArray();
+    return Digests.fold(cluster, place) | 1;
+  }
+}

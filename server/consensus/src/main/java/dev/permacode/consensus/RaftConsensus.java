@@ -1,0 +1,263 @@
+package dev.permacode.consensus;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's part in the catalog's log: Raft, for disks that may be lost or go back in time. Every
+ * node runs one. Most stay blank, and only answer that they are.
+ *
+ * <p>{@link Voter} has Raft's rules and {@link Log} its state. {@link Saver}, {@link Applier},
+ * {@link Elections} and {@link Watch} are a task each, and a {@link Leadership} adds its own.
+ */
+public final class RaftConsensus implements Consensus, Transport.Handler, AutoCloseable {
+  /** The first byte of every request that {@link #handle} takes. */
+  public static final byte SERVICE = 1;
+
+  public static final int MAX_COMMAND_BYTES = 8 << 20;
+
+  private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Scheduler scheduler;
+  private final Voter voter;
+  private final Log log;
+  private final Post post;
+  private final Applier applier;
+  private final Surveyor surveyor;
+  private final Recovery recovery;
+  private final Watch watch;
+  private final Inbox inbox;
+  private final List<CompletableFuture<Boolean>> writers = new ArrayList<>();
+  private volatile @Nullable Reseating reseating;
+
+  private RaftConsensus(Voter voter, Transport transport, StateMachine machine) {
+    this.scheduler = voter.scheduler;
+    this.voter = voter;
+    this.log = voter.log;
+    this.post = new Post(voter, transport);
+    this.applier = new Applier(voter, machine);
+    this.surveyor = new Surveyor(voter, post);
+    this.recovery = new Recovery(voter, post, surveyor);
+    this.watch = new Watch(voter, post, surveyor, recovery);
+    this.inbox = new Inbox(voter, post, surveyor, recovery);
+  }
+
+  /** Reads the folder, which is the log's alone, and returns without waiting for other nodes. */
+  public static RaftConsensus start(
+      Setup setup, Scheduler scheduler, Transport transport, Disk disk, StateMachine machine) {
+    Voter voter = new Voter(scheduler, setup, new Folder(scheduler, disk));
+    RaftConsensus consensus = new RaftConsensus(voter, transport, machine);
+    consensus.startWriter(new Saver(voter)::run);
+    consensus.startWriter(consensus.applier::run);
+    voter.spawn(new Elections(voter, consensus.post, consensus.applier, consensus::serve)::run);
+    voter.spawn(consensus.watch::run);
+    return consensus;
+  }
+
+  private void startWriter(Runnable task) {
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    writers.add(ended);
+    voter.spawn(
+        () -> {
+          try {
+            task.run();
+          } finally {
+            ended.complete(true);
+          }
+        });
+  }
+
+  private void serve(Leadership won) {
+    Reseating duty = new Reseating(won, surveyor);
+    reseating = duty;
+    voter.spawn(won.heartbeats::run);
+    voter.spawn(duty::run);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handle(byte[] request) {
+    return inbox.handle(request);
+  }
+
+  /** The name of a request, for traces. */
+  public static String kindOf(byte[] request) {
+    return Post.open(request).request().getClass().getSimpleName();
+  }
+
+  private <T> CompletableFuture<T> asLeader(Function<Leadership, CompletableFuture<T>> call) {
+    return voter
+        .leadership()
+        .map(call)
+        .orElseGet(() -> CompletableFuture.failedFuture(Leadership.notLeading()));
+  }
+
+  private CompletableFuture<Boolean> inBackground(Runnable task) {
+    return scheduler.fork(
+        () -> {
+          task.run();
+          return true;
+        });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> submit(byte[] command) {
+    if (command.length == 0 || command.length > MAX_COMMAND_BYTES) {
+      return CompletableFuture.failedFuture(
+          PermacodeException.invalid(
+              "A catalog change of %d bytes is empty, or over the limit of %d."
+                  .formatted(command.length, MAX_COMMAND_BYTES)));
+    }
+    return asLeader(leadership -> leadership.submit(command));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> barrier() {
+    return asLeader(leadership -> leadership.heartbeats.barrier());
+  }
+
+  @Override
+  public long leadingTerm() {
+    return voter.leadership().filter(Leadership::isReady).map(it -> it.term).orElse(0L);
+  }
+
+  @Override
+  public boolean rejoined() {
+    return voter.read(
+        () ->
+            voter.trouble().isEmpty()
+                && !voter.isLeftOut()
+                && voter.gate().isCurrent(applier.applied())
+                && isOfThisCluster()
+                && applier.roster().givesVoteTo(voter.id()));
+  }
+
+  /** Until it is, the state machine may have the addresses of the cluster that was copied. */
+  private boolean isOfThisCluster() {
+    return !voter.isClosed()
+        && voter.cluster() != 0
+        && applier.roster().cluster() == voter.cluster();
+  }
+
+  @Override
+  public boolean holdsCommitted() {
+    return rejoined()
+        || (watch.survey().filter(it -> !it.provesHistory()).isPresent()
+            && voter.read(() -> isOfThisCluster() && applier.applied().index() >= log.commit()));
+  }
+
+  @Override
+  public Optional<Address> leader() {
+    return voter.leader();
+  }
+
+  @Override
+  public List<Address> voters() {
+    List<Address> known =
+        voter.read(() -> log.roster().names(voter.id()) && !voter.isLeftOut())
+            ? post.locate(voter.read(log::roster)).stream().map(Peer::address).distinct().toList()
+            : watch.survey().map(Survey::addresses).orElse(List.of());
+    return Stream.of(known, surveyor.heardOf())
+        .filter(list -> !list.isEmpty())
+        .findFirst()
+        .orElse(voter.setup.seeds());
+  }
+
+  @Override
+  public void noteVoters(List<Address> voters) {
+    surveyor.hearOf(voters);
+  }
+
+  @Override
+  public List<Address> absentVoters() {
+    Roster roster = voter.read(log::roster);
+    return voter.leadership().stream()
+        .flatMap(leadership -> leadership.followers().stream())
+        .filter(follower -> roster.names(follower.id) && follower.isAbsent())
+        .map(follower -> follower.peer().address())
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> changeVoters(List<Address> wanted) {
+    Roster roster = voter.read(log::roster);
+    return asLeader(
+        _ -> inBackground(() -> Objects.requireNonNull(reseating).changeTo(roster, wanted)));
+  }
+
+  @Override
+  public void declareGone(Address address) {
+    if (watch.survey().filter(survey -> survey.silent().contains(address)).isPresent()) {
+      recovery.declareGone(address);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> handOverLead() {
+    return voter
+        .leadership()
+        .map(leadership -> scheduler.fork(leadership::handOver))
+        .orElseGet(() -> CompletableFuture.completedFuture(false));
+  }
+
+  @Override
+  public boolean awaitsWordOnLoss() {
+    return leader().isEmpty() && watch.survey().filter(Survey::showsLoss).isPresent();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> acceptLoss(byte[] command) {
+    return inBackground(() -> recovery.acceptLoss(command, true));
+  }
+
+  /** All of the log is in memory, and all of the snapshot in the state machine. */
+  @Override
+  public Optional<String> checkFiles() {
+    List<String> damaged = voter.folder.check();
+    if (damaged.isEmpty()) {
+      return Optional.empty();
+    } else if (!damaged.equals(List.of(LogFile.NAME))) {
+      applier.replaceSnapshot();
+      voter.await(() -> !applier.isReplacingSnapshot(), REPAIR_TIMEOUT);
+    }
+    voter.change(log::askForNewFile);
+    voter.await(() -> log.hasSaved(log.changes()), REPAIR_TIMEOUT);
+    return Optional.of("The catalog's " + String.join(" and ", damaged) + " failed a check.");
+  }
+
+  @Override
+  public Optional<String> waitingFor() {
+    if (!voter.trouble().isEmpty()) {
+      return Optional.of(voter.trouble());
+    } else if (leader().isPresent()) {
+      return rejoined() ? Optional.empty() : Optional.of("This catalog voter is catching up.");
+    }
+    Optional<String> advice = watch.survey().flatMap(Advice::on);
+    return advice.or(
+        () ->
+            Optional.of(
+                voters().contains(voter.setup.self())
+                    ? "This catalog voter is asking the others how far they are."
+                    : "This node is not a catalog voter. Ask one of " + voters() + "."));
+  }
+
+  /** Returns when the folder is free. */
+  @Override
+  public void close() {
+    voter.close();
+    writers.forEach(scheduler::join);
+    inbox.close();
+  }
+}

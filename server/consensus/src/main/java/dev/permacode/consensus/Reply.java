@@ -1,0 +1,67 @@
+package dev.permacode.consensus;
+
+import dev.permacode.core.env.Address;
+import dev.permacode.core.wire.Tag;
+import java.util.List;
+
+/** What one node's log answers another's. */
+sealed interface Reply {
+  /**
+   * The answer to one of Raft's own requests.
+   *
+   * @param index for an append that was not accepted, the entry to go on after; for a chunk, the
+   *     offset that is wanted next
+   */
+  @Tag(1)
+  record Ack(@Tag(1) long term, @Tag(2) long boot, @Tag(3) boolean accepted, @Tag(4) long index)
+      implements Reply {}
+
+  /** The reason is the rest of a sentence that starts with the node's address. */
+  @Tag(2)
+  record Refusal(@Tag(1) String reason) implements Reply {}
+
+  /**
+   * How far a node's log is.
+   *
+   * @param boot random, and new whenever the node starts or takes a new id
+   * @param rosters the one at its last entry that it knows to be committed, and every later one
+   * @param stage how far it is through its {@link Gate}
+   * @param isNew it has never been in a cluster, as far as it can tell
+   * @param fenced the voters that it does without, on the operator's word
+   * @param callers nodes of the asker's cluster that have called it lately
+   */
+  @Tag(3)
+  record Status(
+      @Tag(1) Peer peer,
+      @Tag(2) long cluster,
+      @Tag(3) long boot,
+      @Tag(4) long term,
+      @Tag(5) Position last,
+      @Tag(6) List<RosterAt> rosters,
+      @Tag(7) Gate.Stage stage,
+      @Tag(8) boolean leads,
+      @Tag(9) boolean isNew,
+      @Tag(10) List<Address> seeds,
+      @Tag(11) List<Address> fenced,
+      @Tag(12) List<Address> callers)
+      implements Reply {
+    long id() {
+      return peer.id();
+    }
+
+    Address address() {
+      return peer.address();
+    }
+
+    Roster roster() {
+      return rosters.getLast().roster();
+    }
+
+    boolean hasLog() {
+      return last.index() > 0;
+    }
+  }
+
+  /** Part of a status. */
+  record RosterAt(@Tag(1) Position at, @Tag(2) Roster roster) {}
+}

@@ -1,0 +1,55 @@
+package dev.permacode.consensus;
+
+import dev.permacode.core.env.Address;
+import dev.permacode.core.wire.Tag;
+import java.util.List;
+
+/**
+ * What one node's log asks of another's. Any of these may arrive twice, or minutes late. Raft's own
+ * requests are fenced by their terms, and the rest by the receiver's {@link Reply.Status#boot}.
+ */
+sealed interface Request {
+  /** Any node answers this one, with its status. */
+  @Tag(1)
+  record Ask() implements Request {}
+
+  /** A request for a vote. A trial changes nothing, and only asks whether it would be given. */
+  @Tag(2)
+  record Vote(@Tag(1) long term, @Tag(2) Position last, @Tag(3) boolean trial) implements Request {}
+
+  @Tag(3)
+  record Append(
+      @Tag(1) long term,
+      @Tag(2) Position previous,
+      @Tag(3) List<Entry> entries,
+      @Tag(4) long commit)
+      implements Request {}
+
+  /** Says who leads and what is committed. The reply does not wait for the disk. */
+  @Tag(4)
+  record Pulse(@Tag(1) long term, @Tag(2) Position committed) implements Request {}
+
+  /** Part of the leader's snapshot. */
+  @Tag(5)
+  record Chunk(
+      @Tag(1) long term, @Tag(2) Snapshot snapshot, @Tag(3) long offset, @Tag(4) byte[] bytes)
+      implements Request {}
+
+  /** The leader asks a follower to stand for election at once. */
+  @Tag(6)
+  record Stand(@Tag(1) long term) implements Request {}
+
+  /** Has a node that is no voter start an empty log in this cluster. The reply is its status. */
+  @Tag(7)
+  record Enlist(@Tag(1) long boot, @Tag(2) long cluster) implements Request {}
+
+  /** Passes on the operator's word that these voters are gone, with a term that shuts them out. */
+  @Tag(8)
+  record Fence(@Tag(1) long boot, @Tag(2) long term, @Tag(3) List<Address> gone)
+      implements Request {}
+
+  /** Passes the operator's word on lost history to the node with the best log. */
+  @Tag(9)
+  record AcceptLoss(@Tag(1) long boot, @Tag(2) List<Address> gone, @Tag(3) byte[] command)
+      implements Request {}
+}

@@ -1,0 +1,120 @@
+package dev.permacode.consensus;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Scheduler;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+
+/**
+ * The files {@code snapshot-NUMBER}. Each has only the state machine's bytes, and counts only while
+ * the log describes it.
+ */
+final class SnapshotFiles {
+  private static final String PREFIX = "snapshot-";
+
+  private final Scheduler scheduler;
+  private final Disk disk;
+  private final Set<String> drafts = ConcurrentHashMap.newKeySet();
+
+  SnapshotFiles(Scheduler scheduler, Disk disk) {
+    this.scheduler = scheduler;
+    this.disk = disk;
+  }
+
+  static String name(long file) {
+    return PREFIX + HexFormat.of().toHexDigits(file);
+  }
+
+  Draft newDraft() {
+    return new Draft();
+  }
+
+  Disk.File open(Snapshot snapshot) {
+    return disk.openUncached(name(snapshot.file()));
+  }
+
+  /** Reads it from the disk. A read that fails is thrown, since the bytes may well be right. */
+  boolean isIntact(Snapshot snapshot) {
+    if (snapshot.equals(Snapshot.NONE)) {
+      return true;
+    } else if (!disk.size(name(snapshot.file())).equals(OptionalLong.of(snapshot.bytes()))) {
+      return false;
+    }
+    try (Disk.File file = disk.openUncached(name(snapshot.file()));
+        CheckedInputStream in =
+            new CheckedInputStream(new FileStream(file, snapshot.bytes()), new CRC32C())) {
+      in.transferTo(OutputStream.nullOutputStream());
+      return (int) in.getChecksum().getValue() == snapshot.checksum();
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+  }
+
+  /** The files that are not being written. Ask the log what it needs after this, not before. */
+  List<String> finished() {
+    return disk.list().stream()
+        .filter(name -> name.startsWith(PREFIX) && !drafts.contains(name))
+        .toList();
+  }
+
+  /** A snapshot that is being written. Close it once the log has taken it, or to give it up. */
+  final class Draft extends OutputStream {
+    private final long number = scheduler.randomLong();
+    private final CRC32C checksum = new CRC32C();
+    private final Disk.File file;
+    private long bytes;
+    private boolean finished;
+
+    private Draft() {
+      drafts.add(name(number));
+      try {
+        file = disk.create(name(number));
+      } catch (PermacodeException e) {
+        drafts.remove(name(number));
+        throw e;
+      }
+    }
+
+    long bytes() {
+      return bytes;
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] from, int offset, int length) {
+      file.write(bytes, from, offset, length);
+      checksum.update(from, offset, length);
+      bytes += length;
+    }
+
+    /** Returns once the file and its name would survive a power loss. */
+    Snapshot finish(Position at, Roster roster) {
+      file.sync();
+      disk.syncDirectory();
+      finished = true;
+      return new Snapshot(at, roster, number, bytes, (int) checksum.getValue());
+    }
+
+    @Override
+    public void close() {
+      drafts.remove(name(number));
+      file.close();
+      if (!finished) {
+        disk.delete(name(number));
+      }
+    }
+  }
+}

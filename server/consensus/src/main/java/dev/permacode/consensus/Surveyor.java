@@ -1,0 +1,132 @@
+package dev.permacode.consensus;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Signal;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** Takes surveys, and gives this node's answer to those of others. */
+final class Surveyor {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final Voter voter;
+  private final Post post;
+
+  /** Guarded by the voter. */
+  private Survey.Word word = Survey.Word.NONE;
+
+  private volatile List<Address> heardOf = List.of();
+
+  Surveyor(Voter voter, Post post) {
+    this.voter = voter;
+    this.post = post;
+  }
+
+  /** Where the node was last told that the voters are. It is only a place to ask. */
+  List<Address> heardOf() {
+    return heardOf;
+  }
+
+  void hearOf(List<Address> voters) {
+    heardOf = voters;
+  }
+
+  Survey.Word word() {
+    return voter.read(() -> word);
+  }
+
+  void changeWord(UnaryOperator<Survey.Word> change) {
+    synchronized (voter) {
+      word = change.apply(word);
+    }
+  }
+
+  Reply.Status status(long askersCluster) {
+    List<Address> callers = post.callers(askersCluster);
+    synchronized (voter) {
+      return new Reply.Status(
+          voter.peer(),
+          voter.cluster(),
+          voter.boot(),
+          voter.log.term(),
+          voter.log.last(),
+          voter.log.openRosters(),
+          voter.gate().stage(),
+          voter.leadership().isPresent(),
+          voter.setup.isNew() && !voter.folder.hasSetAside(),
+          voter.setup.seeds(),
+          word.fence() > 0 ? word.gone() : List.of(),
+          callers);
+    }
+  }
+
+  /** Asks the seeds, the voters, these others, and whoever the answers lead to. */
+  Survey take(List<Address> others) {
+    Reply.Status own = status(voter.cluster());
+    Map<Address, Reply.Status> answers = new LinkedHashMap<>(Map.of(own.address(), own));
+    Map<Address, String> failures = new LinkedHashMap<>();
+    Map<Address, Post.Sent> asking = new LinkedHashMap<>();
+    Signal answered = new Signal(voter.scheduler);
+    Deadline deadline = new Deadline(voter.scheduler, TIMEOUT);
+    while (true) {
+      CompletableFuture<Boolean> news = answered.next();
+      boolean over = deadline.passed();
+      for (Post.Sent sent : List.copyOf(asking.values())) {
+        if (over || sent.future().isDone()) {
+          asking.remove(sent.to());
+          try {
+            answers.put(sent.to(), sent.reply(Reply.Status.class));
+          } catch (PermacodeException e) {
+            failures.put(sent.to(), e.getMessage());
+          }
+        }
+      }
+      Survey survey = new Survey(own, answers, failures, word());
+      boolean enough = over || (survey.isConclusive() && others.isEmpty());
+      for (Address next : enough ? Set.<Address>of() : leads(survey, others)) {
+        if (!survey.hasAsked(next)) {
+          asking.computeIfAbsent(next, _ -> ask(next, answered));
+        }
+      }
+      if (enough || asking.isEmpty()) {
+        asking.values().forEach(sent -> sent.future().cancel(false));
+        survey.found().forEach(status -> post.noteFound(status.peer()));
+        return survey;
+      }
+      voter.scheduler.await(news, deadline.left());
+    }
+  }
+
+  private Post.Sent ask(Address address, Signal answered) {
+    Post.Sent sent = post.send(new Peer(0, address), new Request.Ask());
+    answered.raiseAfter(sent.future());
+    return sent;
+  }
+
+  private Set<Address> leads(Survey survey, List<Address> others) {
+    Set<Address> leads = new LinkedHashSet<>(others);
+    leads.addAll(voter.setup.seeds());
+    leads.addAll(heardOf);
+    leads.addAll(survey.listedAddresses());
+    survey.voters().forEach(peer -> post.lastFound(peer.id()).ifPresent(leads::add));
+    survey.answers().forEach(status -> leads.addAll(status.callers()));
+    return leads;
+  }
+
+  /** Returns the node's status once it has an empty log of this cluster on its disk. */
+  Reply.Status enlist(Reply.Status node, long cluster) {
+    return post.ask(
+        node.peer(),
+        new Request.Enlist(node.boot(), cluster),
+        Reply.Status.class,
+        TIMEOUT.multipliedBy(5));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.permacode.consensus;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Scheduler;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Surveys the others while this node has no leader or has not passed its gate, and acts on that.
+ */
+final class Watch {
+  private static final Duration EAGER_PAUSE = Duration.ofMillis(25);
+  private static final Duration PAUSE = Duration.ofMillis(250);
+  private static final Duration BYSTANDER_PAUSE = Duration.ofSeconds(1);
+
+  private final Voter voter;
+  private final Post post;
+  private final Surveyor surveyor;
+  private final Recovery recovery;
+  private volatile @Nullable Survey last;
+
+  Watch(Voter voter, Post post, Surveyor surveyor, Recovery recovery) {
+    this.voter = voter;
+    this.post = post;
+    this.surveyor = surveyor;
+    this.recovery = recovery;
+  }
+
+  /** The last survey, if it was taken since there was a leader. */
+  Optional<Survey> survey() {
+    return Optional.ofNullable(last).filter(survey -> survey.own().boot() == voter.boot());
+  }
+
+  void run() {
+    Deadline eager = new Deadline(voter.scheduler, Duration.ofSeconds(2));
+    while (!voter.isClosed()) {
+      if (voter.read(this::isSettled)) {
+        last = null;
+        surveyor.changeWord(_ -> Survey.Word.NONE);
+        voter.await(() -> !isSettled(), Scheduler.FOREVER);
+      } else if (isBystander()) {
+        last = null;
+        voter.await(() -> voter.cluster() != 0, BYSTANDER_PAUSE);
+      } else {
+        Survey survey = look();
+        voter.await(this::isSettled, pauseAfter(survey, eager));
+      }
+    }
+  }
+
+  private boolean isSettled() {
+    return voter.leader().isPresent() && voter.gate().stage() == Gate.Stage.PASSED;
+  }
+
+  private boolean isBystander() {
+    return voter.cluster() == 0
+        && !voter.setup.seeds().contains(voter.setup.self())
+        && !surveyor.heardOf().contains(voter.setup.self())
+        && post.callers(0).isEmpty();
+  }
+
+  private Survey look() {
+    Survey survey = surveyor.take(List.of());
+    voter.heard(survey);
+    last = survey;
+    try {
+      recovery.foundIfDue(survey);
+      recovery.fenceIfDue(survey);
+    } catch (PermacodeException nextTime) {
+      System.getLogger(Watch.class.getName()).log(Level.DEBUG, nextTime.getMessage());
+    }
+    return survey;
+  }
+
+  private Duration pauseAfter(Survey survey, Deadline eager) {
+    if (survey.opensGate() && voter.gate().stage() == Gate.Stage.SHUT) {
+      return Duration.ZERO;
+    } else if (voter.isLeftOut() && survey.showsLeader()) {
+      return BYSTANDER_PAUSE;
+    }
+    return eager.passed() ? PAUSE : EAGER_PAUSE;
+  }
+}

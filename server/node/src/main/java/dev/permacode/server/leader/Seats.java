@@ -1,0 +1,110 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+
+/**
+ * Chooses the catalog's voters: successors for those that are drained, and any that are lacking.
+ */
+final class Seats {
+  private final Office office;
+  private final Pulses pulses;
+  private final int wantedCount;
+
+  /** A node that could not take a seat is asked again only after the others. */
+  private final Map<Address, Integer> timesAsked = new HashMap<>();
+
+  private CompletableFuture<Boolean> change = CompletableFuture.completedFuture(true);
+
+  Seats(Office office, Pulses pulses, int wantedCount) {
+    this.office = office;
+    this.pulses = pulses;
+    this.wantedCount = wantedCount;
+  }
+
+  /** Starts a change of voters if one is due and can be made. It does not wait for it. */
+  void tend() {
+    var _ = begin(this::isLeaving);
+  }
+
+  /** Returns once the node has no vote. If this throws, a later {@link #tend} may still move it. */
+  void vacate(Address address) {
+    if (wantedCount == 1 && office.consensus.voters().equals(List.of(address))) {
+      throw PermacodeException.invalid(
+          address
+              + " is the catalog's only voter and seed, so its vote can't move. Restart the nodes"
+              + " with three seeds first, or stop it and move its folder.");
+    }
+    Predicate<Address> leaves = voter -> voter.equals(address) || isLeaving(voter);
+    while (office.consensus.voters().contains(address)) {
+      office.await(begin(leaves).orElseThrow(this::noSuccessor));
+    }
+  }
+
+  private PermacodeException noSuccessor() {
+    String message =
+        "The node is draining, but it votes in the catalog and no other node can take its seat."
+            + " Its vote will move once you add a node.";
+    return office.isNew()
+        ? PermacodeException.unavailable(message)
+        : PermacodeException.invalid(message);
+  }
+
+  private boolean isLeaving(Address voter) {
+    return voter.port() == 0 || office.catalog.memberAt(voter).filter(Member::draining).isPresent();
+  }
+
+  private synchronized Optional<CompletableFuture<Boolean>> begin(Predicate<Address> leaves) {
+    if (!change.isDone()) {
+      return Optional.of(change);
+    }
+    List<Address> voters = office.consensus.voters();
+    List<Address> staying = new ArrayList<>(voters);
+    Optional<Address> leaving =
+        voters.stream()
+            .filter(leaves)
+            .findFirst()
+            .filter(_ -> voters.size() > 1 || wantedCount > 1);
+    leaving.ifPresent(staying::remove);
+    if (leaving.isEmpty() && voters.size() >= wantedCount) {
+      return Optional.empty();
+    }
+    List<Member> members = office.catalog.topology().members();
+    Optional<Member> successor =
+        choose(
+            members.stream().filter(it -> staying.contains(it.address())).toList(),
+            members.stream()
+                .filter(it -> !it.draining() && !voters.contains(it.address()))
+                .filter(it -> pulses.isUp(it.id()))
+                .toList(),
+            member -> timesAsked.getOrDefault(member.address(), 0));
+    if (successor.isEmpty()) {
+      return Optional.empty();
+    }
+    Address address = successor.get().address();
+    timesAsked.merge(address, 1, Integer::sum);
+    staying.add(address);
+    change = office.consensus.changeVoters(staying);
+    return Optional.of(change);
+  }
+
+  /** A node of the rack with the fewest votes, so that no rack's loss stops the catalog. */
+  static Optional<Member> choose(
+      List<Member> voters, List<Member> candidates, ToIntFunction<Member> timesAsked) {
+    Comparator<Member> byVotesInRack =
+        Comparator.comparingLong(
+            candidate -> voters.stream().filter(it -> it.rack().equals(candidate.rack())).count());
+    return candidates.stream()
+        .min(byVotesInRack.thenComparingInt(timesAsked).thenComparingInt(Member::id));
+  }
+}

@@ -1,0 +1,119 @@
+package dev.permacode.simulator.cluster;
+
+import dev.permacode.consensus.Consensus;
+import dev.permacode.consensus.StateMachine;
+import dev.permacode.simulator.world.Network;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.simulator.world.Violation;
+import dev.permacode.simulator.world.World;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Stands between every node's log and its catalog. The first node to apply a command tells the
+ * {@link Truth}, and all others must then apply the same command in the same place.
+ */
+public final class LogTap {
+  private final World world;
+  private final Truth truth;
+  private final List<byte[]> history = new ArrayList<>();
+  private final boolean follows;
+  private int restores;
+
+  /** A cluster that starts from old disks can't be followed: its first commands are not seen. */
+  LogTap(World world, Truth truth, boolean follows) {
+    this.follows = follows;
+    this.world = world;
+    this.truth = truth;
+  }
+
+  /** How often a node has gone on from a snapshot. */
+  public int restores() {
+    return restores;
+  }
+
+  private void note(int place, byte[] step, Runnable tellTruth) {
+    if (!follows || (place < history.size() && Arrays.equals(history.get(place), step))) {
+      return;
+    }
+    try {
+      if (place == history.size()) {
+        history.add(step);
+      } else if (!truth.isFrozen()) {
+        throw new Violation("OneLog", "two nodes applied different commands in place " + place);
+      }
+      tellTruth.run();
+    } catch (Violation found) {
+      world.fail(found);
+    }
+  }
+
+  StateMachine watch(StateMachine machine) {
+    return new StateMachine() {
+      private int applied;
+
+      @Override
+      public byte[] apply(byte[] command) {
+        note(applied++, command, () -> truth.apply(command));
+        return machine.apply(command.clone());
+      }
+
+      @Override
+      public void moved(long cluster) {
+        byte[] step = ByteBuffer.allocate(Long.BYTES).putLong(cluster).array();
+        note(applied++, step, () -> truth.catalog().moved(cluster));
+        machine.moved(cluster);
+      }
+
+      @Override
+      public void snapshot(OutputStream out) throws IOException {
+        new DataOutputStream(out).writeInt(applied);
+        machine.snapshot(out);
+      }
+
+      @Override
+      public void restore(InputStream in) throws IOException {
+        applied = new DataInputStream(in).readInt();
+        restores += applied > 0 ? 1 : 0;
+        machine.restore(in);
+      }
+
+      @Override
+      public boolean isDamaged() {
+        return machine.isDamaged();
+      }
+    };
+  }
+
+  /**
+   * Tells of each command on its way in. Its caller may stall there, perhaps until a later term.
+   */
+  Consensus watch(Consensus consensus, SimProcess process, Network network) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("submit")) {
+            network.mayStall(process);
+            truth.beforeLogged((byte[]) arguments[0]);
+            process.nanoTime();
+          }
+          try {
+            return method.invoke(consensus, arguments);
+          } catch (InvocationTargetException wrapper) {
+            throw wrapper.getCause();
+          }
+        };
+    return (Consensus)
+        Proxy.newProxyInstance(
+            Consensus.class.getClassLoader(), new Class<?>[] {Consensus.class}, handler);
+  }
+}

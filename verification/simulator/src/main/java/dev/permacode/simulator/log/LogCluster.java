@@ -1,0 +1,314 @@
+package dev.permacode.simulator.log;
+
+import dev.permacode.consensus.Consensus;
+import dev.permacode.consensus.RaftConsensus;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Transport;
+import dev.permacode.simulator.world.Chance;
+import dev.permacode.simulator.world.Network;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.simulator.world.Violation;
+import dev.permacode.simulator.world.World;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Nodes that run only the catalog's log, and the checks that hold for it whatever happens. */
+public final class LogCluster implements Network.Tap {
+  /** What a state machine lists where its cluster was copied or moved. */
+  public static final String MOVED = "<moved>";
+
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
+
+  public final World world;
+  public final Chance chance;
+  public final Network network;
+  public final List<LogNode> nodes = new ArrayList<>();
+
+  /** Those whose disks were harmed since the cluster was last whole. */
+  public final Set<LogNode> harmed = new LinkedHashSet<>();
+
+  /** Every address that has been dialled. */
+  public final Set<Address> dialled = new LinkedHashSet<>();
+
+  final int snapshotEvery;
+  private final List<Address> seeds;
+  private final Transport postman;
+  private final List<String> history = new ArrayList<>();
+  private final List<Runnable> withheld = new ArrayList<>();
+  private final Set<LogNode> unchecked = new HashSet<>();
+  private int confirmed;
+  private int commands;
+  private int withholdPercent;
+  private int majority;
+
+  /** Starts that many seeds, and some spare nodes. */
+  public LogCluster(World world, int voters, int spares, int snapshotEvery) {
+    this.snapshotEvery = snapshotEvery;
+    this.world = world;
+    this.chance = world.chance();
+    this.network = new Network(world, this);
+    this.postman = network.transportFor(new SimProcess(world, "postman"));
+    this.seeds = addresses("n", voters);
+    this.majority = voters / 2 + 1;
+    addresses("n", voters + spares).forEach(address -> add(address).start());
+  }
+
+  public static List<Address> addresses(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(node -> new Address(prefix + node, 7000)).toList();
+  }
+
+  public LogNode add(Address address) {
+    nodes.add(new LogNode(this, address, seeds));
+    return nodes.getLast();
+  }
+
+  @Override
+  public void request(SimProcess from, SimProcess to, byte[] request) {}
+
+  @Override
+  public void reply(SimProcess from, SimProcess to, byte[] request, byte[] reply) {}
+
+  /** Holds back that share of all letters, or copies of them, until {@link #deliverWithheld}. */
+  public void withhold(int percent) {
+    withholdPercent = percent;
+  }
+
+  /** Delivers each at some time within the span, and keeps some to be delivered once more. */
+  public void deliverWithheld(Duration span) {
+    withheld.forEach(letter -> world.after(chance.within(span), letter));
+    withheld.removeIf(_ -> !chance.oneIn(4));
+  }
+
+  Transport transportFor(SimProcess process) {
+    Transport direct = network.transportFor(process);
+    return (to, request) -> {
+      dialled.add(to);
+      // Pulses and questions are short and many, and would crowd out the rest.
+      if (chance.percent(withholdPercent) && (request.length > 80 || chance.oneIn(4))) {
+        withheld.add(() -> postman.call(to, request).cancel(false));
+        if (chance.oneIn(4)) {
+          return new CompletableFuture<>();
+        }
+      }
+      return direct.call(to, request);
+    };
+  }
+
+  /** For a disk from before history was lost. It must still end with the same as the rest. */
+  public void allowOtherHistoryAt(LogNode node) {
+    unchecked.add(node);
+  }
+
+  void applied(LogNode node, int place, String command) {
+    if (unchecked.contains(node)) {
+      return;
+    }
+    if (place == history.size()) {
+      history.add(command);
+    }
+    require(
+        history.get(place).equals(command),
+        "OneLog",
+        () -> command + " was applied in the place of " + history.get(place));
+  }
+
+  private void require(boolean holds, String check, Supplier<String> otherwise) {
+    if (!holds) {
+      world.fail(new Violation(check, otherwise.get()));
+    }
+  }
+
+  public List<String> history() {
+    return List.copyOf(history);
+  }
+
+  /** History is lost with the operator's word, and this many voters go on. */
+  public void forgetAfter(int kept, int voters) {
+    history.subList(kept, history.size()).clear();
+    confirmed = Math.min(confirmed, kept);
+    majority = voters / 2 + 1;
+  }
+
+  /** Has each node that believes that it leads read and write once. Gives the outcomes. */
+  List<CompletableFuture<Boolean>> offerToAll() {
+    return nodes.stream().map(this::offer).toList();
+  }
+
+  private CompletableFuture<Boolean> offer(LogNode node) {
+    if (!node.is(log -> log.leadingTerm() > 0)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    RaftConsensus log = node.log().orElseThrow();
+    SimProcess process = node.process();
+    String command = "<" + ++commands + ">";
+    return process.fork(
+        () -> {
+          try {
+            int known = confirmed;
+            process.join(log.barrier());
+            require(
+                node.commands().size() >= known || !log.rejoined(),
+                "Barrier",
+                () -> node + " lacks a command that was confirmed before it asked");
+            process.join(log.submit(command.getBytes(StandardCharsets.UTF_8)));
+          } catch (PermacodeException unknown) {
+            return false;
+          }
+          confirmed = Math.max(confirmed, history.indexOf(command) + 1);
+          long holders =
+              nodes.stream().filter(it -> harmed.contains(it) || holds(it, command)).count();
+          require(holders >= majority, "Durable", () -> command + " is on " + holders + " disks");
+          return true;
+        });
+  }
+
+  private static boolean holds(LogNode node, String command) {
+    // Either file may be under its name after a power loss, while one replaces the other.
+    return Stream.of(node.drive.durableImage(), node.drive.imageAfterPowerLoss())
+        .anyMatch(
+            image ->
+                image.files().values().stream()
+                    .anyMatch(it -> new String(it, StandardCharsets.ISO_8859_1).contains(command)));
+  }
+
+  public Optional<LogNode> leaderNow() {
+    return nodes.stream()
+        .filter(node -> node.is(log -> log.leadingTerm() > 0))
+        .max(Comparator.comparingLong(node -> node.log().orElseThrow().leadingTerm()));
+  }
+
+  public LogNode leader() {
+    await("a leader", () -> leaderNow().isPresent());
+    return leaderNow().orElseThrow();
+  }
+
+  /** The leader's voters. */
+  public List<LogNode> voters() {
+    List<Address> addresses = leader().log().orElseThrow().voters();
+    return nodes.stream().filter(node -> addresses.contains(node.address())).toList();
+  }
+
+  /** Returns whether one more command was confirmed within the time. */
+  public boolean tryToCommit(Duration limit) {
+    for (long end = world.nanos() + limit.toNanos(); world.nanos() < end; ) {
+      List<CompletableFuture<Boolean>> offers = offerToAll();
+      if (world.runUntil(() -> anyConfirmed(offers), LOOK_AGAIN)) {
+        return true;
+      }
+      world.runUntil(() -> offers.stream().allMatch(it -> it.isDone()), Duration.ofMillis(500));
+      if (anyConfirmed(offers)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean anyConfirmed(List<CompletableFuture<Boolean>> offers) {
+    return offers.stream().anyMatch(it -> !it.isCompletedExceptionally() && it.getNow(false));
+  }
+
+  public void commit(int count) {
+    for (int done = 0; done < count; done++) {
+      if (!tryToCommit(PATIENCE)) {
+        throw new Violation("Progress", "nothing is committed: " + nodes);
+      }
+    }
+  }
+
+  public void await(String what, BooleanSupplier condition) {
+    for (long end = world.nanos() + PATIENCE.toNanos(); !condition.getAsBoolean(); ) {
+      if (world.nanos() > end) {
+        throw new Violation("Progress", "a minute passed without " + what + ": " + nodes);
+      }
+      world.runFor(LOOK_AGAIN);
+    }
+  }
+
+  /** Runs something that blocks on the node, and returns its outcome, or none if the node dies. */
+  public <T> Optional<T> call(LogNode node, Function<RaftConsensus, T> task) {
+    await("a start", () -> node.log().isPresent() || !node.process().isAlive());
+    SimProcess process = node.process();
+    Optional<CompletableFuture<T>> done =
+        node.log().map(log -> process.fork(() -> task.apply(log)));
+    await("an answer", () -> !process.isAlive() || done.orElseThrow().isDone());
+    return done.filter(_ -> process.isAlive()).map(CompletableFuture::join);
+  }
+
+  /** Returns whether the future that the call gives completes normally. */
+  public boolean succeeds(LogNode node, Function<RaftConsensus, CompletableFuture<?>> task) {
+    return call(
+            node,
+            log -> {
+              CompletableFuture<?> outcome = task.apply(log);
+              return node.process().await(outcome, PATIENCE.dividedBy(2))
+                  && !outcome.isCompletedExceptionally();
+            })
+        .orElse(false);
+  }
+
+  /** Asks whoever leads, until the one has taken the other's place. */
+  public void replace(LogNode leaving, LogNode successor) {
+    await(
+        "the change of voter",
+        () -> {
+          LogNode leader = leader();
+          List<Address> wanted = new ArrayList<>(leader.log().orElseThrow().voters());
+          boolean due = wanted.remove(leaving.address());
+          if (due && !wanted.contains(successor.address())) {
+            wanted.add(successor.address());
+            succeeds(leader, log -> log.changeVoters(wanted));
+          }
+          return !due;
+        });
+  }
+
+  public void cutOff(LogNode node) {
+    for (LogNode other : nodes) {
+      network.cut(node.address().host(), other.address().host());
+      network.cut(other.address().host(), node.address().host());
+    }
+  }
+
+  /** Waits until that many voters, and no others, have all of the history on sound disks. */
+  public void settle(int count) {
+    commit(1);
+    await("every voter taking part", () -> isWhole(count));
+    await(
+        "sound files",
+        () -> nodes.stream().allMatch(it -> call(it, LogCluster::isSound).orElse(true)));
+    commit(1);
+    await("every voter taking part", () -> isWhole(count));
+    harmed.clear();
+    nodes.forEach(LogNode::noteJoined);
+  }
+
+  private static boolean isSound(RaftConsensus log) {
+    try {
+      return log.checkFiles().isEmpty();
+    } catch (PermacodeException diskError) {
+      return false;
+    }
+  }
+
+  private boolean isWhole(int count) {
+    return leaderNow().filter(it -> it.is(log -> log.absentVoters().isEmpty())).isPresent()
+        && voters().size() == count
+        && nodes.stream().filter(it -> it.is(Consensus::rejoined)).toList().equals(voters())
+        && voters().stream().allMatch(it -> it.commands().equals(history));
+  }
+}

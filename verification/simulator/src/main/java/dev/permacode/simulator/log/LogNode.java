@@ -1,0 +1,180 @@
+package dev.permacode.simulator.log;
+
+import dev.permacode.consensus.RaftConsensus;
+import dev.permacode.consensus.Setup;
+import dev.permacode.consensus.StateMachine;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Transport;
+import dev.permacode.simulator.world.Chance;
+import dev.permacode.simulator.world.Damage;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that runs only the catalog's log, under a state machine that lists its commands. */
+public final class LogNode {
+  public final Drive drive;
+  private final LogCluster cluster;
+  private Address address;
+  private List<Address> seeds;
+  private SimProcess process;
+  private @Nullable RaftConsensus log;
+  private Machine machine = new Machine();
+  private boolean isNew = true;
+
+  LogNode(LogCluster cluster, Address address, List<Address> seeds) {
+    this.cluster = cluster;
+    this.address = address;
+    this.seeds = seeds;
+    this.drive = new Drive(cluster.world);
+    this.process = new SimProcess(cluster.world, address.host());
+    process.kill();
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  public SimProcess process() {
+    return process;
+  }
+
+  /** Its log, if it is running and has opened that. */
+  public Optional<RaftConsensus> log() {
+    return Optional.ofNullable(log).filter(_ -> process.isAlive());
+  }
+
+  public boolean is(Predicate<RaftConsensus> condition) {
+    return log().filter(condition).isPresent();
+  }
+
+  public String waitingFor() {
+    return log().map(it -> it.waitingFor().orElse("")).orElse("It is down.");
+  }
+
+  public List<String> commands() {
+    return Collections.unmodifiableList(machine.commands);
+  }
+
+  /** Does nothing if it is running. */
+  public void start() {
+    if (process.isAlive()) {
+      return;
+    }
+    SimProcess launched = new SimProcess(cluster.world, address.host());
+    process = launched;
+    log = null;
+    machine = new Machine();
+    Setup setup = new Setup(address, seeds, isNew, cluster.snapshotEvery, 1 << 20, 256);
+    launched.execute(
+        () -> {
+          try {
+            Transport transport = cluster.transportFor(launched);
+            RaftConsensus opened =
+                RaftConsensus.start(setup, launched, transport, drive.mount(launched), machine);
+            log = opened;
+            cluster.network.listen(address, launched, opened);
+          } catch (PermacodeException diskError) {
+            launched.kill();
+          }
+        });
+  }
+
+  /** Stops it, and leaves its disk as in the image. */
+  public void stopWith(Drive.Image image) {
+    process.kill();
+    drive.restore(image);
+  }
+
+  public void losePower() {
+    stopWith(drive.imageAfterPowerLoss());
+  }
+
+  public void wipe() {
+    stopWith(Drive.Image.EMPTY);
+    isNew = true;
+  }
+
+  /** Stops it, so that it next starts there. */
+  public void moveTo(Address newAddress, List<Address> newSeeds) {
+    process.kill();
+    address = newAddress;
+    seeds = newSeeds;
+  }
+
+  void noteJoined() {
+    isNew = false;
+  }
+
+  /** Damages a few bytes of the file, anywhere and in any way. */
+  public void rot(String file) {
+    Chance chance = cluster.chance;
+    int from = chance.below(Math.max(1, drive.size(file)));
+    drive.damage(
+        file,
+        new Damage(chance.pick(List.of(Damage.Shape.values())), from, from + chance.between(1, 9)));
+  }
+
+  public void damageState() {
+    machine.damaged = true;
+  }
+
+  public void failToApply(String command) {
+    machine.poison = command;
+  }
+
+  @Override
+  public String toString() {
+    return address.host() + " with " + commands().size() + " commands. " + waitingFor();
+  }
+
+  private final class Machine implements StateMachine {
+    final List<String> commands = new ArrayList<>();
+    boolean damaged;
+    String poison = "";
+
+    @Override
+    public byte[] apply(byte[] command) {
+      String text = new String(command, StandardCharsets.UTF_8);
+      if (text.equals(poison)) {
+        throw PermacodeException.invalid("It is not understood.");
+      }
+      cluster.applied(LogNode.this, commands.size(), text);
+      commands.add(text);
+      return command;
+    }
+
+    @Override
+    public void moved(long identity) {
+      apply(LogCluster.MOVED.getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public void snapshot(OutputStream out) throws IOException {
+      out.write(String.join("\n", commands).getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public void restore(InputStream in) throws IOException {
+      List<String> stored = new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
+      commands.clear();
+      damaged = false;
+      stored.forEach(command -> apply(command.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    @Override
+    public boolean isDamaged() {
+      return damaged;
+    }
+  }
+}

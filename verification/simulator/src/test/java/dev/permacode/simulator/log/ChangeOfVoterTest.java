@@ -1,0 +1,198 @@
+package dev.permacode.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.env.Address;
+import dev.permacode.simulator.world.Drive;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Voters are replaced, move, and are given up. */
+class ChangeOfVoterTest {
+  @Test
+  void allSeedsAreReplacedAndAWipedSuccessorStillReturns() {
+    Stories.tell(
+        3,
+        3,
+        cluster -> {
+          for (int seed = 0; seed < 3; seed++) {
+            cluster.replace(cluster.nodes.get(seed), cluster.nodes.get(seed + 3));
+            cluster.settle(3);
+            cluster.nodes.get(seed).losePower();
+          }
+          cluster.nodes.get(5).wipe();
+          cluster.nodes.get(5).start();
+          Stories.endWithLateLetters(cluster, 3);
+          assertThat(cluster.voters()).isEqualTo(cluster.nodes.subList(3, 6));
+        });
+  }
+
+  @Test
+  void aNodeWhoseOfferArrivesLateGetsNoVote() {
+    Stories.tell(
+        3,
+        2,
+        cluster -> {
+          LogNode leader = cluster.leader();
+          LogNode leaving = Stories.followers(cluster).getFirst();
+          List<Address> wanted = new ArrayList<>(leader.log().orElseThrow().voters());
+          wanted.set(wanted.indexOf(leaving.address()), cluster.nodes.get(4).address());
+          cluster
+              .nodes
+              .get(4)
+              .drive
+              .beforeOperation((_, _) -> cluster.cutOff(cluster.nodes.get(4)));
+          cluster.withhold(100);
+          assertThat(cluster.succeeds(leader, log -> log.changeVoters(wanted))).isFalse();
+          cluster.withhold(0);
+          cluster.replace(leaving, cluster.nodes.get(3));
+          cluster.nodes.get(4).drive.beforeOperation((_, _) -> {});
+          cluster.network.mendAll();
+          Stories.endWithLateLetters(cluster, 3);
+          assertThat(cluster.voters()).contains(cluster.nodes.get(3)).doesNotContain(leaving);
+        });
+  }
+
+  @Test
+  void aFormerVoterAndAnOldDiskDoNotMakeAMajority() {
+    Stories.tell(
+        3,
+        1,
+        cluster -> {
+          LogNode former = cluster.nodes.get(2);
+          LogNode forgetful = cluster.nodes.get(1);
+          Drive.Image old = forgetful.drive.durableImage();
+          former.losePower();
+          cluster.replace(former, cluster.nodes.get(3));
+          cluster.settle(3);
+          cluster.harmed.add(forgetful);
+          forgetful.stopWith(old);
+          List.of(0, 3).forEach(node -> cluster.cutOff(cluster.nodes.get(node)));
+          List.of(former, forgetful).forEach(LogNode::start);
+          assertThat(cluster.tryToCommit(Stories.A_WHILE)).isFalse();
+          cluster.network.mendAll();
+          cluster.settle(3);
+          cluster.replace(forgetful, former);
+          Stories.endWithLateLetters(cluster, 3);
+        });
+  }
+
+  @Test
+  void aVoterKeepsItsVoteAtANewAddress() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode moved = cluster.chance.pick(cluster.nodes);
+          moved.moveTo(new Address("elsewhere", 7000), LogCluster.addresses("n", 3));
+          moved.start();
+          Stories.endWithLateLetters(cluster, 3);
+          assertThat(cluster.history()).doesNotContain(LogCluster.MOVED);
+        });
+  }
+
+  @Test
+  void aCopyOfOneVoterGetsNoVoteWhileTheOriginalRuns() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode copy = cluster.add(new Address("copy", 7000));
+          copy.stopWith(cluster.nodes.getFirst().drive.durableImage());
+          copy.start();
+          Stories.awaitAdvice(cluster, copy, "runs on a copy of this node's folder");
+          Stories.endWithLateLetters(cluster, 3);
+          assertThat(cluster.voters()).doesNotContain(copy);
+        });
+  }
+
+  @Test
+  void aMovedClusterDialsNoOldAddressEvenIfNoVoterIsASeed() {
+    Stories.tell(
+        3,
+        3,
+        cluster -> {
+          for (int seed = cluster.chance.below(4); seed < 3; seed++) {
+            cluster.replace(cluster.nodes.get(seed), cluster.nodes.get(seed + 3));
+          }
+          cluster.settle(3);
+          List<Address> places = LogCluster.addresses("m", 6);
+          for (int node = 0; node < 6; node++) {
+            cluster.nodes.get(node).moveTo(places.get(node), places.subList(0, 3));
+          }
+          cluster.dialled.clear();
+          cluster.nodes.forEach(LogNode::start);
+          for (int crashes = cluster.chance.below(8); crashes > 0; crashes--) {
+            cluster.world.runFor(cluster.chance.millis(20, 600));
+            cluster.chance.pick(cluster.nodes).losePower();
+            cluster.nodes.forEach(LogNode::start);
+          }
+          Stories.endWithLateLetters(cluster, 3);
+          assertThat(cluster.history()).containsOnlyOnce(LogCluster.MOVED);
+          assertThat(places).containsAll(cluster.dialled);
+        });
+  }
+
+  @Test
+  void aStartWithWrongSeedsAndAddressLeavesNoTrace() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          List<Address> home = LogCluster.addresses("n", 3);
+          List<Address> wrong = LogCluster.addresses("m", 3);
+          for (List<Address> place : List.of(wrong, home)) {
+            for (int node = 0; node < 2; node++) {
+              cluster.nodes.get(node).moveTo(place.get(node), place);
+              cluster.nodes.get(node).start();
+            }
+            cluster.world.runFor(Stories.A_WHILE);
+          }
+          cluster.settle(3);
+          assertThat(cluster.history()).doesNotContain(LogCluster.MOVED);
+        });
+  }
+
+  @Test
+  void theOperatorsWordEndsTheWaitForAVoterThatIsGone() {
+    Stories.tell(
+        3,
+        1,
+        cluster -> {
+          List<LogNode> rest = new ArrayList<>(cluster.voters());
+          rest.forEach(LogNode::losePower);
+          LogNode gone = rest.remove(cluster.chance.below(3));
+          rest.forEach(LogNode::start);
+          Stories.awaitAdvice(cluster, rest.getFirst(), "If it is gone for good, drain it");
+          assertThat(cluster.tryToCommit(Stories.A_WHILE)).isFalse();
+          rest.getFirst().log().orElseThrow().declareGone(gone.address());
+          cluster.replace(gone, cluster.nodes.get(3));
+          gone.start();
+          Stories.endWithLateLetters(cluster, 3);
+          assertThat(cluster.voters()).doesNotContain(gone);
+        });
+  }
+
+  @Test
+  void aLeaderThatWasWronglyGivenUpIsShutOut() {
+    Stories.tell(
+        5,
+        0,
+        cluster -> {
+          LogNode leader = cluster.leader();
+          long term = leader.log().orElseThrow().leadingTerm();
+          List<LogNode> rest = Stories.followers(cluster);
+          leader.process().pause();
+          rest.forEach(LogNode::losePower);
+          rest.forEach(LogNode::start);
+          Stories.awaitAdvice(cluster, rest.getFirst(), leader.address() + " does not answer");
+          rest.getFirst().log().orElseThrow().declareGone(leader.address());
+          cluster.commit(1);
+          assertThat(cluster.leader().log().orElseThrow().leadingTerm())
+              .isGreaterThan(term + 1_000_000);
+          leader.process().resume();
+          Stories.endWithLateLetters(cluster, 5);
+        });
+  }
+}

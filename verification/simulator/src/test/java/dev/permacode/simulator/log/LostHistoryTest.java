@@ -1,0 +1,141 @@
+package dev.permacode.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.consensus.Consensus;
+import dev.permacode.core.env.Address;
+import dev.permacode.simulator.world.Drive;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** The disks that survive can't prove that they hold every committed command. */
+class LostHistoryTest {
+  private static final String WORD = "<word>";
+
+  /** One voter misses some commits, and the two that have them lose their disks. */
+  private record Loss(LogNode survivor, List<LogNode> others, Drive.Image lostDisk, int kept) {
+    static Loss strike(LogCluster cluster) {
+      List<LogNode> others = new ArrayList<>(cluster.nodes);
+      LogNode survivor = others.remove(cluster.chance.below(3));
+      int kept = cluster.history().size();
+      cluster.world.runFor(Duration.ofSeconds(1));
+      survivor.losePower();
+      cluster.commit(3);
+      Drive.Image disk = others.getFirst().drive.durableImage();
+      others.forEach(LogNode::wipe);
+      survivor.start();
+      return new Loss(survivor, others, disk, kept);
+    }
+
+    void awaitTheQuestion(LogCluster cluster) {
+      cluster.await("the question", () -> survivor.is(Consensus::awaitsWordOnLoss));
+      assertThat(survivor.waitingFor()).contains("may have lost", "with its own folder");
+      assertThat(cluster.tryToCommit(Stories.A_WHILE)).isFalse();
+      assertThat(survivor.is(Consensus::holdsCommitted)).isTrue();
+      assertThat(survivor.commands()).isEqualTo(cluster.history().subList(0, kept));
+    }
+  }
+
+  private static boolean giveTheWord(LogCluster cluster, LogNode node) {
+    return cluster.succeeds(node, log -> log.acceptLoss(WORD.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  @Test
+  void nothingHappensUntilAMissingDiskReturns() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          assertThat(giveTheWord(cluster, cluster.leader())).isFalse();
+          Loss loss = Loss.strike(cluster);
+          loss.others().getLast().start();
+          Stories.awaitAdvice(cluster, loss.survivor(), "may lose those versions");
+          assertThat(giveTheWord(cluster, loss.survivor())).isFalse();
+          loss.others().getFirst().start();
+          loss.awaitTheQuestion(cluster);
+          loss.others().forEach(node -> assertThat(node.drive.names()).isEmpty());
+          loss.others().getFirst().stopWith(loss.lostDisk());
+          loss.others().getFirst().start();
+          Stories.endWithLateLetters(cluster, 3);
+        });
+  }
+
+  @Test
+  void theWordComesBeforeAllElseThroughAnyCrash() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          Loss loss = Loss.strike(cluster);
+          loss.others().forEach(LogNode::start);
+          loss.awaitTheQuestion(cluster);
+          cluster.forgetAfter(loss.kept(), 3);
+          for (int crashes = cluster.chance.below(4); crashes > 0; crashes--) {
+            LogNode victim = cluster.chance.pick(cluster.nodes);
+            cluster.world.after(cluster.chance.millis(1, 300), victim::losePower);
+            giveTheWord(cluster, cluster.chance.pick(cluster.nodes));
+            cluster.world.runFor(Duration.ofMillis(300));
+            cluster.nodes.forEach(LogNode::start);
+          }
+          cluster.await(
+              "a leader",
+              () -> {
+                giveTheWord(cluster, cluster.chance.pick(cluster.nodes));
+                return cluster.leaderNow().isPresent();
+              });
+          assertThat(cluster.leader().commands().get(loss.kept())).isEqualTo(WORD);
+          cluster.settle(3);
+          // The lost disk comes too late. What only it has is kept for a person to look at.
+          LogNode late = loss.others().getFirst();
+          late.stopWith(loss.lostDisk());
+          cluster.allowOtherHistoryAt(late);
+          late.start();
+          Stories.endWithLateLetters(cluster, 3);
+          assertThat(late.drive.names()).anyMatch(name -> name.startsWith("set-aside-"));
+        });
+  }
+
+  @Test
+  void votersThatAreGivenUpCountAsLost() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          Loss loss = Loss.strike(cluster);
+          Stories.awaitAdvice(cluster, loss.survivor(), "may lose those versions");
+          loss.others()
+              .forEach(it -> loss.survivor().log().orElseThrow().declareGone(it.address()));
+          loss.awaitTheQuestion(cluster);
+          cluster.forgetAfter(loss.kept(), 1);
+          assertThat(giveTheWord(cluster, loss.survivor())).isTrue();
+          cluster.settle(1);
+          assertThat(cluster.history().get(loss.kept())).isEqualTo(WORD);
+          loss.others().forEach(LogNode::start);
+          List<Address> all = LogCluster.addresses("n", 3);
+          cluster.await(
+              "three", () -> cluster.succeeds(cluster.leader(), it -> it.changeVoters(all)));
+          Stories.endWithLateLetters(cluster, 3);
+        });
+  }
+
+  @Test
+  void votersWhoseLogsAreAllUnreadableFoundNoNewCatalog() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          for (LogNode node : cluster.nodes) {
+            node.wipe();
+            node.stopWith(new Drive.Image(new TreeMap<>(Map.of("log", new byte[100]))));
+            node.start();
+          }
+          Stories.awaitAdvice(cluster, cluster.nodes.getFirst(), "has an undamaged catalog");
+          assertThat(cluster.tryToCommit(Stories.A_WHILE)).isFalse();
+        });
+  }
+}

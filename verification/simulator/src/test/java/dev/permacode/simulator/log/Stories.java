@@ -1,0 +1,59 @@
+package dev.permacode.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.simulator.world.Violation;
+import dev.permacode.simulator.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What the tests of the log share. Each story runs under many seeds, with letters that are late.
+ */
+final class Stories {
+  static final Duration A_WHILE = Duration.ofSeconds(5);
+
+  private static final int SEEDS = Integer.getInteger("stories.seeds", 10);
+
+  private Stories() {}
+
+  /** Tells the story to clusters that have committed a few commands. */
+  static void tell(int voters, int spares, Consumer<LogCluster> story) {
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      LogCluster cluster = new LogCluster(new World(seed, null), voters, spares, 32);
+      try {
+        cluster.withhold(seed % 2 == 0 ? 3 : 0);
+        cluster.commit(1 + cluster.chance.below(60));
+        cluster.settle(voters);
+        story.accept(cluster);
+      } catch (Violation | AssertionError failure) {
+        throw new AssertionError("Seed " + seed + ": " + failure.getMessage(), failure);
+      }
+    }
+  }
+
+  /** The voters but the leader. */
+  static List<LogNode> followers(LogCluster cluster) {
+    LogNode leader = cluster.leader();
+    return cluster.voters().stream().filter(node -> !node.equals(leader)).toList();
+  }
+
+  static void awaitAdvice(LogCluster cluster, LogNode node, String words) {
+    cluster.await("'" + words + "'", () -> node.waitingFor().contains(words));
+  }
+
+  /** Delivers all that was held back, minutes after it was sent, and finds nothing harmed. */
+  static void endWithLateLetters(LogCluster cluster, int voters) {
+    cluster.settle(voters);
+    List<LogNode> before = cluster.voters();
+    cluster.nodes.forEach(node -> node.process().stepClock(Duration.ofMinutes(10)));
+    cluster.deliverWithheld(Duration.ofSeconds(1));
+    cluster.world.runFor(Duration.ofSeconds(2));
+    cluster.settle(voters);
+    assertThat(cluster.voters()).isEqualTo(before);
+    before.forEach(LogNode::losePower);
+    before.forEach(LogNode::start);
+    cluster.settle(voters);
+  }
+}

@@ -15,12 +15,12 @@ import dev.permacode.simulator.world.Violation;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: a new cluster goes through storms of faults under load, and must heal after each. */
 final class Simulation {
   record Outcome(
-      long seed,
       @Nullable Violation violation,
       Coverage coverage,
       int versions,
@@ -28,32 +28,42 @@ final class Simulation {
       long events,
       long fingerprint) {}
 
-  private final World world;
+  final World world;
+  final Cluster cluster;
+  final Checks checks;
+  final Workload workload;
   private final Chance chance;
-  private final Cluster cluster;
-  private final Checks checks;
-  private final Workload workload;
   private final Nemesis nemesis;
 
-  private Simulation(long seed, @Nullable Consumer<String> trace) {
+  private Simulation(
+      long seed, @Nullable Consumer<String> trace, Function<Chance, Settings> settings) {
     world = new World(seed, trace);
     chance = world.chance();
-    cluster = new Cluster(world, Settings.choose(chance));
+    cluster = new Cluster(world, settings.apply(chance));
     checks = Checks.watch(cluster);
     workload = new Workload(cluster, checks);
     nemesis = new Nemesis(cluster);
+    world.log("setup", cluster.settings::toString);
   }
 
   static Outcome run(long seed, @Nullable Consumer<String> trace) {
-    Simulation run = new Simulation(seed, trace);
+    return run(seed, trace, Settings::choose, Simulation::play);
+  }
+
+  /** Follows a script in place of the storms, under the same checks. */
+  static Outcome run(
+      long seed,
+      @Nullable Consumer<String> trace,
+      Function<Chance, Settings> settings,
+      Consumer<Simulation> script) {
+    Simulation run = new Simulation(seed, trace, settings);
     Violation violation = null;
     try {
-      run.play();
+      script.accept(run);
     } catch (Violation found) {
       violation = found;
     }
     return new Outcome(
-        seed,
         violation,
         run.cluster.coverage,
         run.cluster.ledger.latest(),
@@ -63,7 +73,6 @@ final class Simulation {
   }
 
   private void play() {
-    world.log("setup", cluster.settings::toString);
     workload.createDictionary();
     for (int storms = chance.between(1, 3); storms > 0; storms--) {
       nemesis.lull();
@@ -93,7 +102,7 @@ final class Simulation {
     }
   }
 
-  private void heal() {
+  void heal() {
     nemesis.endStorm();
     checks.recovery().await(workload::unfinished);
     checks.recovery().awaitWholeness();

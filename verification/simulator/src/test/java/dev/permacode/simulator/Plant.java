@@ -6,7 +6,15 @@ import java.util.List;
  * A bug to be planted in a copy of the product's source. When that source changes so that an edit
  * no longer applies, move the edit to wherever the rule is now kept.
  */
-record Plant(String name, Edit... edits) {
+record Plant(String name, String command, Edit... edits) {
+  private static final String STORMS = "run 1 5000 1";
+  private static final String OPERATIONS = "operations 1";
+  private static final String BYTES = "bytes 1";
+
+  Plant(String name, Edit... edits) {
+    this(name, STORMS, edits);
+  }
+
   /** Replaces the one place in the class that reads as {@code sound}, spacing aside. */
   record Edit(String className, String sound, String broken) {}
 
@@ -86,7 +94,61 @@ record Plant(String name, Edit... edits) {
               new Edit("storage.PackWriter", "writing.file().sync();", "")),
           new Plant(
               "a pack file's name is not synced",
-              new Edit("storage.PackWriter", "disk.syncDirectory();", "")));
+              new Edit("storage.PackWriter", "disk.syncDirectory();", "")),
+          new Plant(
+              "a sync that failed is tried again",
+              OPERATIONS,
+              new Edit(
+                  "storage.PackWriter",
+                  "writing.file().sync();",
+                  "try { writing.file().sync(); } catch (PermacodeException e) { writing.file().sync(); }")),
+          // The rest are what release 0.1.0 did.
+          new Plant(
+              "R10 a node takes the id of whoever has its address",
+              new Edit("server.leader.Admissions", "requireStillAsking(join);", ""),
+              new Edit("server.leader.Admissions", "join.rack(), before)", "join.rack())"),
+              new Edit("server.leader.Admissions", "this::refuseIfRunning", "it -> {}"),
+              new Edit("server.leader.Admissions", ".filter(now -> isUnchanged(now, join))", ""),
+              new Edit("server.leader.Admissions", "now.id() == former.get().id()", "true"),
+              new Edit(
+                  "server.replica.Membership", "identity.node() >= 0 ? identity.node() :", "")),
+          new Plant(
+              "R10 a copy of a folder takes turns with the original",
+              new Edit("server.leader.Admissions", "this::refuseIfRunning", "it -> {}")),
+          new Plant(
+              "a late first Join ends a drain",
+              new Edit("server.leader.Admissions", "requireStillAsking(join);", "")),
+          new Plant(
+              "a draining node is given the replicas that it was copying",
+              new Edit("server.leader.Mover", "!topology.member(move.to()).draining()", "true")),
+          new Plant(
+              "R8 an old pulse lets an unreadable file go",
+              new Edit("storage.Holdings", "progress.isClosedThrough(lastAttemptFound)", "true")),
+          new Plant(
+              "R7 the first acknowledgement is taken for the truth",
+              new Edit(
+                  "server.leader.Acknowledgements",
+                  "int alike = 0;",
+                  "int alike = 0; if (answers(shard).anyMatch(slot -> !content.equals(said[slot]))) return;")),
+          new Plant(
+              "verify reads the cache",
+              BYTES,
+              new Edit(
+                  "storage.PackCheck", "pack.disk().openUncached(name)", "pack.disk().open(name)")),
+          new Plant(
+              "verify skips what a node has in memory",
+              BYTES,
+              new Edit(
+                  "storage.PackCheck",
+                  "inFileOrder(slabs).forEach(extent -> read(stored, extent, pace));",
+                  "")),
+          new Plant(
+              "a restart puts the scrub off",
+              new Edit(
+                  "server.replica.CheckLog",
+                  "this.whole = saved.whole();",
+                  "this.whole = scheduler.now().toEpochMilli();"),
+              new Edit("server.replica.CheckLog", "checked.put(each.name(), each.at())", "{}")));
 
   @Override
   public String toString() {

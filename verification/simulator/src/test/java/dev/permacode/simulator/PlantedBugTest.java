@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,17 +31,20 @@ class PlantedBugTest {
   void isCaught(Plant plant, @TempDir Path folder) throws IOException {
     List<String> javac =
         new ArrayList<>(List.of("-proc:none", "-cp", Fork.CLASS_PATH, "-d", folder.toString()));
+    Set<String> sources = new TreeSet<>();
     for (Plant.Edit edit : plant.edits()) {
-      javac.add(apply(edit, folder).toString());
+      sources.add(apply(edit, folder).toString());
     }
+    javac.addAll(sources);
     ByteArrayOutputStream errors = new ByteArrayOutputStream();
     int status =
         ToolProvider.getSystemJavaCompiler().run(null, null, errors, javac.toArray(String[]::new));
     assertThat(status).as(errors.toString(StandardCharsets.UTF_8)).isZero();
 
     String classPath = folder + File.pathSeparator + Fork.CLASS_PATH;
-    String output = Fork.simulate(classPath, 2, "run", "1", "5000", "1");
-    String caught = output.lines().filter(line -> line.startsWith("seed ")).findFirst().orElse("");
+    String output = Fork.simulate(classPath, 2, plant.command().split(" "));
+    String caught =
+        output.lines().filter(line -> line.matches("(seed|point) .*")).findFirst().orElse("");
     System.out.println(plant + ": " + caught);
     assertThat(caught).as(output).contains(" fails ");
   }
@@ -58,10 +63,10 @@ class PlantedBugTest {
             .chars()
             .mapToObj(letter -> Pattern.quote(Character.toString(letter)))
             .collect(Collectors.joining("\\s*"));
-    Matcher place = Pattern.compile(anySpacing).matcher(Files.readString(original));
+    Path copy = folder.resolve(original.getFileName());
+    Matcher place =
+        Pattern.compile(anySpacing).matcher(Files.readString(Files.exists(copy) ? copy : original));
     assertThat(place.results().count()).as("places where %s applies", edit).isOne();
-    return Files.writeString(
-        folder.resolve(original.getFileName()),
-        place.replaceFirst(Matcher.quoteReplacement(edit.broken())));
+    return Files.writeString(copy, place.replaceFirst(Matcher.quoteReplacement(edit.broken())));
   }
 }

@@ -3,9 +3,12 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.simulator.cluster.Case;
+import dev.permacode.simulator.cluster.Coverage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -15,9 +18,12 @@ class SimulationTest {
   @Test
   void thePromisesHoldAndEveryCaseIsReached() {
     Campaign campaign = Campaign.run(1, SEEDS, 10);
-    System.out.println(campaign.summary());
+    System.out.println(campaign.cases() + campaign.summary());
     assertThat(campaign.failures()).as("see each with: bin/simulate replay SEED").isEmpty();
     assertThat(Case.values()).filteredOn(which -> campaign.seedsThatReached(which) == 0).isEmpty();
+    assertThat(campaign.kinds(Coverage::minutesLate))
+        .isNotEmpty()
+        .containsAll(campaign.kinds(Coverage::sent));
   }
 
   @Test
@@ -30,12 +36,12 @@ class SimulationTest {
 
   @Test
   void seedsGiveTheSameEventsWhateverTheJvmAndWhetherOrNotTheyAreTraced() throws IOException {
-    List<Simulation.Outcome> traced = new ArrayList<>();
+    SortedMap<Long, Simulation.Outcome> traced = new TreeMap<>();
     for (long seed = 1; seed <= 40; seed++) {
-      traced.add(Simulation.run(seed, _ -> {}));
+      traced.put(seed, Simulation.run(seed, _ -> {}));
     }
     assertThat(Fork.simulate(Fork.CLASS_PATH, 2, "run", "1", "40"))
-        .contains(new Campaign(traced).summary());
-    assertThat(traced).extracting(Simulation.Outcome::fingerprint).doesNotHaveDuplicates();
+        .contains(new Campaign("seed", traced).summary());
+    assertThat(traced.values()).extracting(Simulation.Outcome::fingerprint).doesNotHaveDuplicates();
   }
 }

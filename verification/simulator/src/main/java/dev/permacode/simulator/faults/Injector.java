@@ -7,7 +7,6 @@ import dev.permacode.simulator.world.Chance;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.Network;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.storage.PackFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -92,8 +91,7 @@ final class Injector {
   }
 
   private Runnable restartWithUnreadableFile(Host host) {
-    List<String> packs =
-        host.drive().names().stream().filter(name -> name.endsWith(PackFile.SUFFIX)).toList();
+    List<String> packs = host.drive().packs();
     Drive drive = host.drive();
     host.process().kill();
     if (!packs.isEmpty()) {

@@ -5,7 +5,6 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.world.Damage;
-import dev.permacode.storage.PackFile;
 import java.time.Duration;
 import java.util.List;
 
@@ -26,8 +25,7 @@ public final class ScrubDrill {
   public static void run(Workload workload) {
     Cluster cluster = workload.cluster;
     Host host = cluster.chance.pick(cluster.hosts());
-    List<String> packs =
-        host.drive().names().stream().filter(name -> name.endsWith(PackFile.SUFFIX)).toList();
+    List<String> packs = host.drive().packs();
     if (packs.isEmpty()
         || cluster.settings.replicas() < 2
         || !cluster.settings.scrubEvery().equals(Settings.OFTEN)) {

@@ -1,6 +1,7 @@
 package dev.permacode.simulator.world;
 
 import dev.permacode.core.env.Disk;
+import dev.permacode.storage.PackFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -68,6 +69,10 @@ public final class Drive {
 
   public List<String> names() {
     return List.copyOf(files.keySet());
+  }
+
+  public List<String> packs() {
+    return names().stream().filter(name -> name.endsWith(PackFile.SUFFIX)).toList();
   }
 
   public int size(String name) {

@@ -1,0 +1,55 @@
+# A node's identity
+
+**Problem.** Placement names nodes by id, and a node deletes whatever is not placed on its id. In the first release the leader answered
+a `Join` with whichever member had the address once its `Admit` was applied, and the node believed it. Reading the code for late messages
+suggested the fault, and real processes showed it. With 7 nodes, a proxy held back one folder's Joins and let them go beside those of the
+next folder at that address. On the ninth try the two `Admit`s shared a batch, folder 3 became node 6, and deleted all that it had. One
+node was down and one more disk was lost, and 2 of 14 shards were gone. Random faults had never found this: the simulator's longest delay
+was 8 s, and a late Join was cured by the next one before it could meet another.
+
+Two more faults have the same root, that the leader took a Join's word for who is where. Two processes on copies of one folder took the
+id from each other every 10 s, with `status` clean. And a repeat of a node's first Join, which has no id, ended its drain.
+
+## What keeps the data
+
+A folder that has an id never takes another, whatever the reply says (`Membership`). That one line is what prevents the loss. The rest
+keeps late and doubled Joins from disturbing the cluster.
+
+## Telling a live Join from a late one, and a move from a copy
+
+None of these was timed, since a Join that changes something is rare.
+
+| Option | |
+|---|---|
+| Count starts in the folder, and refuse a lower count than the catalog's | A sync and a log entry at every start, where an unchanged node now needs neither. An old disk must be let in, so a low count can't be refused. And a copy of a running node has the same count. |
+| A random id for each folder, beside the member's | A copy has that too. It would tell a replaced disk from its predecessor, which nothing here needs: both catch up before they answer. |
+| The Join names the revision that its sender last saw | A thousand nodes that start together would void each other's Joins. |
+| Refuse while the member answers pulses | A holder that is starting answers none, and a node restarted under another spelling of its address would be its own rival. |
+| Ask the addresses who is there now (`Identify`) | No stored state, and one more call only when something is to change. Chosen. |
+
+So the leader asks the Join's address whether that is still its request, and the member's old address whether the member is still there.
+If it is, the asker is refused with the other's address, and its process exits. If nothing answers, the move waits until pulses have
+failed too, so that one slow answer doesn't cost a node its place. A node that was cut off while a copy took its place is refused in its
+turn, when it next joins. The copy is then an old disk, which the cluster already survives.
+
+The asking left a gap, since the `Admit` itself can stall on its way to the log. It now carries the members that had the id or the address
+when the leader asked, and does nothing if they have changed. The whole revision would have been simpler, but has the third option's fault.
+
+A refused node could have kept trying, so that a planned move needs no second start. But a forgotten copy would then take over silently at
+the original's next restart. Under systemd it still can, though each of its failed starts is in the log.
+
+## Draining
+
+`Mover` finished any move whose copy was complete, even to a node that had been drained since. `status` counts only held replicas, so it
+showed the documented sign to stop the node, and the replicas arrived afterwards. Moves to a draining member no longer count as copied.
+The filter first sat before the wait for the commit turn, where a drain could slip in behind it. It now reads the same topology whose
+revision the `Place` names. Having `Drain` call the moves off in the catalog was neater, but would change what old logs replay to.
+`Create` had the same race, and now does nothing if it names a draining member.
+
+## What is left
+
+- An empty folder at a member's address becomes that member. If the member's real folder starts elsewhere afterwards, it is the one
+  that is refused. It keeps its files, and the message says how to give it its place back.
+- A folder that has lost its `identity` but has strings also goes by its address. At another member's address it takes that id, and deletes
+  what isn't placed there. That takes damage and a change of address at once, and costs the copies of the one damaged disk. Its pack files
+  can't settle the matter: they name no node, and rightly keep slabs of shards that have moved away.

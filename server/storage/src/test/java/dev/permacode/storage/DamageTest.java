@@ -94,6 +94,23 @@ class DamageTest {
   }
 
   @Test
+  void aReplicaWhoseSegmentIsNotTheCommittedOneDoubtsItselfAndCopiesThat() {
+    TestReplica sound = new TestReplica(reference, 1);
+    TestReplica odd = new TestReplica(reference, 2);
+    Reference.Load load = reference.begin(numbered(0, 300));
+    sound.stage(load);
+    odd.stage(new Reference.Load(load.id(), load.base(), reference.byShard(numbered(0, 301))));
+    reference.commit(load);
+
+    assertThat(sound.follow()).isTrue();
+    assertThat(odd.follow()).isFalse();
+    assertThat(sound.holdings.shards()).noneMatch(ShardHolding::isDoubted);
+    assertThat(odd.holdings.shards()).filteredOn(ShardHolding::isDoubted).hasSize(1);
+    assertThat(odd.repairFrom(odd, sound)).isTrue();
+    odd.assertAnswers(reference.head());
+  }
+
+  @Test
   void anUnreadableFileOutlastsEveryLoadThatItMayHold() {
     TestReplica replica = new TestReplica(reference, 1);
     Progress stale = reference.progress();

@@ -6,6 +6,7 @@ import dev.permacode.simulator.cluster.Coverage;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.faults.Nemesis;
 import dev.permacode.simulator.workload.AmnesiaDrill;
+import dev.permacode.simulator.workload.DeadFileDrill;
 import dev.permacode.simulator.workload.MinorityDrill;
 import dev.permacode.simulator.workload.OddReplicaDrill;
 import dev.permacode.simulator.workload.ScrubDrill;
@@ -62,6 +63,9 @@ final class Simulation {
       script.accept(run);
     } catch (Violation found) {
       violation = found;
+    } catch (RuntimeException thrown) {
+      // Checks run the product's code too, between events.
+      violation = new Violation("Nothing is left uncaught", thrown.toString(), thrown);
     }
     return new Outcome(
         violation,
@@ -92,6 +96,10 @@ final class Simulation {
     }
     if (chance.oneIn(8)) {
       ScrubDrill.run(workload);
+      heal();
+    }
+    if (chance.oneIn(16)) {
+      DeadFileDrill.run(workload);
       heal();
     }
     if (chance.oneIn(4)) {

@@ -143,6 +143,17 @@ record Plant(String name, String command, Edit... edits) {
                   "inFileOrder(slabs).forEach(extent -> read(stored, extent, pace));",
                   "")),
           new Plant(
+              "verify reads a replaced file through its old handle",
+              BYTES,
+              new Edit("storage.PackFile", "Disk disk() {", "Disk.File kept; Disk disk() {"),
+              new Edit(
+                  "storage.PackCheck",
+                  "try (Disk.File stored = pack.disk().openUncached(name)) {",
+                  "try { if (pack.kept == null) pack.kept = pack.disk().openUncached(name); Disk.File stored = pack.kept;")),
+          new Plant(
+              "an aborted load's file is kept while its shard is behind",
+              new Edit("server.replica.Shards", "shard.forgetStaged(checkedSizes.keySet())", "{}")),
+          new Plant(
               "a restart puts the scrub off",
               new Edit(
                   "server.replica.CheckLog",

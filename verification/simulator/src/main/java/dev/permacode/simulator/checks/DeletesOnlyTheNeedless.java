@@ -6,7 +6,10 @@ import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
 import java.util.TreeMap;
 
-/** R8. No node deletes its only copy of strings that are committed, and placed on it. */
+/**
+ * R8. No node deletes its only copy of strings that are committed, and placed on it. One whose disk
+ * was harmed is excused, since it may not know that yet.
+ */
 final class DeletesOnlyTheNeedless extends Check {
   DeletesOnlyTheNeedless(Cluster cluster) {
     super(cluster);
@@ -23,6 +26,9 @@ final class DeletesOnlyTheNeedless extends Check {
       return;
     }
     Autopsy after = new Autopsy(cluster.truth, without);
+    if (cluster.harmed.contains(after.member())) {
+      return;
+    }
     for (int shard : cluster.truth.layout().shardsOf(after.member())) {
       require(
           after.holdsAllOf(shard)

@@ -80,6 +80,19 @@ public final class Recovery extends Check {
         });
   }
 
+  public void awaitNoAbortedLoadOn(Host host) {
+    await(
+        () ->
+            hasAbortedLoad(new Autopsy(cluster.truth, host.drive().durableImage()))
+                ? List.of(host.name() + " with an aborted load among " + host.drive().names())
+                : List.of());
+  }
+
+  private boolean hasAbortedLoad(Autopsy disk) {
+    cluster.truth.changes().stream().map(Change::staging).forEach(uncommitted::remove);
+    return uncommitted.stream().anyMatch(disk::hasStaged);
+  }
+
   /** A voter may keep one nameless file, for version records. */
   public void awaitFreedSpace() {
     await(
@@ -107,7 +120,6 @@ public final class Recovery extends Check {
         return List.of("replicas on the departed " + member);
       }
     }
-    cluster.truth.changes().stream().map(Change::staging).forEach(uncommitted::remove);
     return cluster.hosts().stream().flatMap(host -> flaw(host, layout).stream()).toList();
   }
 
@@ -123,7 +135,7 @@ public final class Recovery extends Check {
       }
     }
     boolean litter =
-        uncommitted.stream().anyMatch(disk::hasStaged)
+        hasAbortedLoad(disk)
             || host.drive().names().stream()
                 .anyMatch(
                     name ->

@@ -65,11 +65,11 @@ public final class Verifier {
   }
 
   public Verification run() {
-    Set<Integer> voters = runningVoters();
+    Set<Integer> running = runningNodes();
     Layout layout;
     do {
       layout = shardMap.layout();
-      checkAll(layout, voters);
+      checkAll(layout, running);
     } while (shardMap.layout().epoch() != layout.epoch());
     LongSummaryStatistics found = countsIn(layout);
     long expected = strings * shardMap.spec.replicas();
@@ -87,13 +87,13 @@ public final class Verifier {
         .summaryStatistics();
   }
 
-  /** Their files hold the dictionary's versions, whether or not they hold any of its shards. */
-  private Set<Integer> runningVoters() {
+  /** Even one with none of the shards may be a voter, or be given some on the word of its files. */
+  private Set<Integer> runningNodes() {
     try {
       ClusterStatus status = shardMap.context.ask(new CatalogRequest.Status(true));
       shardMap.catchUpWith(shardMap.context.ask(new CatalogRequest.Revision()).revision());
       return status.nodes().stream()
-          .filter(node -> node.voter() && node.up())
+          .filter(NodeStatus::up)
           .map(NodeStatus::id)
           .collect(Collectors.toSet());
     } catch (PermacodeException e) {
@@ -103,9 +103,9 @@ public final class Verifier {
     }
   }
 
-  private void checkAll(Layout layout, Set<Integer> voters) {
+  private void checkAll(Layout layout, Set<Integer> running) {
     int[] nodes =
-        IntStream.concat(IntStream.of(layout.nodes()), voters.stream().mapToInt(id -> id).sorted())
+        IntStream.concat(IntStream.of(layout.nodes()), running.stream().mapToInt(id -> id).sorted())
             .distinct()
             .toArray();
     int atANode = Math.max(LEAST_AT_A_NODE, REPLICAS_AT_ONCE / nodes.length);
@@ -116,7 +116,7 @@ public final class Verifier {
         n -> {
           int node = nodes[n];
           checkFiles(
-              node, () -> voters.contains(node) || shardMap.layout().shardsOf(node).length > 0);
+              node, () -> running.contains(node) || shardMap.layout().shardsOf(node).length > 0);
           int[] shards = layout.shardsOf(node);
           scheduler.parallel(shards.length, atANode, s -> checkReplica(node, shards[s]));
         });

@@ -140,6 +140,8 @@ public final class Drive {
     if (damage.shape() == Damage.Shape.REPLACED) {
       Inode other = Inode.holding(damage.applyTo(inode.uncached().clone()));
       files.put(name, other);
+      // The process can't know of it if the damage is in a part that it no longer uses.
+      open.removeIf(inode::equals);
       syncedFiles.replace(name, inode, other);
     } else {
       inode.damage(damage::applyTo, damage.shape() == Damage.Shape.BIT_FLIPS);

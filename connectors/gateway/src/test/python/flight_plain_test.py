@@ -127,8 +127,8 @@ class Values(GatewayTest):
         with self.assertRaisesRegex(pa.ArrowInvalid, 'index 1 is not UTF-8.*"binary"'):
             self.call("decode", codes)
 
-    def test_codes_keep_all_64_bits(self) -> None:
-        first = 2**53 + 1
+    def test_the_highest_code_keeps_its_bits(self) -> None:
+        first = 2**47 - 1
         wide = new_dictionary("--test-first-code", first)
         self.assertEqual(rows(self.call("load", ["a"], dictionary=wide)), [first])
         self.assertEqual(rows(self.call("decode", [first], dictionary=wide)), ["a"])

@@ -8,6 +8,7 @@ import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Version;
@@ -92,7 +93,15 @@ public final class Dictionary {
   }
 
   private Lineage newest() {
-    return ask(new CatalogRequest.Latest(shardMap.spec.id())).lineage();
+    Head seen = shardMap.seen.newest();
+    Lineage newest = ask(new CatalogRequest.Latest(shardMap.spec.id())).lineage();
+    if (!newest.accountsFor(seen)) {
+      throw new PermacodeException(
+          PermacodeException.Kind.HALTED,
+          "The cluster has lost version %d of '%s', with codes up to %d, which this client has seen. Put back its newest folders, or else give that version up for good with 'permacode resume'."
+              .formatted(seen.version(), name(), seen.size()));
+    }
+    return newest;
   }
 
   private Reply.Versions ask(CatalogRequest<Reply.Versions> request) {

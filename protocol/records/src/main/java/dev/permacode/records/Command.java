@@ -156,9 +156,9 @@ public sealed interface Command {
   @Tag(9)
   record Halt(@Tag(1) String reason) implements Command {}
 
-  /** Closes one dictionary, unless the codes that it tells of are accounted for. */
+  /** Closes dictionaries, but for those whose codes are accounted for. */
   @Tag(30)
-  record Close(@Tag(1) Closure closure) implements Command {}
+  record Close(@Tag(1) List<Closure> closures) implements Command {}
 
   /** Opens a dictionary with a version that retires the codes up to this one, if none is higher. */
   @Tag(31)

@@ -203,7 +203,10 @@ final class CatalogService implements AutoCloseable {
       }
       case CatalogRequest.Resume resume ->
           office.resume(newest(office).describe(resume.name()).layouts().getFirst(), resume);
-      case CatalogRequest.Latest latest -> newest(office).latest(latest.dictionary());
+      case CatalogRequest.Latest latest -> {
+        office.awaitWitnesses();
+        yield newest(office).latest(latest.dictionary());
+      }
       case CatalogRequest.Describe describe -> newest(office).describe(describe.name());
       case CatalogRequest.DescribeAll _ -> newest(office).describeAll();
       case CatalogRequest.ListVersions versions -> newest(office).versions(versions);

@@ -210,7 +210,7 @@ class LostHistoryTest {
     assertThat(refused(Kind.HALTED, () -> open.decode(lost.codes())))
         .hasMessageContaining("not in this cluster's history");
     refused(Kind.HALTED, () -> open.find(ids(200, 201)));
-    assertThat(before.latest().decode(reissued.codes()).text(119)).isEqualTo("user-319");
+    refused(Kind.HALTED, before::latest);
     refused(Kind.HALTED, () -> before.load(ids(400, 401)));
     Dictionary later = nodes.client(remembering).dictionary("users");
     assertThat(later.latest().size()).isEqualTo(220);
@@ -219,6 +219,7 @@ class LostHistoryTest {
 
     assertThat(admin.resume("users", 200).retired()).isZero();
     assertThat(later.load(ids(400, 401)).codes().get(0)).isEqualTo(221);
+    assertThat(before.latest().decode(reissued.codes()).text(119)).isEqualTo("user-319");
   }
 
   @Test

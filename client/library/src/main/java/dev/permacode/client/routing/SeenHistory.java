@@ -32,6 +32,11 @@ public final class SeenHistory {
             .toList();
   }
 
+  /** The newest that this client itself has seen. */
+  public Head newest() {
+    return newest.get();
+  }
+
   /** The versions that a load's history must account for. */
   public List<Head> heads() {
     return Stream.concat(

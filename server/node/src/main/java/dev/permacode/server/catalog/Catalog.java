@@ -82,7 +82,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
       case Command.Upgrade upgrade -> upgrade(upgrade.level());
 
       case Command.Halt halt -> closeAll(halt.reason());
-      case Command.Close close -> close(close.closure());
+      case Command.Close close -> close.closures().forEach(this::close);
       case Command.Resume resume -> resume(resume);
     }
     return NO_RESULT;

@@ -103,6 +103,13 @@ public final class Leader {
     }
   }
 
+  /** Returns once the running nodes have had their chance to say that history is lost. */
+  public void awaitWitnesses() {
+    if (!pulses.awaitFirstRound()) {
+      throw PermacodeException.unavailable("The catalog's leader has yet to hear from the nodes.");
+    }
+  }
+
   public void barrier() {
     office.barrier();
   }
@@ -132,7 +139,7 @@ public final class Leader {
             "A cluster has at most " + MAX_DICTIONARIES + " dictionaries.");
       }
       // It may be the lost one's name, whose values would all get second codes.
-      pulses.awaitFirstRound();
+      awaitWitnesses();
       List<String> lost = pulses.witnesses.lostDictionaries();
       if (!lost.isEmpty()) {
         throw new PermacodeException(Kind.HALTED, lost.getFirst());
@@ -208,6 +215,7 @@ public final class Leader {
 
   /** The layout must have been read after a barrier. */
   public Reply.Resumed resume(Layout layout, CatalogRequest.Resume request) {
+    awaitWitnesses();
     return new Resumptions(office, pulses).resume(layout, request);
   }
 

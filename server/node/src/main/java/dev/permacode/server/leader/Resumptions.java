@@ -34,11 +34,8 @@ final class Resumptions {
     this.pulses = pulses;
   }
 
-  /** The catalog must be current. */
+  /** The catalog must be current, and the nodes heard. */
   Reply.Resumed resume(Layout layout, CatalogRequest.Resume request) {
-    if (!pulses.awaitFirstRound()) {
-      throw PermacodeException.unavailable("The catalog's leader has yet to hear from the nodes.");
-    }
     long dictionary = layout.spec().id();
     Optional<Closure> closure = catalog.closure(dictionary);
     Lineage before = catalog.lineage(dictionary);

@@ -34,7 +34,12 @@ final class Witnesses {
         office.barrier();
       }
       List<Witnessed> unknown = unknown(seen);
-      unknown.forEach(version -> closeIfNews(node, version));
+      List<Closure> news =
+          unknown.stream().filter(this::isNews).map(version -> closure(node, version)).toList();
+      if (!news.isEmpty()) {
+        news.forEach(closure -> LOG.log(Level.ERROR, closure.evidence()));
+        office.propose(new Command.Close(news));
+      }
       lost.compute(node, (_, _) -> unknown.isEmpty() ? null : unknown);
     } catch (PermacodeException e) {
       // Unable to tell, or to record it: either way this leader must not commit.
@@ -46,19 +51,23 @@ final class Witnesses {
     return seen.stream().filter(each -> !catalog.knows(each.dictionary(), each.head())).toList();
   }
 
-  private void closeIfNews(int node, Witnessed version) {
-    long size = version.head().size();
-    if (catalog.has(version.dictionary())
+  private boolean isNews(Witnessed version) {
+    return catalog.has(version.dictionary())
         && !isAbandoned(version)
-        && catalog.closure(version.dictionary()).filter(c -> c.highestCode() >= size).isEmpty()) {
-      String evidence =
-          ("The catalog has lost committed history: %s has seen a version %d, with codes up to %d."
-                  + " If the voters' newest catalog folders still exist, stop the voters and put"
-                  + " those back, which loses nothing.")
-              .formatted(catalog.topology().member(node), version.head().version(), size);
-      LOG.log(Level.ERROR, evidence);
-      office.propose(new Command.Close(new Closure(version.dictionary(), evidence, size)));
-    }
+        && catalog
+            .closure(version.dictionary())
+            .filter(closure -> closure.highestCode() >= version.head().size())
+            .isEmpty();
+  }
+
+  private Closure closure(int node, Witnessed version) {
+    long size = version.head().size();
+    String evidence =
+        ("The catalog has lost committed history: %s has seen a version %d, with codes up to %d."
+                + " If the voters' newest catalog folders still exist, stop the voters and put"
+                + " those back, which loses nothing.")
+            .formatted(catalog.topology().member(node), version.head().version(), size);
+    return new Closure(version.dictionary(), evidence, size);
   }
 
   private boolean isAbandoned(Witnessed version) {

@@ -203,15 +203,16 @@ class CatalogTest {
   @Test
   void aDictionaryOpensOnlyAboveTheHighestCodeThatAnyNodeHasSeen() throws IOException {
     Command.Commit commit = prepare(USERS, "a");
-    apply(new Command.Close(new Closure(USERS, "A node has seen more.", 50)));
-    assertChangesNothing(new Command.Close(new Closure(USERS, "Another has seen less.", 40)));
+    apply(new Command.Close(List.of(new Closure(USERS, "A node has seen more.", 50))));
+    assertChangesNothing(
+        new Command.Close(List.of(new Closure(USERS, "Another has seen less.", 40))));
     assertChangesNothing(commit);
     assertChangesNothing(new Command.Resume(USERS, 49, 7));
     apply(new Command.Resume(USERS, 50, 7));
     assertThat(catalog.head(USERS).size()).isEqualTo(50);
     assertThat(catalog.isOpen(commit.attempt())).isFalse();
     assertChangesNothing(new Command.Resume(USERS, 50, 8));
-    assertChangesNothing(new Command.Close(new Closure(USERS, "It comes late.", 50)));
+    assertChangesNothing(new Command.Close(List.of(new Closure(USERS, "It comes late.", 50))));
     apply(prepare(USERS, "a"));
     assertThat(catalog.head(USERS).size()).isEqualTo(55);
   }

@@ -75,10 +75,17 @@ final class OutputTest extends Workbench {
 
   @Test
   void aManifestBesideJsonIsNoJson() throws Exception {
-    run("load", write("t.json", "{\"id\":\"a\"}\n"), "--out", "out").succeeded();
-    String manifest = manifestsIn("out").getFirst();
-    assertThat(manifest).doesNotContain(".json");
-    assertThat(lines("out/" + manifest).getFirst()).startsWith("#");
+    write("t.json", "{\"id\":\"a\"}\n");
+    List<String> split = List.of("t.json", "--id", "hour", "--split", "--out", "out", "--part");
+    try (Cli.Running withNoFile = start("load", split, "1/2")) {
+      run("load", split, "0/2").succeeded();
+      withNoFile.await().succeeded();
+    }
+    assertThat(manifestsIn("out")).hasSize(2);
+    for (String manifest : manifestsIn("out")) {
+      assertThat(manifest).doesNotContain(".json");
+      assertThat(lines("out/" + manifest).getFirst()).startsWith("#");
+    }
     run("load", "out", "--column", "id_code").failed(1, "holds codes");
   }
 

@@ -46,6 +46,11 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     Outputs outputs = new Outputs(searches, codes);
     if (!selection.allowIncomplete()) {
       outputs.checkWhole(reader);
+      Tables.refuseIfGlobbed(
+          searches.stream()
+              .filter(search -> search.folders.isEmpty() && !search.files.isEmpty())
+              .map(search -> search.path)
+              .toList());
     }
     Inputs inputs = new Inputs(selection, new ArrayList<>(), new HashSet<>());
     for (Search search : searches) {

@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.manifest.Ledger;
 import java.io.IOException;
 import java.nio.file.FileSystemLoopException;
 import java.util.ArrayList;
@@ -36,18 +37,21 @@ final class Search {
     Tables.refuseIfMarker(path);
     Location.Status status = path.status();
     if (status != null && status.kind() == Location.Kind.FOLDER) {
-      Tables.refuseAbove(path.real());
-      search(path, "", false);
+      if (!FileNames.isLeftover(path.name())) {
+        Tables.refuseAbove(path.real());
+        search(path, "", false);
+      }
     } else if (isWanted(path.name())) {
       files.add(new Found(path.name(), path, false));
     }
   }
 
-  /** A shell's {@code folder/*} brings markers and manifests with it. */
+  /** A shell's {@code folder/*} brings markers, manifests and leftovers with it. */
   private boolean isWanted(String name) {
-    return FileNames.isPlain(name)
-        || (!FileNames.isLeftover(name)
-            && (FileNames.hasKnownEnding(name) || selection.format() != null));
+    if (FileNames.hasKnownEnding(name)) {
+      return !Ledger.isBookkeeping(name);
+    }
+    return FileNames.isPlain(name) || (selection.format() != null && !FileNames.isLeftover(name));
   }
 
   private void search(Location folder, String prefix, boolean hidden) throws IOException {

@@ -4,7 +4,10 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.store.Location;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -65,6 +68,43 @@ final class Tables {
         throw refusal(folder, marker.table, name);
       }
     }
+  }
+
+  /**
+   * Files that are named one by one are taken for a table's current ones, unless they are all that
+   * a folder has of their kind, as a glob's are.
+   */
+  static void refuseIfGlobbed(List<Location> named) throws IOException {
+    Map<Location, Set<String>> byFolder = new LinkedHashMap<>();
+    for (Location file : named.size() > 1 ? named : List.<Location>of()) {
+      byFolder
+          .computeIfAbsent(Objects.requireNonNull(file.parent()), _ -> new HashSet<>())
+          .add(file.name());
+    }
+    for (var names : byFolder.entrySet()) {
+      Set<String> entries;
+      try {
+        entries = names.getKey().list("").keySet();
+      } catch (AccessDeniedException soNoGlob) {
+        continue;
+      }
+      String ending = endingOf(names.getValue().iterator().next());
+      if (entries.stream()
+          .filter(name -> FileNames.isPlain(name) && endingOf(name).equals(ending))
+          .allMatch(names.getValue()::contains)) {
+        try {
+          refuse(names.getKey(), entries);
+          refuseAbove(names.getKey().real());
+        } catch (PermacodeException e) {
+          throw PermacodeException.invalid(
+              e.getMessage() + " If every file of that folder is current, add --allow-incomplete.");
+        }
+      }
+    }
+  }
+
+  private static String endingOf(String name) {
+    return name.contains(".") ? name.substring(name.lastIndexOf('.')) : "";
   }
 
   /** Of a folder that may be one of a table's partitions. */

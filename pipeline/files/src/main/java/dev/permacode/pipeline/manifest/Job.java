@@ -41,7 +41,7 @@ public record Job(
   /**
    * Whether its files sum up all of its input, so that nothing of an earlier run is worth keeping.
    */
-  public boolean isSummary() {
+  public boolean sumsUp() {
     return command.equals(BITMAP);
   }
 
@@ -52,7 +52,7 @@ public record Job(
 
   /** The same for all parts of one job. It is safe in a file's name, as a load's id may not be. */
   public String wholeKey() {
-    return digest(List.of(command, isSummary() ? "" : dictionaryIdentity, id));
+    return digest(List.of(command, sumsUp() ? "" : dictionaryIdentity, id));
   }
 
   /** The same for all runs of this part. */
@@ -82,7 +82,7 @@ public record Job(
 
   @Override
   public String toString() {
-    if (isSummary()) {
+    if (sumsUp()) {
       return "another bitmap command";
     }
     String whole = command.equals(LOAD) ? "load " + id + " into " : "another " + command + " from ";

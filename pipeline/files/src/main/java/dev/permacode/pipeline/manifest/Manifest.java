@@ -102,7 +102,7 @@ public record Manifest(
         files);
   }
 
-  public byte[] text() {
+  public byte[] text(boolean besideJson) {
     Map<String, Long> sizes = new TreeMap<>();
     Map<String, Map<String, Origin>> origins = new TreeMap<>();
     Map<String, Content> contents = new TreeMap<>();
@@ -124,15 +124,15 @@ public record Manifest(
             Optional.of(marks),
             Optional.of(contents),
             listing == 0 ? Optional.empty() : Optional.of(HexFormat.of().toHexDigits(listing)));
-    return ((isBesideJson() ? NOT_DATA : "") + Json.stored(stored) + "\n").getBytes(UTF_8);
+    return ((besideJson ? NOT_DATA : "") + Json.stored(stored) + "\n").getBytes(UTF_8);
   }
 
-  public String fileName() {
-    return PREFIX + job.key() + (isBesideJson() ? ENDING_BESIDE_JSON : ENDING);
+  public String fileName(boolean besideJson) {
+    return PREFIX + job.key() + (besideJson ? ENDING_BESIDE_JSON : ENDING);
   }
 
-  private boolean isBesideJson() {
-    return files.keySet().stream().anyMatch(JSON_DATA.asMatchPredicate());
+  public static boolean isJsonData(String name) {
+    return JSON_DATA.matcher(name).matches();
   }
 
   @Override

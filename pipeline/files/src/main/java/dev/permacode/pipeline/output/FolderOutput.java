@@ -224,14 +224,16 @@ final class FolderOutput implements Output {
   private boolean publish(List<Written> files, Manifest manifest)
       throws IOException, InterruptedException {
     // Drafted before the last look, so a run that begins after that can still discard it.
+    boolean besideJson = plan.writesJson();
+    String name = manifest.fileName(besideJson);
     Location.Draft draft =
         folder
-            .resolve(manifest.fileName())
+            .resolve(name)
             .draft(
                 claim.draftTagOfManifest(),
                 audiences.ofAll(),
                 true,
-                out -> out.write(manifest.text()));
+                out -> out.write(manifest.text(besideJson)));
     Set<String> earlier = succession.earlierFiles();
     Ledger.View view = ledger.read();
     if (view.claims().stream().noneMatch(other -> other.run().equals(claim.run()))) {
@@ -257,7 +259,7 @@ final class FolderOutput implements Output {
       return false;
     }
     flushUpTo(folder, folder);
-    clearAfterEarlierRuns(manifest);
+    clearAfterEarlierRuns(name);
     return twins.isEmpty() && succession.claims.isEmpty();
   }
 
@@ -286,7 +288,7 @@ final class FolderOutput implements Output {
     }
   }
 
-  private void clearAfterEarlierRuns(Manifest manifest) throws IOException {
+  private void clearAfterEarlierRuns(String ownManifest) throws IOException {
     for (Claim earlier : succession.claims) {
       earlier.discardDrafts(folder);
     }
@@ -294,10 +296,10 @@ final class FolderOutput implements Output {
       // One that was alive may have published more in the meantime.
       removeEarlierFiles();
     }
-    if (!Set.of(manifest.fileName()).containsAll(succession.manifests.keySet())) {
+    if (!Set.of(ownManifest).containsAll(succession.manifests.keySet())) {
       for (var now : ledger.read().manifests().entrySet()) {
         if (now.getValue().equals(succession.manifests.get(now.getKey()))
-            && !now.getKey().equals(manifest.fileName())) {
+            && !now.getKey().equals(ownManifest)) {
           folder.resolve(now.getKey()).delete();
         }
       }

@@ -4,6 +4,7 @@ import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Origin;
@@ -17,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The files that a run is to write.
  *
  * @param named whether the user named the job, so that no other job's run is a run of it
- * @param listing stands for the files that the job's parts share out, or is 0
+ * @param sharedOut the files of all the job's parts, if they share them out
  */
-public record Plan(Job job, boolean named, long listing, List<File> files) {
+public record Plan(Job job, boolean named, @Nullable Inputs sharedOut, List<File> files) {
   /**
    * One of them.
    *
@@ -77,7 +78,18 @@ public record Plan(Job job, boolean named, long listing, List<File> files) {
   }
 
   public Plan(Job job, List<File> files) {
-    this(job, false, 0, files);
+    this(job, false, null, files);
+  }
+
+  /** Whether any of the job's files is known to be JSON. */
+  boolean writesJson() {
+    Stream<String> all =
+        sharedOut == null ? names().stream() : sharedOut.files().stream().map(InputFile::name);
+    return all.anyMatch(Manifest::isJsonData);
+  }
+
+  long listing() {
+    return sharedOut == null ? 0 : sharedOut.listing();
   }
 
   public List<String> names() {

@@ -210,7 +210,7 @@ final class Succession {
         present.add(name);
       }
     }
-    if (present.isEmpty() || (rerun && job.isSummary())) {
+    if (present.isEmpty() || (rerun && job.sumsUp())) {
       return true;
     }
     String lost = firstLost(manifest, present, rerun);

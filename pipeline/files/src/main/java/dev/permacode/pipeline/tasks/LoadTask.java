@@ -55,22 +55,24 @@ public record LoadTask(
   public Result run(Means means) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Map<String, Duration> phases = new LinkedHashMap<>();
-    Inputs table = Inputs.ofValues(coding.selection(), split ? Part.WHOLE : part);
+    String loadId = id == null ? LoadOptions.defaults().id() : id;
+    LoadOptions options = new LoadOptions(loadId, part.index(), part.count(), outlet != null);
+    Inputs table;
+    // This one begins only to tell the other parts of a refusal.
+    try (PendingLoad unlisted = new PendingLoad(coding.target().dictionary(), options)) {
+      table =
+          unlisted.takingInput(
+              () -> Inputs.ofValues(coding.selection(), split ? Part.WHOLE : part));
+    }
     if (outlet != null) {
       outlet.checkApart(table);
     }
-    LoadOptions options =
-        new LoadOptions(
-            id == null ? LoadOptions.defaults().id() : id,
-            part.index(),
-            part.count(),
-            outlet != null,
-            split ? table.listing() : 0);
+    options = options.withListing(split ? table.listing() : 0);
     try (PendingLoad pending = new PendingLoad(coding.target().dictionary(), options)) {
       Doubts doubts = pending.doubts(coding.reading());
       List<Column> columns =
           pending.takingInput(() -> coding.open(split ? table.share(part) : table, table, doubts));
-      try (Output out = open(columns, options, means)) {
+      try (Output out = open(columns, table, loadId, means)) {
         Load load = pending.get();
         phases.put("prepare", since(startNanos));
         Encoding encoding =
@@ -96,15 +98,15 @@ public record LoadTask(
     }
   }
 
-  private @Nullable Output open(List<Column> columns, LoadOptions options, Means means)
+  private @Nullable Output open(List<Column> columns, Inputs table, String loadId, Means means)
       throws IOException, InterruptedException {
     if (outlet == null) {
       return null;
     }
     Dictionary dictionary = coding.target().dictionary().get();
-    Job job = Job.load(dictionary, options.id(), part);
+    Job job = Job.load(dictionary, loadId, part);
     List<Plan.File> files = coding.outputsOf(columns, dictionary, "");
-    return outlet.open(new Plan(job, id != null, options.listing(), files), means.cores());
+    return outlet.open(new Plan(job, id != null, split ? table : null, files), means.cores());
   }
 
   private static Duration since(long startNanos) {

@@ -83,6 +83,16 @@ final class FoldersTest {
   }
 
   @Test
+  void aGlobOverATablesFilesIsRefusedToo() throws Exception {
+    for (String name : List.of("_delta_log/0.json", "d=1/a.csv", "d=1/b.csv", "d=1/c.csv")) {
+      write("t/" + name, "x");
+    }
+    assertThat(find(Hidden.REFUSE, null, "t/d=1/a.csv", "t/d=1/c.csv")).hasSize(2);
+    assertThatThrownBy(() -> find(Hidden.REFUSE, null, "t/d=1/a.csv", "t/d=1/b.csv", "t/d=1/c.csv"))
+        .hasMessageContaining("Delta");
+  }
+
+  @Test
   void namesThatOnlyResembleMarkersAreData() throws Exception {
     List<String> names = List.of("base_2024/a.csv", "delta_1_2/a.csv", "metadata/a.json");
     for (String name : names) {
@@ -106,6 +116,7 @@ final class FoldersTest {
       write("in/" + name, "x");
     }
     assertThat(find(Hidden.REFUSE, null, "in")).containsExactly("_day=1/a.csv");
+    assertThat(find(Hidden.REFUSE, null, "in/_day=1", "in/_temporary")).containsExactly("a.csv");
 
     write("in/.net/a.csv", "x");
     write("in/_b.csv", "x");

@@ -55,6 +55,10 @@ record Section(long firstRow, List<Section.Chunk> chunks) {
 
   /** The statistics say more than the list, which has the dictionary page's encoding too. */
   private static Set<Encoding> encodingsOf(ColumnMetaData chunk) {
+    if (chunk.encodings.isEmpty() && !chunk.isSetEncoding_stats()) {
+      // The first releases of parquet-mr listed none.
+      return EnumSet.allOf(Encoding.class);
+    }
     Set<Encoding> encodings = EnumSet.noneOf(Encoding.class);
     if (chunk.isSetEncoding_stats()) {
       chunk.encoding_stats.stream()

@@ -38,7 +38,10 @@ final class LocalPermissions {
     if ((mode >> GROUP_SHIFT & action) == 0) {
       return Audience.NOBODY;
     }
-    return (mode & action) != 0 ? Audience.EVERYONE : new Audience(groupOf(path));
+    if ((mode & action) != 0) {
+      return Audience.EVERYONE;
+    }
+    return AccessLists.isOn(path) ? Audience.NOBODY : new Audience(groupOf(path));
   }
 
   private static long groupOf(Path path) throws IOException {

@@ -1,0 +1,169 @@
+package dev.permacode.formats.parquet;
+
+import static dev.permacode.formats.parquet.Tables.duck;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.formats.Destination;
+import dev.permacode.formats.Formats;
+import dev.permacode.formats.Input;
+import dev.permacode.formats.Source;
+import dev.permacode.formats.SpareCores;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.parquet.format.FileMetaData;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What other programs make of an output's footer. */
+class OtherReadersTest {
+  private static final String PYTHON = "PERMACODE_PYTHON";
+  private static final String MARK = "00000000000000aa:3:9";
+
+  @TempDir Path folder;
+  private Path in;
+  private Path out;
+
+  @BeforeEach
+  void nameFiles() {
+    in = folder.resolve("in.parquet");
+    out = folder.resolve("out.parquet");
+  }
+
+  private static Destination marked(OutputStream stream, String mark) {
+    return new Destination(stream, new SpareCores(new SystemScheduler(), 0), mark);
+  }
+
+  private void encode(String column) throws IOException {
+    Input input = Tables.open(in, column);
+    try (OutputStream stream = Files.newOutputStream(out)) {
+      input.writeCodes(marked(stream, MARK), Input.Layout.WHOLE_TABLE, input::readCodes);
+    }
+  }
+
+  private void changeFooter(Path file, Consumer<FileMetaData> change) throws IOException {
+    Footer footer = Footer.read(new Source(file));
+    change.accept(footer.metadata());
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(Files.readAllBytes(file), 0, (int) footer.start());
+    TableWriter.writeFooter(footer.metadata(), bytes);
+    Files.write(file, bytes.toByteArray());
+  }
+
+  private String sparksSchema() {
+    return StoredSchemas.asMap(Footer.read(new Source(out)).metadata().key_value_metadata)
+        .get(SparkSchema.KEY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-14, 9})
+  void aChunkIsCopiedWholeWhateverLengthTheFooterGivesIt(int error) throws Exception {
+    duck(in, "COPY (SELECT 'n' || i % 7 AS name, i + 1 AS id FROM range(50) t(i)) TO $");
+    List<String> names = duck(in, "SELECT name FROM $");
+    changeFooter(
+        in,
+        footer ->
+            footer.row_groups.getFirst().columns.getFirst().meta_data.total_compressed_size +=
+                error);
+    encode("id");
+    assertThat(Tables.readValues(out, "name")).isEqualTo(names);
+    assertThat(Tables.javaColumn(out, "name")).isEqualTo(names);
+  }
+
+  @Test
+  void theNewColumnHasAFieldIdOnlyIfTheOthersDo() throws Exception {
+    String id = "SELECT field_id FROM parquet_schema($) WHERE name = 'id_code'";
+    duck(
+        in,
+        "COPY (SELECT {'a': 1} AS s, 1 AS id) TO $ (FIELD_IDS {s: {__duckdb_field_id: 2, a: 9}, id: 4})");
+    encode("id");
+    assertThat(duck(out, id)).containsExactly("10");
+    duck(in, "COPY (SELECT 1 AS id) TO $");
+    encode("id");
+    assertThat(duck(out, id)).containsOnlyNulls();
+  }
+
+  @Test
+  void sparkIsShownTheMarkUnlessItsSchemaWouldChangeAnotherColumn() throws Exception {
+    duck(in, "COPY (SELECT [2::UTINYINT] AS list, 1 AS id) TO $");
+    encode("id");
+    assertThat(sparksSchema())
+        .isEqualToIgnoringWhitespace(
+            """
+            {"type":"struct","fields":[
+              {"name":"list","type":{"type":"array","elementType":"short","containsNull":true},
+               "nullable":true,"metadata":{}},
+              {"name":"id","type":"integer","nullable":true,"metadata":{}},
+              {"name":"id_code","type":"long","nullable":true,"metadata":{"permacode.mark":"%s"}}]}
+            """
+                .formatted(MARK));
+
+    duck(in, "COPY (SELECT 'a'::BLOB AS raw, 1 AS id) TO $");
+    encode("id");
+    assertThat(sparksSchema()).isNull();
+    assertThat(Tables.open(out, "id").marks()).isEqualTo(Map.of("id_code", MARK));
+  }
+
+  @Test
+  void sparksMarksAreReadAndReplaced() throws Exception {
+    String schema =
+        """
+        {"type":"struct","fields":[{"name":"a","metadata":{"permacode.mark":"new"}},
+          {"name":"b","metadata":{"permacode.dictionary":"old"}}]}
+        """;
+    duck(in, "COPY (SELECT 1 AS a, 2 AS b) TO $");
+    Map<String, String> stored = Map.of(SparkSchema.KEY, schema, "permacode.mark.gone", "x");
+    changeFooter(in, footer -> footer.setKey_value_metadata(StoredSchemas.asList(stored)));
+    assertThat(Tables.open(in, "a").marks()).isEqualTo(Map.of("a", "new", "b", "old"));
+
+    try (OutputStream stream = Files.newOutputStream(out)) {
+      Formats.copyMarked(new Source(in), "b", marked(stream, MARK));
+    }
+    assertThat(Tables.open(out, "a").marks()).isEqualTo(Map.of("a", "new", "b", MARK));
+    assertThat(sparksSchema()).contains(MARK).doesNotContain("old");
+    assertThat(duck(out, "SELECT a + b FROM $")).containsExactly("3");
+  }
+
+  @ParameterizedTest
+  @EnabledIfEnvironmentVariable(named = PYTHON, matches = ".+")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          [0, 1] | 0 | [0, 1, '0_code']
+          pd.period_range('2020', periods=2, freq='Y') | 2020 | ['2020', '2021', '2020_code']
+          [['u', 'u'], ['id', 'n']] | ('u', 'id') | [('u', 'id'), ('u', 'n'), ('u', 'id_code')]
+          """)
+  void pandasReadsAFrameWhateverItsLabels(String labels, String column, String after)
+      throws Exception {
+    python("pd.DataFrame([[1, 2]], columns=%s).to_parquet('in.parquet')".formatted(labels));
+    encode(column);
+    assertThat(python("f = pd.read_parquet('out.parquet'); print(list(f), f.values.tolist())"))
+        .isEqualTo(after + " [[1, 2, 1]]\n");
+  }
+
+  private String python(String script) throws Exception {
+    Process process =
+        new ProcessBuilder(
+                System.getenv(PYTHON), "-Wignore", "-c", "import pandas as pd; " + script)
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+}

@@ -35,9 +35,9 @@ final class VersionsTest extends Workbench {
     assertThat(run("versions", "--json").succeeded().out())
         .isEqualToIgnoringWhitespace(
             """
-            [{"version": 1, "load_id": "one", "new": 2, "size": 2},
-             {"version": 2, "load_id": "two", "new": 0, "size": 2},
-             {"version": 3, "load_id": "three", "new": 0, "size": 2}]
+            [{"version": 1, "load_id": "one", "new": 2, "size": 2, "retired": 0},
+             {"version": 2, "load_id": "two", "new": 0, "size": 2, "retired": 0},
+             {"version": 3, "load_id": "three", "new": 0, "size": 2, "retired": 0}]
             """);
     assertThat(run("versions").succeeded().out().lines()).hasSize(4);
   }

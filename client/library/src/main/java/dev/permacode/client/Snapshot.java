@@ -143,7 +143,7 @@ public final class Snapshot {
     return lineage.isRetired(code)
         ? "is retired in %s. If it was ever given out, that was by a version since lost."
             .formatted(this)
-        : "is not in %s, whose highest is %d. Check the dictionary and version."
+        : "is not in %s, whose highest code is %d. Check the dictionary and version."
             .formatted(this, size());
   }
 

@@ -1,0 +1,97 @@
+package dev.permacode.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.Page;
+import dev.permacode.testkit.TestCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An operator meets lost history, and does as the messages and docs/history.md say. */
+final class HistoryTest extends Workbench {
+  private void load(String name, String... values) throws Exception {
+    run("load", write(name + ".txt", List.of(values)), "--id", name, "--out", "coded/" + name)
+        .succeeded();
+  }
+
+  private static void inFolderOf(TestCluster cluster, String script) throws Exception {
+    Cli.in(cluster.folder()).launchedBy("bash", "-ec", script).run().succeeded();
+  }
+
+  /** Node 0 misses a load, node 1 loses its disk, and node 2 is slow to return. */
+  private void loseTheSecondLoad(TestCluster cluster) throws Exception {
+    create(cluster, new Model(), "--shards", 3);
+    load("first", "ann", "bob");
+    Cli.waitUntil(() -> run("verify").status() == 0);
+    long missing = cluster.pid(0);
+    cluster.signal("TERM", 0);
+    Cli.waitUntil(() -> !TestCluster.isRunning(missing));
+    load("lost", "cat", "dan", "eve");
+    cluster.stop().succeeded();
+    inFolderOf(cluster, "rm -r node-1; mv node-2 slow");
+    cluster.start("--no-wait").succeeded();
+
+    run("load", write("next.txt", "fay\ngus\ncat\n"))
+        .failed(1, "may have lost its newest versions", "--after CODE", "for good");
+    run("decode", "coded/first", "--version", 1, "--out", "back").succeeded();
+    assertThat(lines("back/first.txt")).containsExactly("ann", "bob");
+  }
+
+  @Test
+  void theMissingDiskEndsTheWaitWithNothingLost() throws Exception {
+    try (TestCluster cluster = TestCluster.of(3)) {
+      loseTheSecondLoad(cluster);
+      cluster.stop().succeeded();
+      inFolderOf(cluster, "rm -r node-2; mv slow node-2");
+      cluster.start().succeeded();
+      load("next", "fay", "gus", "cat");
+      cli.run("bitmap", "coded", "--out", "all").succeeded();
+      assertThat(cli.run("count", "all").succeeded().out().strip()).isEqualTo("7");
+    }
+  }
+
+  @Test
+  void resumingAfterTheHighestCodeInTheManifestsReusesNone() throws Exception {
+    try (TestCluster cluster = TestCluster.of(3)) {
+      loseTheSecondLoad(cluster);
+      String highest = Page.read("docs/history.md").runShell(cli).out().strip();
+      assertThat(highest).isEqualTo("5");
+      assertThat(run("resume", "--after", highest, "--json").json().get("retired").asLong())
+          .isEqualTo(3);
+      load("next", "fay", "gus", "cat");
+      assertThat(lines("coded/next/next.txt")).containsExactlyInAnyOrder("6", "7", "8");
+      cli.run("bitmap", "coded", "--out", "mixed").failed(1, "different histories");
+      run("decode", "coded/lost", "--out", "wrong").failed(1, "different histories");
+
+      run("load", "lost.txt", "--id", "lost", "--out", "coded/lost", "--overwrite").succeeded();
+      cli.run("bitmap", "coded", "--out", "all").succeeded();
+      assertThat(cli.run("count", "all").succeeded().out().strip()).isEqualTo("7");
+      assertThat(run("export", "--format", "csv", "--out", "-").succeeded().out().lines().skip(1))
+          .map(line -> line.split(",", -1)[1])
+          .containsExactly("1", "2", "6", "7", "8", "9", "10");
+      assertThat(run("versions", "--json").json().get(1).get("retired").asLong()).isEqualTo(3);
+      Cli.waitUntil(() -> run("verify").status() == 0);
+    }
+  }
+
+  @Test
+  void aCommandThatHasSeenMoreRefusesARestoredCluster() throws Exception {
+    try (TestCluster cluster = TestCluster.of(1)) {
+      create(cluster, new Model(), "--replicas", 1);
+      cluster.stop().succeeded();
+      inFolderOf(cluster, "cp -a node-0 copy");
+      cluster.start().succeeded();
+      load("lost", "ann", "bob");
+      cluster.stop().succeeded();
+      inFolderOf(cluster, "rm -r node-0; mv copy node-0");
+      cluster.start().succeeded();
+      run("load", write("next.txt", "cat\n")).failed(1, "with codes up to 2", "permacode resume");
+      run("resume", "--after", 2).succeeded();
+      load("next", "cat");
+      assertThat(lines("coded/next/next.txt")).containsExactly("3");
+    }
+  }
+}

@@ -73,7 +73,7 @@ enum CellStyle {
     if (this == SPARK) {
       return NO_ESCAPE;
     }
-    if (next == delimiter || next == '\n' || next == '\r' || next == '\'') {
+    if (next == delimiter || "\t\n\r'".indexOf(next) >= 0) {
       return next;
     }
     int letter = LETTERS.indexOf(next);

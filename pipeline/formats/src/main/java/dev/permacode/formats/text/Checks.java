@@ -107,7 +107,7 @@ final class Checks {
       if (delimiter != table.shape().delimiter()
           && rows >= (delimiter < ' ' ? 1 : 2)
           && 3 * rows > 2L * cells.size()
-          && cells.getFirst().indexOf(delimiter) >= 0) {
+          && (!table.hasHeader() || table.name().indexOf(delimiter) >= 0)) {
         String option =
             delimiter == '\t' ? "tab" : delimiter < ' ' ? "'\\001'" : "'" + delimiter + "'";
         return new Suspicion(
@@ -139,18 +139,23 @@ final class Checks {
         "If it is a value, use --no-header. If it is a header, give its name with --column.");
   }
 
+  /** Only the first of the parts that split makes has the header. */
   private static @Nullable Suspicion hasHeader(Table table, List<String> sample) {
-    if (!table.isLines() || !table.file().framing().header() || sample.size() < 2) {
+    boolean saidToHaveNone = !table.file().framing().header();
+    if (table.hasHeader() || (table.isLines() && saidToHaveNone) || sample.size() < 2) {
       return null;
     }
     String first = sample.getFirst();
-    if (!first.equals(table.column()) && !USUAL_NAME.matcher(first).matches()) {
+    if (!USUAL_NAME.matcher(first).matches()
+        && !(table.isLines() && first.equals(table.column()))) {
       return null;
     }
     return new Suspicion(
         table.top(),
-        "the first line looks like a column's name, and a .txt file has no header.",
-        "If it is a header, use --delimiter tab. If it is a value, use --no-header.");
+        "the first row looks like a header, and would be taken for a value.",
+        table.isLines()
+            ? "If it is a header, use --delimiter tab. If it is a value, use --no-header."
+            : "If it is a header, remove it, or read this file without --no-header.");
   }
 
   private static @Nullable Suspicion binary(Watch seen, Rows row) {

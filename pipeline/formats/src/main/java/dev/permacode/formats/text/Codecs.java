@@ -18,13 +18,14 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
+import org.tukaani.xz.ArrayCache;
 import org.tukaani.xz.LZMA2Options;
 import org.tukaani.xz.XZInputStream;
 import org.tukaani.xz.XZOutputStream;
 import org.xerial.snappy.SnappyFramedInputStream;
 import org.xerial.snappy.SnappyFramedOutputStream;
 
-/** The codecs that are a library's streams, and no more. */
+/** The codecs that a library's streams provide. */
 final class Codecs {
   private static final int READ_BYTES = 1 << 16;
 
@@ -99,8 +100,23 @@ final class Codecs {
   static final class Xz implements Codec {
     @Override
     public InputStream decompress(InputStream stored, Source source) throws IOException {
-      int mostKibibytes = (int) (WindowMemory.ALLOWANCE_BYTES >> 10);
-      return new XZInputStream(buffered(stored), mostKibibytes);
+      WindowMemory memory = new WindowMemory(source);
+      ArrayCache counted =
+          new ArrayCache() {
+            @Override
+            public byte[] getByteArray(int size, boolean fillWithZeros) {
+              memory.checkFits(size, size);
+              memory.reserve(size);
+              return new byte[size];
+            }
+          };
+      return new XZInputStream(buffered(stored), counted) {
+        @Override
+        public void close() throws IOException {
+          memory.release();
+          super.close();
+        }
+      };
     }
 
     @Override

@@ -1,15 +1,14 @@
 package dev.permacode.formats.text;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Source;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One reader's share of the memory for Zstandard's windows, which lie outside the heap. */
+/** One reader's share of the memory for the windows of Zstandard and xz, which can be huge. */
 final class WindowMemory {
   /** The heap is three quarters of --memory, and this is the rest. */
-  static final long ALLOWANCE_BYTES = Runtime.getRuntime().maxMemory() / 3;
+  private static final long ALLOWANCE_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
   /** The largest window without --long or --ultra. It is part of what every core is given. */
   private static final long UNCOUNTED_BYTES = 8 << 20;
@@ -25,7 +24,7 @@ final class WindowMemory {
   }
 
   /** Waits for other files. A second reader of one file doesn't, as it may be the same thread. */
-  void reserve(long windowBytes) throws InterruptedIOException {
+  void reserve(long windowBytes) {
     long bytes = Math.min(windowBytes, ALLOWANCE_BYTES);
     if (bytes <= Math.max(heldBytes, UNCOUNTED_BYTES)) {
       return;
@@ -38,7 +37,7 @@ final class WindowMemory {
           HOLDERS.wait();
         } catch (InterruptedException _) {
           Thread.currentThread().interrupt();
-          throw new InterruptedIOException();
+          throw source.unreadable(new InterruptedIOException("reading was interrupted"));
         }
       }
       heldBytes = bytes;
@@ -56,10 +55,14 @@ final class WindowMemory {
     }
   }
 
-  PermacodeException tooLarge(long windowBytes) {
+  /** Refuses the file once more of its window is in use than all readers may have. */
+  void checkFits(long usedBytes, long windowBytes) {
+    if (usedBytes <= ALLOWANCE_BYTES) {
+      return;
+    }
     long mebibytes = Math.ceilDiv(windowBytes, 1 << 20);
-    return source.invalid(
-        "it was compressed with a window of %d MiB, which this much memory can't hold. Use --memory %dm, or compress it without --long."
+    throw source.invalid(
+        "it was compressed with a window of %d MiB, which this much memory can't hold. Use --memory %dm, or compress it with a smaller one."
             .formatted(mebibytes, BUDGET_PER_WINDOW * mebibytes));
   }
 }

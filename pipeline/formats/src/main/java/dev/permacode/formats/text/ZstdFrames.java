@@ -90,9 +90,7 @@ final class ZstdFrames extends BlockStream {
     content = (header >> 1 & 3) == REPEATED_BYTE_BLOCK ? 1 : header >> 3;
     content += inFrame ? 0 : checksumBytes;
     mostBytesMade += MOST_BLOCK_BYTES;
-    if (Math.min(windowBytes, mostBytesMade) > WindowMemory.ALLOWANCE_BYTES) {
-      throw memory.tooLarge(windowBytes);
-    }
+    memory.checkFits(Math.min(windowBytes, mostBytesMade), windowBytes);
   }
 
   private long takeNumber(int bytes) throws IOException {

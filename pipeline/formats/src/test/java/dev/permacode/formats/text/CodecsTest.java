@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.hadoop.conf.Configuration;
@@ -136,25 +135,14 @@ class CodecsTest extends TextTestBase {
     WindowMemory otherFile = new WindowMemory(new Source(Files.createFile(file(".2"))));
     holder.reserve(Long.MAX_VALUE);
     sameFile.reserve(Long.MAX_VALUE);
-    CompletableFuture<Boolean> reserved = new CompletableFuture<>();
-    Thread waiter =
-        Thread.ofPlatform()
-            .start(
-                () -> {
-                  try {
-                    otherFile.reserve(Long.MAX_VALUE);
-                    reserved.complete(true);
-                  } catch (IOException e) {
-                    reserved.completeExceptionally(e);
-                  }
-                });
+    Thread waiter = Thread.ofPlatform().start(() -> otherFile.reserve(Long.MAX_VALUE));
     while (waiter.isAlive() && waiter.getState() != Thread.State.WAITING) {
       Thread.sleep(1);
     }
-    assertThat(reserved).isNotDone();
+    assertThat(waiter.isAlive()).isTrue();
     holder.release();
     sameFile.release();
-    assertThat(reserved.get()).isTrue();
+    waiter.join();
     otherFile.release();
   }
 }

@@ -74,7 +74,7 @@ class FramingTest extends TextTestBase {
         table(".txt", "id\tn\nann\t1\nann\t2\n", 1, "--delimiter tab", "ann", "ann"),
         table(".txt", "id\nann\n", 1, "--delimiter tab", "ann"),
         table(".txt", "id\nann\n", 1, "--no-header", "id", "ann"),
-        table(".txt", "a\nb\\\\c\n", 2, ESCAPED, "a", "b\\c"),
+        table(".txt", "a\nb\\\\c\\\t\n", 2, ESCAPED, "a", "b\\c\t"),
         table(".txt", "a\n\"b,c\"\n", 2, "--quote double", "a", "b,c"),
         unnamed(".csv", "u3\nu6\n", "--no-header", null, list("u3", "u6")),
         unnamed(".csv", "ann\nbob\n", "--no-header", "1", list("ann", "bob")),
@@ -185,6 +185,9 @@ class FramingTest extends TextTestBase {
         arguments(".csv", "id,n\na,1\n\"id\",n\n", "id", "", "line 3: it repeats the header"),
         arguments(".csv", "a,1\nb,2\n", "id", "", "use --no-header"),
         arguments(".csv", "1,2\n3,4\n", "2", "", "line 1: the first row may be"),
+        arguments(
+            ".csv", "n,user_id\n1,a\n", "2", bare, "line 1: the first row looks like a header"),
+        arguments(".txt", "+--+\n|id|\n|a |\n|b |\n", null, "", "whole rows of a table"),
         arguments(".csv", "a,1\n", "id", bare, "a position from 1"),
         arguments(".csv", "a,1\nb\n", "1", bare, "line 2: the row has 1 cell but the first has 2"),
         arguments(".csv", "1;2,5\n3;4,5\n", "1", bare, "--delimiter ';'"),

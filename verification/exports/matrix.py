@@ -7,6 +7,7 @@ import json
 import lzma
 import re
 import shlex
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -108,6 +109,11 @@ class Judge:
             return self.unless_wrong(case, Verdict.RIGHT), ""
         if case.truth is None:
             return Verdict.REFUSED, first.stderr
+        for options in all_but_one(case.truth):
+            if self.load(case.path, options).returncode == 0:
+                if self.unless_wrong(case, Verdict.RIGHT) == Verdict.WRONG:
+                    return Verdict.WRONG, f"with {options}"
+                shutil.rmtree(self.scratch / case.path)
         needed = re.findall(r"--[a-z-]+", case.truth)
         options = case.truth
         if not any(option in first.stderr and option not in case.first for option in needed):
@@ -123,6 +129,12 @@ class Judge:
     def unless_wrong(self, case: Case, verdict: Verdict) -> Verdict:
         out = self.scratch / case.path
         return verdict if codes_in(out) == codes_in(out.with_name(CLEAN)) else Verdict.WRONG
+
+
+def all_but_one(options: str) -> list[str]:
+    """What a user may try on the way to the true options."""
+    each = ["--" + option.strip() for option in options.split("--")[1:]]
+    return [" ".join(o for o in each if o != left_out) for left_out in each]
 
 
 def codes_in(output: Path) -> list[int | None]:

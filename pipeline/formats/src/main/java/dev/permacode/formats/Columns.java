@@ -17,7 +17,7 @@ public final class Columns {
   public static int choose(Source source, List<String> names, @Nullable String wanted) {
     if (wanted == null) {
       if (names.size() != 1) {
-        throw source.invalid("it has the columns " + list(names) + ". Choose one with --column.");
+        throw several(source, names, "");
       }
       return 0;
     }
@@ -30,6 +30,11 @@ public final class Columns {
           "more than one column is named " + show(wanted) + ". Rename the others.");
     }
     return index;
+  }
+
+  public static PermacodeException several(Source source, List<String> names, String moreAdvice) {
+    return source.invalid(
+        "it has the columns " + list(names) + ". Choose one with --column." + moreAdvice);
   }
 
   public static PermacodeException missing(Source source, List<String> names, String wanted) {

@@ -69,6 +69,10 @@ record Section(long firstRow, List<Section.Chunk> chunks) {
       // The library gives null for an encoding that is newer than it.
       chunk.encodings.stream().filter(Objects::nonNull).forEach(encodings::add);
     }
+    if (encodings.isEmpty()) {
+      // The first releases of parquet-java listed none.
+      return EnumSet.allOf(Encoding.class);
+    }
     // Writers mix up these two names for one encoding.
     Set<Encoding> dictionary = EnumSet.of(Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY);
     if (!Collections.disjoint(encodings, dictionary)) {

@@ -36,7 +36,7 @@ final class Checks {
           Checks::byteOrderMark,
           Checks::otherStyle,
           Checks::secondHeader,
-          Checks::footer,
+          Checks::decoration,
           Checks::cutShort);
 
   private static final String JOINED = "Give the files one by one.";
@@ -49,6 +49,7 @@ final class Checks {
   private static final Pattern WORD = Pattern.compile("[\\p{L}_][\\p{L}_ .-]*");
   private static final Pattern NO_WORD = Pattern.compile("[0-9@]");
   private static final Pattern ROW_COUNT = Pattern.compile("\\(\\d+ rows?( affected)?\\)");
+  private static final Pattern RULE_OR_COMMENT = Pattern.compile("# .*|[+|]?--[-+|,;\\t ]*+");
 
   /** Programs write files in blocks of this size, or a multiple. */
   private static final int BLOCK_BYTES = 4096;
@@ -246,9 +247,8 @@ final class Checks {
       return null;
     }
     String value = row.valueText();
-    String line = new String(row.window.bytes, row.rowStart, row.rowEnd - row.rowStart, UTF_8);
     // A later file's header may have other quotes, or its columns in another order.
-    boolean repeats = table.names().contains(value) && line.contains(table.name());
+    boolean repeats = table.names().contains(value) && row.text().contains(table.name());
     // Or it follows a last row that had no line break. A name like "id" ends many a value.
     int before = row.valueLength - table.name().getBytes(UTF_8).length;
     boolean follows =
@@ -263,14 +263,21 @@ final class Checks {
         row.rowOffset(), "it repeats the header, as when files are joined.", JOINED);
   }
 
-  private static @Nullable Suspicion footer(Watch seen, Rows row) {
-    if (row.valueLength <= 0
-        || row.value[row.valueStart] != '('
-        || !ROW_COUNT.matcher(row.valueText()).matches()) {
+  /** What a database's client prints around its rows, or a script above them. */
+  private static @Nullable Suspicion decoration(Watch seen, Rows row) {
+    if (row.valueLength <= 0) {
+      return null;
+    }
+    boolean isFooter = row.value[row.valueStart] == '(' && ROW_COUNT.matcher(row.text()).matches();
+    if (!isFooter && !(seen.isAtTop(row) && RULE_OR_COMMENT.matcher(row.text()).matches())) {
       return null;
     }
     return new Suspicion(
-        row.rowOffset(), "it looks like a database's count of the rows.", "Remove the line.");
+        row.rowOffset(),
+        "it looks like "
+            + (isFooter ? "a count of the rows" : "a rule or a comment")
+            + ", and not a row.",
+        "Remove the line, or export the rows alone.");
   }
 
   /** Many whole files end without a line break, so that alone is no sign. */

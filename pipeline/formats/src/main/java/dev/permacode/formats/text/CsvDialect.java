@@ -73,6 +73,9 @@ final class CsvDialect implements Dialect {
           "Check --column and --delimiter, and that no other line comes before the header."
               + " If there is no header, use --no-header.");
     }
+    if (column == null && names.size() > 1) {
+      throw Columns.several(file.source(), names, " If these are values, use --no-header too.");
+    }
     int wanted = Columns.choose(file.source(), names, column);
     RowShape shape = first.shape().with(first.bytes(), names.size(), wanted);
     return new Table(file, shape, names, column, top, first.end(), in -> new CsvRows(in, shape));

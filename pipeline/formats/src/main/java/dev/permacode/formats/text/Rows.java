@@ -57,6 +57,11 @@ abstract class Rows {
     return rowEnd == window.limit;
   }
 
+  /** The current row as it is written. */
+  final String text() {
+    return new String(window.bytes, rowStart, rowEnd - rowStart, UTF_8);
+  }
+
   /** The current value, which must not be null. */
   final String valueText() {
     return new String(value, valueStart, valueLength, UTF_8);

@@ -9,6 +9,8 @@ import java.util.function.Consumer;
  * check that must see other rows needs a line in {@link #accept}.
  */
 final class Watch implements Consumer<Rows> {
+  private static final int TOP_BYTES = 1024;
+
   final Table table;
   final Rivals rivals;
 
@@ -43,7 +45,8 @@ final class Watch implements Consumer<Rows> {
     int length = row.valueLength;
     boolean unusual =
         (row.rivals & ~rivalsTried) != 0
-            || (length > 0 && (row.lacksLineBreak() || !isPlain(row) || mayBeHeader(row)));
+            || (length > 0
+                && (isAtTop(row) || row.lacksLineBreak() || !isPlain(row) || mayBeHeader(row)));
     if (unusual && table.file().doubts().areHeard()) {
       Checks.ofRow(this, row);
     }
@@ -52,6 +55,11 @@ final class Watch implements Consumer<Rows> {
       shortest = Math.min(shortest, length);
       longest = Math.max(longest, length);
     }
+  }
+
+  /** Whether the row has one of the file's first two values. */
+  boolean isAtTop(Rows row) {
+    return count < 2 && row.rowOffset() - table.start() < TOP_BYTES;
   }
 
   private static boolean isPlain(Rows row) {

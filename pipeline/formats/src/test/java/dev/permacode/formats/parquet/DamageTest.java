@@ -82,8 +82,7 @@ class DamageTest {
     // As plain values, the positions in the dictionary would be read as other ids.
     List<Integer> ids = IntStream.range(0, 100).mapToObj(i -> i % 50).toList();
     write(file, "required int32 id", ids, builder -> builder);
-    ColumnMetaData chunk =
-        Footer.read(new Source(file)).metadata().row_groups.getFirst().columns.getFirst().meta_data;
+    ColumnMetaData chunk = firstChunk(Footer.read(new Source(file)).metadata());
     byte[] bytes = Files.readAllBytes(file);
     int start = (int) chunk.data_page_offset;
     PageHeader header = Util.readPageHeader(new ByteArrayInputStream(bytes, start, 100));
@@ -96,9 +95,10 @@ class DamageTest {
   }
 
   @Test
-  void aFooterMayLeaveOutItsTotalOfRows() throws IOException {
+  void aFooterMayLeaveOutItsTotalOfRowsAndItsEncodings() throws IOException {
     write(file, "optional binary id", IDS, builder -> builder);
     changeFooter(footer -> footer.num_rows = 0);
+    changeFooter(footer -> firstChunk(footer).setEncodings(List.of()).unsetEncoding_stats());
     assertThat(readValues(file, "id")).isEqualTo(IDS);
     changeFooter(footer -> footer.num_rows = 301);
     assertThatThrownBy(() -> open(file, "id")).hasMessageContaining("don't add up");
@@ -108,10 +108,12 @@ class DamageTest {
   void aRawBlockMayGoByTheOldNameOfLz4() throws IOException {
     write(
         file, "optional binary id", IDS, b -> b.withCompressionCodec(CompressionCodecName.LZ4_RAW));
-    changeFooter(
-        footer ->
-            footer.row_groups.getFirst().columns.getFirst().meta_data.codec = CompressionCodec.LZ4);
+    changeFooter(footer -> firstChunk(footer).codec = CompressionCodec.LZ4);
     assertThat(readValues(file, "id")).isEqualTo(IDS);
+  }
+
+  private static ColumnMetaData firstChunk(FileMetaData footer) {
+    return footer.row_groups.getFirst().columns.getFirst().meta_data;
   }
 
   private void changeFooter(Consumer<FileMetaData> change) throws IOException {

@@ -118,6 +118,8 @@ class FramingTest extends TextTestBase {
         arguments(".csv", list("a", "id", "b"), "line 3", "repeats the header"),
         arguments(".csv", list("u1", "u2", "u3id", "u4"), "line 4", "repeats the header"),
         arguments(".csv", list("a", "(1 row)"), "line 3", "count of the rows"),
+        arguments(".csv", list("--", "a"), "line 2", "a rule or a comment"),
+        arguments(".txt", list("# exported today", "a"), "line 1", "a rule or a comment"),
         arguments(".txt", list("a", BOM + "b"), "line 2", "byte order mark"),
         arguments(".txt", list("a\0b", "\0"), "line 1", "control character 0x00"),
         arguments(".txt", list("a", "\032"), "line 2", "control character 0x1a"),
@@ -139,7 +141,7 @@ class FramingTest extends TextTestBase {
   static Stream<List<String>> realColumnsNeedNoOption() {
     return Stream.of(
         list("CORP\\tom", "CORP\\nancy", "CORP\\ann"),
-        list("5\" disk", "o'neil", "Null", "David", "(x)", "ORC"),
+        list("#1", "-", "--", "5\" disk", "o'neil", "Null", "David", "(x)", "ORC"),
         list("David", "a b", utf8("José 😀")),
         thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i)),
         thirty(i -> Integer.toString(30 - i)),
@@ -188,6 +190,7 @@ class FramingTest extends TextTestBase {
         arguments(
             ".csv", "n,user_id\n1,a\n", "2", bare, "line 1: the first row looks like a header"),
         arguments(".txt", "+--+\n|id|\n|a |\n|b |\n", null, "", "whole rows of a table"),
+        arguments(".csv", "a,1\nb,2\n", null, "", "use --no-header"),
         arguments(".csv", "a,1\n", "id", bare, "a position from 1"),
         arguments(".csv", "a,1\nb\n", "1", bare, "line 2: the row has 1 cell but the first has 2"),
         arguments(".csv", "1;2,5\n3;4,5\n", "1", bare, "--delimiter ';'"),

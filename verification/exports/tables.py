@@ -68,6 +68,7 @@ def all_tables() -> list[Table]:
     return [
         Table("uuids", "uuid", column(a_uuid, nulls=False), plain),
         Table("uuids-with-nulls", "uuid", column(a_uuid, nulls=True), free),
+        Table("uuids-and-quotes", "uuid", column(a_uuid, nulls=False), quotes),
         Table("integers", "integer", column(lambda _: str(chance.getrandbits(40)), True), plain),
         Table("real", "text", column(real, nulls=False), quotes),
         Table("awkward", "text", column(awkward, nulls=True), plain),

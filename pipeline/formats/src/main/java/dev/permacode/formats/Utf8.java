@@ -1,10 +1,6 @@
 package dev.permacode.formats;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.permacode.core.Bytes;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
 
 /** The check for formats that can hold only UTF-8. */
 public final class Utf8 {
@@ -12,20 +8,36 @@ public final class Utf8 {
 
   private Utf8() {}
 
+  /** Follows table 3-7 of the Unicode standard. The JDK's decoder would allocate for each value. */
   public static boolean isValid(byte[] bytes, int start, int length) {
-    long allBits = 0;
-    int at = start;
-    for (; at <= start + length - Long.BYTES; at += Long.BYTES) {
-      allBits |= Bytes.getLong(bytes, at);
+    int end = start + length;
+    for (int at = start; at < end; ) {
+      if (at <= end - Long.BYTES && (Bytes.getLong(bytes, at) & HIGH_BITS) == 0) {
+        at += Long.BYTES;
+      } else if (bytes[at] >= 0) {
+        at++;
+      } else if ((at = afterCharacter(bytes, at, end)) < 0) {
+        return false;
+      }
     }
-    for (; at < start + length; at++) {
-      allBits |= bytes[at];
+    return true;
+  }
+
+  /** Where a character of several bytes ends, or -1 if it is not one. */
+  private static int afterCharacter(byte[] bytes, int start, int end) {
+    int first = bytes[start] & 0xff;
+    int after = start + (first < 0xe0 ? 2 : first < 0xf0 ? 3 : 4);
+    if (first < 0xc2 || first > 0xf4 || after > end) {
+      return -1;
     }
-    boolean ascii = (allBits & HIGH_BITS) == 0;
-    return ascii
-        || !UTF_8
-            .newDecoder()
-            .decode(ByteBuffer.wrap(bytes, start, length), CharBuffer.allocate(length), true)
-            .isError();
+    // The second byte rules out too long forms, surrogates, and what lies beyond Unicode.
+    int least = first == 0xe0 ? 0xa0 : first == 0xf0 ? 0x90 : 0x80;
+    int most = first == 0xed ? 0x9f : first == 0xf4 ? 0x8f : 0xbf;
+    for (int at = start + 1; at < after; at++, least = 0x80, most = 0xbf) {
+      if ((bytes[at] & 0xff) < least || (bytes[at] & 0xff) > most) {
+        return -1;
+      }
+    }
+    return after;
   }
 }

@@ -38,6 +38,7 @@ final class NullMarkers {
               BY_FIRST[marker.charAt(0)] |= 1 << marker.length();
               BY_LAST[marker.charAt(marker.length() - 1)] |= 1 << marker.length();
             });
+    BY_FIRST[' '] = BY_LAST[' '] = ~0;
   }
 
   private NullMarkers() {}
@@ -52,7 +53,11 @@ final class NullMarkers {
   }
 
   static boolean isOne(String value) {
-    return value.isEmpty() || SIGNS.contains(value) || WORDS.contains(value);
+    return isBlank(value) || SIGNS.contains(value) || WORDS.contains(value);
+  }
+
+  private static boolean isBlank(String value) {
+    return value.chars().allMatch(c -> c == ' ');
   }
 
   static Optional<Finding> check(Evidence evidence, Wording wording) {
@@ -63,14 +68,21 @@ final class NullMarkers {
             cell ->
                 new Finding(
                     cell,
-                    (cell.value().isEmpty() ? "the empty string \"\"" : "the value " + cell.value())
+                    describe(cell.value())
                         + " is how some tools write a null, and would get a code like any id.",
                     wording.makeNull(Cells.text(cell.value()))));
   }
 
+  private static String describe(String marker) {
+    if (marker.isEmpty()) {
+      return "the empty string \"\"";
+    }
+    return isBlank(marker) ? "a value of only spaces" : "the value " + marker;
+  }
+
   /** Whether the rest of the column shows that the marker is a value like the others. */
   private static boolean belongs(String marker, Evidence evidence) {
-    if (marker.isEmpty()) {
+    if (isBlank(marker)) {
       return !evidence.emptyMayBeNull();
     }
     List<String> others =

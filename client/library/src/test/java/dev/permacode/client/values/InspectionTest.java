@@ -68,6 +68,13 @@ final class InspectionTest {
     return verdict(column, Reading.DEFAULT, true);
   }
 
+  @Test
+  void aLineOfSpacesIsNoId() {
+    List<String> column = List.of("u1", "u2", "   ", "u3");
+    assertThat(verdict(column)).contains("row 3", "only spaces", "--null '   '");
+    assertThat(verdict(column, Reading.DEFAULT, false)).isEmpty();
+  }
+
   private Codes find(Strings values) {
     return new Codes(
         IntStream.range(0, values.count())

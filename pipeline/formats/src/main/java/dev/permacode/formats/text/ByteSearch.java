@@ -45,12 +45,11 @@ final class ByteSearch {
     return end;
   }
 
-  /** Finds a quote, a backslash, a parenthesis that opens, or any byte but printable ASCII. */
+  /** Finds a backslash, or any byte outside ASCII from {@code )} on. Most ids have none. */
   static int findUnusual(byte[] bytes, int start, int end) {
     for (int at = start; at < end; at += Long.BYTES) {
       long word = Bytes.getLong(bytes, at);
-      long hits = matches(word, '"') | matches(word, '\\') | matches(word, '(');
-      hits |= below(word, ' ') | (word & HIGH_BITS);
+      long hits = ((word - ONES * ')') | word | ((word ^ (ONES * '\\')) - ONES)) & HIGH_BITS;
       if (hits != 0) {
         return first(at, hits, end);
       }

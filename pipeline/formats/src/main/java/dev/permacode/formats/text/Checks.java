@@ -2,10 +2,12 @@ package dev.permacode.formats.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.formats.Utf8;
 import java.nio.charset.Charset;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -296,7 +298,11 @@ final class Checks {
     boolean endsWithBlock =
         row.window.offsetOf(row.rowEnd) % BLOCK_BYTES == 0
             && !(even && row.valueLength == seen.longest);
-    if (!tooShort && !endsWithBlock && !lacksCommonMark(row.valueText(), seen.table.sample())) {
+    String value = row.valueText();
+    List<String> others = seen.table.sample().stream().filter(v -> !v.equals(value)).toList();
+    boolean isStartOfOne =
+        (tooShort || lacksCommonMark(value, others)) && isSpeltLike(value, others);
+    if (!isStartOfOne && !endsWithBlock) {
       return null;
     }
     return new Suspicion(
@@ -305,9 +311,24 @@ final class Checks {
         "Copy the file again once it is whole. If it is whole, add the line break.");
   }
 
+  /** A name at the end of a column of UUIDs is short, but is not the start of one. */
+  private static boolean isSpeltLike(String value, List<String> others) {
+    Set<Integer> kinds =
+        others.stream().flatMapToInt(String::chars).mapToObj(Checks::kindOf).collect(toSet());
+    return value.chars().mapToObj(Checks::kindOf).allMatch(kinds::contains);
+  }
+
+  /** One character stands for all digits, and one for each case of hex and of other letters. */
+  private static int kindOf(int c) {
+    if (!Character.isLetter(c)) {
+      return Character.isDigit(c) ? '0' : c;
+    }
+    int lower = Character.digit(c, 16) >= 0 ? 'a' : 'z';
+    return Character.isUpperCase(c) ? Character.toUpperCase(lower) : lower;
+  }
+
   /** Such as an e-mail address that stops before its {@code @}, or before its domain's dot. */
-  private static boolean lacksCommonMark(String value, List<String> sample) {
-    List<String> others = sample.stream().filter(other -> !other.equals(value)).toList();
+  private static boolean lacksCommonMark(String value, List<String> others) {
     return others.size() >= ENOUGH_VALUES
         && Stream.of("@", "\\.", "@.*\\..", "\\.[^.]{2,}$")
             .map(mark -> Pattern.compile(mark).asPredicate())

@@ -141,8 +141,11 @@ final class CsvRows extends Rows {
     byte[] bytes = window.bytes;
     int limit = window.limit;
     int at = openingQuote;
-    while ((at = ByteSearch.find(bytes, at + 1, limit, '"')) < limit) {
-      if (style != CellStyle.RFC_4180) {
+    while ((at = ByteSearch.findAny(bytes, at + 1, limit, '"', '\n', '\n')) < limit) {
+      if (bytes[at] == '\n') {
+        // Any lines at all could be the rows of a lone column.
+        rivals |= columns == 1 && quotesAreCertain ? 0 : Rivals.WITHOUT_QUOTES;
+      } else if (style != CellStyle.RFC_4180) {
         if (!isEscaped(openingQuote, at)) {
           break;
         }
@@ -160,7 +163,7 @@ final class CsvRows extends Rows {
       throw new BadRow(
           "a quote is never closed. Check whether the file was cut short." + OTHER_STYLES);
     }
-    if (!quotesAreCertain && (isWanted || ByteSearch.find(bytes, openingQuote, at, '\n') < at)) {
+    if (!quotesAreCertain && isWanted) {
       rivals |= Rivals.WITHOUT_QUOTES;
     }
     return at + 1;

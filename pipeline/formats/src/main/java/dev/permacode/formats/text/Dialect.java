@@ -18,6 +18,11 @@ interface Dialect {
     return name == null ? null : column.nameFor(name);
   }
 
+  /** See {@link Input#emptyMayBeNull}. */
+  default boolean emptyMayBeNull() {
+    return true;
+  }
+
   /** See {@link Input#absence}. */
   default @Nullable PermacodeException absence() {
     return null;

@@ -131,6 +131,11 @@ final class JsonDialect implements Dialect {
   }
 
   @Override
+  public boolean emptyMayBeNull() {
+    return false;
+  }
+
+  @Override
   public List<Span> sections(int sectionBytes) {
     return file.splitAtLines(start, sectionBytes);
   }

@@ -39,7 +39,7 @@ final class TextInput implements Input {
 
   @Override
   public boolean emptyMayBeNull() {
-    return dialect instanceof CsvDialect;
+    return dialect.emptyMayBeNull();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.permacode.formats.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.formats.Utf8;
 import java.util.function.Consumer;
 
 /**
@@ -27,10 +28,12 @@ final class Watch implements Consumer<Rows> {
   private final long[] nameLengths = new long[256];
 
   private final byte[] onlyName;
+  private final boolean isUtf8;
 
   Watch(Table table, Rivals rivals) {
     this.table = table;
     this.rivals = rivals;
+    isUtf8 = table.file().encoding().equals(UTF_8);
     for (String name : table.names()) {
       byte[] bytes = name.getBytes(UTF_8);
       if (bytes.length > 0) {
@@ -62,9 +65,17 @@ final class Watch implements Consumer<Rows> {
     return count < 2 && row.rowOffset() - table.start() < TOP_BYTES;
   }
 
-  private static boolean isPlain(Rows row) {
-    int end = row.valueStart + row.valueLength;
-    return ByteSearch.findUnusual(row.value, row.valueStart, end) == end;
+  /** Whether the value is text with no quote, backslash, control character or mark. */
+  private boolean isPlain(Rows row) {
+    byte[] bytes = row.value;
+    int start = row.valueStart;
+    int end = start + row.valueLength;
+    return ByteSearch.findUnusual(bytes, start, end) == end
+        || (isUtf8
+            && ByteSearch.findJsonEscape(bytes, start, end) == end
+            && bytes[start] != '('
+            && !ByteOrderMark.starts(bytes, start, end)
+            && Utf8.isValid(bytes, start, row.valueLength));
   }
 
   private boolean mayBeHeader(Rows row) {

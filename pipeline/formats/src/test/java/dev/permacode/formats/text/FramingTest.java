@@ -56,6 +56,7 @@ class FramingTest extends TextTestBase {
     return Stream.of(
         table(".tsv", query, 3, ESCAPED, "u1", "u2", "u3", "u4"),
         table(".tsv", query, 3, "--escape backslash", "u1", "u2", "u3", "u4"),
+        table(".csv", query.replace('\t', ','), 3, "--quote none", "u1", "u2", "u3", "u4"),
         table(".tsv", query, 3, "--quote double", "u1", "u2"),
         table(".tsv", "id\nCORP\\\\ann\n\\N\n\nt\\tx\n", 2, ESCAPED, "CORP\\ann", null, "", "t\tx"),
         table(".tsv", "n\tid\n1\ta\n2\t\"q\"\n", 3, "--quote none", "a", "\"q\""),
@@ -113,7 +114,7 @@ class FramingTest extends TextTestBase {
     return Stream.of(
         arguments(".txt", plus(uuids.subList(0, 2), "dadb1380-"), "line 3", "cut short"),
         arguments(".csv", plus(mails, "bo"), "line 32", "cut short"),
-        arguments(".txt", plus(mails, "a-long-local-part@exam"), "line 31", "cut short"),
+        arguments(".txt", plus(mails, "alonglocalpart@exam"), "line 31", "cut short"),
         arguments(".txt", block, "line 3", "cut short"),
         arguments(".csv", list("a", "id", "b"), "line 3", "repeats the header"),
         arguments(".csv", list("u1", "u2", "u3id", "u4"), "line 4", "repeats the header"),
@@ -144,6 +145,7 @@ class FramingTest extends TextTestBase {
         list("#1", "-", "--", "5\" disk", "o'neil", "Null", "David", "(x)", "ORC"),
         list("David", "a b", utf8("José 😀")),
         thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i)),
+        plus(thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i)), "guest"),
         thirty(i -> Integer.toString(30 - i)),
         thirty(i -> "x".repeat(1 + i % 7) + "@example.com"),
         thirty(i -> "1234567890.17000000" + (10 + i)));
@@ -241,6 +243,13 @@ class FramingTest extends TextTestBase {
     assertThat(input.absence()).hasMessageContaining("no column \"id\", only \"n\"");
     assertThat(open(".json", "{}\n", "id").absence()).hasMessageContaining("never appears");
     assertThat(open(".json", "{}\n{\"id\":null}\n", "id").absence()).isNull();
+  }
+
+  @Test
+  void twoQuotesInAListMayBeANull() throws IOException {
+    options = "--quote double";
+    assertThat(open(".txt", "a\n\"\"\n", null).emptyMayBeNull()).isTrue();
+    assertThat(open(".jsonl", "{\"id\":\"\"}", null).emptyMayBeNull()).isFalse();
   }
 
   @Test

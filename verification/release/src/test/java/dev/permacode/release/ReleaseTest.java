@@ -189,7 +189,7 @@ final class ReleaseTest {
               "permacode_spark.py",
               "dev/permacode/spark/SparkDictionary.class",
               "dev/permacode/client/Permacode.class")
-          .noneMatch(entry -> entry.startsWith("io/netty/"));
+          .noneMatch(entry -> entry.startsWith("io/netty/") || entry.startsWith("com/google/"));
     }
     assertThat(home.resolve("deploy/permacode.service"))
         .content()

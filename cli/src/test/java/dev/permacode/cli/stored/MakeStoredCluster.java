@@ -37,8 +37,6 @@ import org.junit.jupiter.api.Test;
  * when named: see docs/storage-format.md.
  */
 final class MakeStoredCluster extends Workbench {
-  /** Each load that is given up takes two entries of the log, and a snapshot comes at 4,096. */
-  private static final int GIVEN_UP_BEFORE_RESTART = 1_850;
 
   private static final String ALL_BUT_PROCESS_FILES = "(?!address$)(?!.*(lock|\\.log|\\.pid)$).*";
 
@@ -140,13 +138,11 @@ final class MakeStoredCluster extends Workbench {
     assertThat(pages.versions()).hasSameSizeAs(rivals);
   }
 
-  /** The restart ends the log's first segment, which the snapshot then does away with. */
+  /** A load that is given up fills the log, and adds nothing to the snapshot. */
   private void takeSnapshot(TestCluster cluster, Dictionary users) throws Exception {
-    giveUp(users, GIVEN_UP_BEFORE_RESTART);
-    cluster.stop().succeeded();
-    cluster.start().succeeded();
-    while (filesNamed(cluster.folder(), "snapshot\\..*").size() < StoredCluster.NODES) {
-      giveUp(users, 5);
+
+    while (filesNamed(cluster.folder(), "snapshot-[0-9a-f]+").size() < StoredCluster.NODES) {
+      giveUp(users, 50);
     }
   }
 

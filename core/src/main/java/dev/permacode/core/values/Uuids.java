@@ -60,7 +60,7 @@ public final class Uuids {
   static boolean addCanonical(Strings cells, int row, Strings into) {
     String cell = Cells.of(cells, row);
     // Byte 8 of a standard UUID has its top bit set, so 16 plain characters are something else.
-    if (cell.length() == BYTES && !cell.chars().allMatch(c -> c >= ' ' && c <= '~')) {
+    if (cell.length() == BYTES && !Cells.isWithin(cell, ' ', '~')) {
       add(cells.bytes(), cells.start(row), into);
       return true;
     }

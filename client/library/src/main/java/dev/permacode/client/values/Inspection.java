@@ -8,6 +8,7 @@ import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.Doubt;
 import dev.permacode.core.values.Doubts;
 import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.Wording;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -63,6 +64,15 @@ public final class Inspection {
     for (int index = 0; index < sections; index++) {
       this.sections.add(new Section(index));
     }
+  }
+
+  /** Sets up the checks, which is slow in a new JVM, so that a spare core can do it early. */
+  public static void preload() {
+    Doubts doubts = new Doubts(Reading.DEFAULT, Wording.COMMAND);
+    Function<Strings, Codes> empty = values -> new Codes(new long[values.count()]);
+    Section section = new Inspection(new Subject(""), Reading.DEFAULT, doubts, 1, empty).section(0);
+    section.read(Strings.of(List.of("1", "00000000-0000-4000-8000-000000000000")));
+    section.end();
   }
 
   /** They are numbered from 0, in row order. */

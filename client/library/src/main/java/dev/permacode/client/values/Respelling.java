@@ -1,25 +1,65 @@
 package dev.permacode.client.values;
 
+import static dev.permacode.client.values.Respelling.Form.ACCENTED;
+import static dev.permacode.client.values.Respelling.Form.ANY;
+import static dev.permacode.client.values.Respelling.Form.DIGITS;
+import static dev.permacode.client.values.Respelling.Form.INTEGER;
+import static dev.permacode.client.values.Respelling.Form.NOT_ASCII;
+import static dev.permacode.client.values.Respelling.Form.TEXT;
+import static dev.permacode.client.values.Respelling.Form.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.values.Cells;
+import dev.permacode.core.values.Uuids;
 import dev.permacode.core.values.ValueKind;
 import java.nio.charset.Charset;
 import java.text.Normalizer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A change that leaves an id the same id. It returns the value itself where it doesn't apply.
+ * A change that leaves an id the same id.
  *
  * @param how completes "the dictionary holds them ..."
+ * @param change is given a value in that form, and may return it as it is
  */
-record Respelling(String how, UnaryOperator<String> change) {
+record Respelling(String how, Form form, UnaryOperator<String> change) {
+  /** What several respellings start from. Most values have few forms, which spares most work. */
+  enum Form {
+    ANY,
+    /** Decoded from UTF-8. */
+    TEXT,
+    NOT_ASCII,
+    /** Decoded from UTF-8. */
+    ACCENTED,
+    DIGITS,
+    UUID,
+    INTEGER;
+
+    Respelling to(String how, UnaryOperator<String> change) {
+      return new Respelling(how, this, change);
+    }
+
+    Optional<String> of(String value) {
+      Optional<String> same = Optional.of(value);
+      return switch (this) {
+        case ANY -> same;
+        case TEXT -> same.filter(Cells::isText).map(Cells::text);
+        case NOT_ASCII -> same.filter(cell -> !Cells.isWithin(cell, ' ', '~'));
+        case ACCENTED -> NOT_ASCII.of(value).flatMap(TEXT::of);
+        case DIGITS -> same.filter(cell -> Cells.isWithin(cell, '0', '9'));
+        case UUID -> ValueKind.UUID.canonical(value);
+        case INTEGER -> ValueKind.INTEGER.canonical(value);
+      };
+    }
+  }
+
   private static final Charset WINDOWS = Charset.forName("windows-1252");
   private static final Pattern PERCENT = Pattern.compile("%(\\p{XDigit}{2})");
   private static final int MOST_DIGITS = 24;
@@ -30,53 +70,39 @@ record Respelling(String how, UnaryOperator<String> change) {
   static final List<Respelling> ALL =
       Stream.concat(
               Stream.of(
-                  ofText("in lower case", text -> text.toLowerCase(Locale.ROOT)),
-                  ofText("in upper case", text -> text.toUpperCase(Locale.ROOT)),
-                  new Respelling("without padding", Cells::unpadded),
-                  new Respelling("without quotes", Cells::unquoted),
-                  new Respelling("in quotes", value -> '"' + value + '"'),
-                  ofKind("as plain integers", ValueKind.INTEGER, integer -> integer),
-                  ofKind("as floats", ValueKind.INTEGER, integer -> integer + ".0"),
-                  new Respelling("without separators", value -> value.replace(",", "")),
-                  ofKind("as canonical UUIDs", ValueKind.UUID, uuid -> uuid),
-                  ofKind("in upper case", ValueKind.UUID, Respelling::upper),
-                  ofKind("without hyphens", ValueKind.UUID, Respelling::digits),
-                  ofKind("without hyphens", ValueKind.UUID, uuid -> upper(digits(uuid))),
-                  ofKind("in braces", ValueKind.UUID, uuid -> '{' + uuid + '}'),
-                  ofKind("in braces", ValueKind.UUID, uuid -> '{' + upper(uuid) + '}'),
-                  new Respelling("as UUIDs in another byte order", Respelling::fromGuid),
-                  new Respelling("as raw bytes", value -> fromHex(value, digits(value))),
-                  new Respelling("in hex", Respelling::toHex),
-                  new Respelling("without a prefix", value -> withoutHexPrefix(value)),
-                  new Respelling("without percent signs", Respelling::percentDecoded),
-                  ofText("with composed accents", text -> normalized(text, Normalizer.Form.NFC)),
-                  ofText("with separate accents", text -> normalized(text, Normalizer.Form.NFD)),
-                  new Respelling("in UTF-8", Respelling::fromWindows),
-                  new Respelling("in another encoding", Respelling::toWindows)),
+                  TEXT.to("in lower case", text -> Cells.ofText(text.toLowerCase(Locale.ROOT))),
+                  TEXT.to("in upper case", text -> Cells.ofText(upper(text))),
+                  ANY.to("without padding", Cells::unpadded),
+                  ANY.to("without quotes", Cells::unquoted),
+                  ANY.to("in quotes", value -> '"' + value + '"'),
+                  INTEGER.to("as plain integers", integer -> integer),
+                  INTEGER.to("as floats", integer -> integer + ".0"),
+                  ANY.to("without separators", value -> value.replace(",", "")),
+                  UUID.to("as canonical UUIDs", uuid -> uuid),
+                  UUID.to("in upper case", Respelling::upper),
+                  UUID.to("without hyphens", Respelling::digits),
+                  UUID.to("without hyphens", uuid -> upper(digits(uuid))),
+                  UUID.to("in braces", uuid -> '{' + uuid + '}'),
+                  UUID.to("in braces", uuid -> '{' + upper(uuid) + '}'),
+                  NOT_ASCII.to("as UUIDs in another byte order", Respelling::fromGuid),
+                  ANY.to("as raw bytes", Respelling::fromHex),
+                  NOT_ASCII.to("in hex", value -> HexFormat.of().formatHex(Cells.bytes(value))),
+                  ANY.to("without a prefix", Respelling::withoutHexPrefix),
+                  ANY.to("without percent signs", Respelling::percentDecoded),
+                  ACCENTED.to("with composed accents", text -> normal(text, Normalizer.Form.NFC)),
+                  ACCENTED.to("with separate accents", text -> normal(text, Normalizer.Form.NFD)),
+                  NOT_ASCII.to("in UTF-8", Respelling::fromWindows),
+                  ACCENTED.to("in another encoding", Respelling::toWindows)),
               IntStream.rangeClosed(2, MOST_DIGITS).mapToObj(Respelling::withZerosTo))
           .toList();
 
-  private static Respelling ofText(String how, UnaryOperator<String> change) {
-    return new Respelling(
-        how, value -> Cells.isText(value) ? Cells.ofText(change.apply(Cells.text(value))) : value);
-  }
-
-  private static Respelling ofKind(
-      String how, ValueKind kind, UnaryOperator<String> fromCanonical) {
-    return new Respelling(how, value -> kind.canonical(value).map(fromCanonical).orElse(value));
-  }
-
   private static Respelling withZerosTo(int width) {
-    return new Respelling(
-        "with leading zeros",
-        value ->
-            value.length() < width && value.chars().allMatch(c -> c >= '0' && c <= '9')
-                ? "0".repeat(width - value.length()) + value
-                : value);
+    return DIGITS.to(
+        "with leading zeros", digits -> "0".repeat(Math.max(0, width - digits.length())) + digits);
   }
 
-  private static String upper(String uuid) {
-    return uuid.toUpperCase(Locale.ROOT);
+  private static String upper(String text) {
+    return text.toUpperCase(Locale.ROOT);
   }
 
   private static String digits(String uuid) {
@@ -93,14 +119,13 @@ record Respelling(String how, UnaryOperator<String> change) {
   }
 
   /** Only of a digest's length, since short hex is also a decimal number or a word. */
-  private static String fromHex(String value, String hex) {
-    boolean isHex =
-        hex.length() >= 32 && hex.length() % 2 == 0 && hex.chars().allMatch(HexFormat::isHexDigit);
+  private static String fromHex(String value) {
+    String hex = digits(value);
+    boolean isHex = hex.length() >= 2 * Uuids.BYTES && hex.length() % 2 == 0;
+    for (int at = 0; isHex && at < hex.length(); at++) {
+      isHex = HexFormat.isHexDigit(hex.charAt(at));
+    }
     return isHex ? Cells.of(HexFormat.of().parseHex(hex)) : value;
-  }
-
-  private static String toHex(String value) {
-    return Cells.isText(value) ? value : HexFormat.of().formatHex(Cells.bytes(value));
   }
 
   private static String withoutHexPrefix(String value) {
@@ -108,13 +133,15 @@ record Respelling(String how, UnaryOperator<String> change) {
   }
 
   private static String percentDecoded(String value) {
-    return PERCENT
-        .matcher(value)
-        .replaceAll(code -> "\\" + (char) HexFormat.fromHexDigits(code.group(1)));
+    return value.indexOf('%') < 0
+        ? value
+        : PERCENT
+            .matcher(value)
+            .replaceAll(code -> "\\" + (char) HexFormat.fromHexDigits(code.group(1)));
   }
 
-  private static String normalized(String text, Normalizer.Form form) {
-    return Normalizer.normalize(text, form);
+  private static String normal(String text, Normalizer.Form form) {
+    return Cells.ofText(Normalizer.normalize(text, form));
   }
 
   private static String fromWindows(String value) {
@@ -122,8 +149,9 @@ record Respelling(String how, UnaryOperator<String> change) {
   }
 
   /** This also undoes UTF-8 that was taken for Windows-1252, and encoded again. */
-  private static String toWindows(String value) {
-    String text = Cells.text(value);
-    return WINDOWS.newEncoder().canEncode(text) ? Cells.of(text.getBytes(WINDOWS)) : value;
+  private static String toWindows(String text) {
+    return WINDOWS.newEncoder().canEncode(text)
+        ? Cells.of(text.getBytes(WINDOWS))
+        : Cells.ofText(text);
   }
 }

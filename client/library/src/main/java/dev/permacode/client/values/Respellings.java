@@ -6,8 +6,10 @@ import dev.permacode.core.values.Uuids;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.values.Wording;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -37,7 +39,7 @@ final class Respellings {
 
   static Optional<Finding> check(Evidence evidence, Wording wording) {
     List<Cell> fresh = newValues(evidence);
-    List<Trial> trials = Respelling.ALL.stream().map(each -> trial(each, fresh)).toList();
+    List<Trial> trials = trials(fresh);
     Set<String> known =
         evidence.known(
             trials.stream()
@@ -65,13 +67,28 @@ final class Respellings {
     return some;
   }
 
-  private static Trial trial(Respelling respelling, List<Cell> fresh) {
+  private static List<Trial> trials(List<Cell> fresh) {
+    Map<Respelling.Form, List<Pair>> inForm = new EnumMap<>(Respelling.Form.class);
+    return Respelling.ALL.stream()
+        .map(each -> trial(each, inForm.computeIfAbsent(each.form(), form -> put(fresh, form))))
+        .toList();
+  }
+
+  private static List<Pair> put(List<Cell> cells, Respelling.Form form) {
+    List<Pair> pairs = new ArrayList<>();
+    for (Cell cell : cells) {
+      form.of(cell.value()).ifPresent(formed -> pairs.add(new Pair(cell, formed)));
+    }
+    return pairs;
+  }
+
+  private static Trial trial(Respelling respelling, List<Pair> inItsForm) {
     List<Pair> pairs = new ArrayList<>();
     Set<String> seen = new HashSet<>();
-    for (Cell cell : fresh) {
-      String respelled = respelling.change().apply(cell.value());
-      if (!respelled.equals(cell.value()) && seen.add(respelled)) {
-        pairs.add(new Pair(cell, respelled));
+    for (Pair formed : inItsForm) {
+      String respelled = respelling.change().apply(formed.respelled());
+      if (!respelled.equals(formed.cell().value()) && seen.add(respelled)) {
+        pairs.add(new Pair(formed.cell(), respelled));
       }
     }
     return new Trial(respelling, pairs);

@@ -2,6 +2,7 @@ package dev.permacode.core.values;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.permacode.core.Bytes;
 import dev.permacode.core.strings.Strings;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,15 +21,8 @@ public final class Uuids {
   /** From RFC 9562, and from the ways in which MySQL and PostgreSQL print bytes. */
   private static final List<String> PREFIXES = List.of("urn:uuid:", "0x", "\\x");
 
-  /** For each byte: 0 for a canonical digit, 1 for a hyphen, and 2 for any other. */
-  private static final byte[] CLASSES = new byte[256];
-
-  static {
-    for (int next = 0; next < CLASSES.length; next++) {
-      boolean digit = HexFormat.isHexDigit(next) && !Character.isUpperCase(next);
-      CLASSES[next] = (byte) (digit ? 0 : next == '-' ? 1 : 2);
-    }
-  }
+  private static final long ONES = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x80 * ONES;
 
   private Uuids() {}
 
@@ -46,15 +40,29 @@ public final class Uuids {
     }
   }
 
+  /** A word at a time, since a dictionary of UUIDs asks this of every row. */
   static boolean isCanonical(byte[] bytes, int start, int length) {
-    if (length != CHARACTERS) {
-      return false;
-    }
-    long wrong = 0;
-    for (int i = 0; i < CHARACTERS; i++) {
-      wrong |= CLASSES[bytes[start + i] & 0xFF] ^ (HYPHENS >> i & 1);
-    }
-    return wrong == 0;
+    return length == CHARACTERS
+        && (bytes[start + 8] == '-' && bytes[start + 13] == '-')
+        && (bytes[start + 18] == '-' && bytes[start + 23] == '-')
+        && digitsAt(bytes, start)
+                + digitsAt(bytes, start + 8)
+                + digitsAt(bytes, start + 16)
+                + digitsAt(bytes, start + 24)
+            == 28
+        && digitsAt(bytes, start + 28) == 8;
+  }
+
+  /** How many of eight bytes are hex digits in lower case. */
+  private static int digitsAt(byte[] bytes, int start) {
+    long word = Bytes.getLong(bytes, start);
+    return Long.bitCount((within(word, '0', '9') | within(word, 'a', 'f')) & ~word & HIGH_BITS);
+  }
+
+  /** Sets the high bit of each byte whose low seven bits are in the range. */
+  private static long within(long word, char lowest, char highest) {
+    long low = word & ~HIGH_BITS;
+    return (low + (0x80 - lowest) * ONES) & ~(low + (0x7F - highest) * ONES);
   }
 
   static boolean addCanonical(Strings cells, int row, Strings into) {
@@ -72,10 +80,10 @@ public final class Uuids {
     byte[] bytes = new byte[BYTES];
     for (int at = 0, digits = 0; at < text.length(); at++) {
       char next = text.charAt(at);
-      int expected = hyphens ? (int) (HYPHENS >> at & 1) : 0;
-      if (next >= CLASSES.length || CLASSES[next] != expected) {
+      boolean hyphen = hyphens && (HYPHENS >> at & 1) != 0;
+      if (hyphen ? next != '-' : !HexFormat.isHexDigit(next)) {
         return false;
-      } else if (expected == 0) {
+      } else if (!hyphen) {
         int pair = digits++ / 2;
         bytes[pair] = (byte) (bytes[pair] << 4 | HexFormat.fromHexDigit(next));
       }

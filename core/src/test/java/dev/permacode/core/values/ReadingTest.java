@@ -41,6 +41,18 @@ final class ReadingTest {
   }
 
   @Test
+  void aUuidIsCanonicalOnlyWithTheRightByteInEveryPlace() {
+    for (int at = 0; at < UUID.length(); at++) {
+      for (char next = 0; next < 256; next++) {
+        Strings cells = new Strings();
+        Cells.add(UUID.substring(0, at) + next + UUID.substring(at + 1), cells);
+        String allowed = UUID.charAt(at) == '-' ? "-" : "0123456789abcdef";
+        assertThat(ValueKind.UUID.isCanonical(cells, 0)).isEqualTo(allowed.indexOf(next) >= 0);
+      }
+    }
+  }
+
+  @Test
   void rawBytesKeepWhatWouldBePaddingInText() {
     Strings cells = new Strings();
     cells.add(HexFormat.of().parseHex(UUID.replace("-", "")), 0, 16);

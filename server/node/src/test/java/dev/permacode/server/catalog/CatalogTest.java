@@ -17,10 +17,13 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
+import dev.permacode.records.StoredHead;
+import dev.permacode.records.StoredKind;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -123,6 +126,24 @@ class CatalogTest {
     catalog.restore(new ByteArrayInputStream(sound));
     assertThat(catalog.isDamaged()).isFalse();
     assertThat(catalog.committed(USERS, "load 29")).isPresent();
+  }
+
+  @Test
+  void aKindIsSetOnlyAtTheHeadThatWasCheckedAndEndsOpenAttempts() throws IOException {
+    Command stale = new Command.Alter(USERS, StoredHead.of(catalog.head(USERS)), StoredKind.UUID);
+    apply(prepare(USERS, "unchecked"));
+    assertChangesNothing(stale);
+
+    Command.Commit open = prepare(USERS, "open");
+    Command.Commit elsewhere = prepare(PAGES, "open");
+    apply(new Command.Alter(USERS, StoredHead.of(catalog.head(USERS)), StoredKind.UUID));
+    assertChangesNothing(open);
+    assertThat(catalog.isOpen(elsewhere.attempt())).isTrue();
+
+    catalog.restore(new ByteArrayInputStream(snapshot(catalog)));
+    assertThat(catalog.topology().layouts())
+        .map(layout -> layout.spec().kind())
+        .containsExactly(ValueKind.UUID, ValueKind.BYTES);
   }
 
   private static byte[] snapshot(Catalog of) throws IOException {

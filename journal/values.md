@@ -1,0 +1,95 @@
+# Doubts about values
+
+## The problem
+
+The dictionary was right, and the counts were wrong. PostgreSQL writes a null as `\N`, pandas turns integers with a null into `447907287.0`, Polars
+drops a column's UUID type and leaves 16 raw bytes, and some phones report ids in upper case. Each loaded with exit 0, and gave known users second
+codes, which are for ever. With 19 digits, pandas' floats also made eight users one.
+
+Mending such values silently is no answer: `007` and `7` are different ids somewhere. So a load refuses, names the option, and changes nothing by
+itself. The work is in refusing the odd file without refusing real columns, for under 2% of the hour.
+
+## What the checks may look at
+
+| | |
+|---|---|
+| A list of patterns on every row | Not built. The budget is 17 ns a row, which is less than one pattern. |
+| Only the first rows | Not built. A null may first come in the last row, and a source may change its spelling halfway. |
+| The load's pieces, which know what is new | Not built. They are deduplicated across files, so one odd file of 32 is diluted and has no name, and they exist only once staging has begun. |
+| **A sample of each file, and a scan for the few rows that matter alone** | Kept. The scan reads a row's length and up to four bytes. The sample skips ahead by geometric steps, and the samples of a file's sections join exactly. |
+
+A value's look means little without its column. `1.0` is doubted only if nine tenths of the sample are whole numbers, `NA` only if the column is
+not of words, and `NULL` not among short counters in base 36 or 62, which spell every word in their turn. An empty string is doubted only in CSV
+and TSV: the other formats have a null, and their writers use it.
+
+## Another spelling
+
+Up to 128 new values of the sample are respelled in each of 46 ways, and looked up at the load's base version. Only if some are known are up to 2,048
+controls looked up too. The doubt needs three times the controls' rate, and a binomial tail under one in a million.
+
+**Where the control changes the value matters.** The first plan changed the last character. Worked through on paper, that misses `USER_17` against a
+dictionary of `user_1`, `user_2` and so on, since `user_18` is there as well. So a control changes just the places that the respelling changed:
+`qhzb_17` is unknown, while in base 62 `b3x` is as likely as `a3x`. For a respelling that only deletes, the control first put back one character. A test with
+rows such as `000100` then passed against counters up to 2,000, because `1100` is a counter too. It now puts back as many as were taken out.
+
+**Numbers alone can't judge a small file, and length is a poor stand-in.** The first rule let one hit of 16 bytes or more decide, if it was a quarter of the new
+values. It refused 2 of 1,000 files of `https://example.com/u/` plus four base-62 digits, whose length is all prefix. Now such hits must be most of the new
+values (1 of 1,000), and a single hit decides only for a UUID or 128 bits of hex. That also took upper-case UUIDs with 2% returning rows from 12% caught to 90%.
+
+## Rates
+
+The dictionary is a set in memory, and all columns are generated. Each real column had 50 hours of 20 files, of 5, 50, 500 and 5,000 rows, 60% of them returning.
+
+| Real column | Files refused, of 1,000 |
+|---|---|
+| UUIDs, in one case or both; decimal counters, padded or not; cookies; hex; base 36; base 64 | 0 each |
+| Base 62: counters in both alphabets, and random ids of 3, 4 and 5 digits | 0 each |
+| Four random base-62 digits after a long prefix | 1, of 5 rows |
+| Random digits of 4 to 8 places, where `0123` and `123` differ | 3 |
+| The words of this project's source, where `Of` and `of` differ | 411 |
+
+The last can't be told from ids in two cases, and needs `--exact`.
+
+Percent caught, of 200 files of 3,000 rows, against 200,000 strings:
+
+| Rows respelled; rows returning | All; 60% | All; 20% | All; 5% | All; 2% | 10%; 60% | 1%; 60% |
+|---|---|---|---|---|---|---|
+| UUIDs in upper case, or without hyphens | 100 | 100 | 100 | 90 | 100 | 74 |
+| `USER_17` | 100 | 100 | 78 | 10 | 100 | 20 |
+| Leading zeros lost | 100 | 100 | 80 | 13 | 100 | 20 |
+| Eight hex digits in upper case | 100 | 100 | 76 | 10 | 100 | 20 |
+| Integers as floats | 100 | 100 | 100 | 100 | 100 | 89 |
+
+The first catch outside the tests was the launcher's own training run, whose "mixed" ids were its loaded UUIDs without hyphens.
+
+## Cost
+
+All on 32 cores that other work kept oversubscribed four to six times, so wall times say nothing.
+
+| | Core-seconds |
+|---|---|
+| The scan and the sample of 83 million rows in cache, warm | 0.09 to 0.20 |
+| The same in a cold command, at a tenth of the hour, by the threads' own clocks | 0.09 to 0.34 |
+| The verdicts on 32 files of UUIDs, about 1,000 lookups each, in that command | 0.32 to 0.42 |
+| The whole writer at a tenth of the hour: median of 9 hours (range), with the checks | 10.3 (9.3 to 12.6) |
+| The same with `--exact`, in turns with it | 9.9 (8.3 to 11.2) |
+| `--as uuid` on 83 million canonical rows: a byte at a time; a word at a time | 2.2 to 2.5; 0.8 |
+
+    bin/bench hourly --scale 0.1 --dictionary 20000000 --hours 3 --node-memory 1g --dir D --keep [--load-arg=--exact]
+
+The verdicts don't grow with the rows, so the sum is 0.5 to 1 core-second of the standard hour's 73. The full hour was not run. A load of 1,000 rows pays 25 to 35 ms.
+A wrong guess: that the respellings were most of a verdict. Working out each form of a value once changed nothing that could be measured. Half is the first
+use of the read path, and the rest is spread thin over cold code.
+
+## One part refuses
+
+The other parts used to wait out their timeout. Aborting the attempt doesn't help, since writers then begin the next, and a late part would never hear of it.
+The leader keeps the reason in memory for a minute, by load id. The difficulty is a rerun under the same id, whose first writer must not be told of the old refusal.
+So the refusal falls as soon as a part that has met it comes back as another run, and each writer is told only 2 s after it first reports. A new leader
+forgets it, which costs only time.
+
+## A dictionary's kind
+
+`alter --as uuid` on a dictionary that holds `6513270E-...` would give that user a second code at the next load, and make encode and decode disagree. So `alter`
+reads every string first, and applies only at the head that it checked. It aborts the open attempts, and a writer that read its rows under another kind joins no
+later one. The kind is applied in `RowStream` and `Snapshot`, through which every interface passes.

@@ -22,7 +22,7 @@ public final class Uuids {
   private static final List<String> PREFIXES = List.of("urn:uuid:", "0x", "\\x");
 
   private static final long ONES = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x80 * ONES;
+  private static final long HIGH_BITS = ONES << 7;
 
   private Uuids() {}
 

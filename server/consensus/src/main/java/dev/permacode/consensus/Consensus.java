@@ -44,16 +44,20 @@ public interface Consensus {
   /** Says where the voters were last heard of, which neither seeds nor an old log may show. */
   default void noteVoters(List<Address> voters) {}
 
-  /** On the leader, the voters that it can't count on: they are silent, or have lost their logs. */
+  /**
+   * On the leader, the voters that it can't count on: they are silent, have lost their logs, or
+   * don't yet have the last change of voters on disk.
+   */
   default List<Address> absentVoters() {
     return List.of();
   }
 
   /**
-   * Makes these nodes the voters, once the new ones have caught up. Only the leader can, and one
-   * change at a time. After a failure the change may still be finished, by any leader.
+   * Makes the wanted nodes the voters, once the new ones have caught up. Only the leader can, while
+   * no other change is under way and {@link #voters} are as the caller saw them. After a failure
+   * the change may still be finished, by any leader.
    */
-  default CompletableFuture<Boolean> changeVoters(List<Address> wanted) {
+  default CompletableFuture<Boolean> changeVoters(List<Address> from, List<Address> wanted) {
     return CompletableFuture.failedFuture(
         PermacodeException.invalid("This catalog's voters cannot be changed."));
   }

@@ -27,6 +27,7 @@ final class Follower {
   private long matched;
   private long sentThrough;
   private long round;
+  private long savedCommit;
   private boolean refused;
   private long heardAtNanos;
 
@@ -62,10 +63,16 @@ final class Follower {
     return voter.read(() -> refused) || silence().compareTo(FIRST_TIMEOUT) > 0;
   }
 
+  /** Whether it might look for the wrong voters after a restart. */
+  boolean hasOldRoster() {
+    return voter.read(() -> round > 0 && savedCommit < log.rosterSince());
+  }
+
   void pulsed(long pulseRound, Optional<Reply.Ack> reply) {
     synchronized (voter) {
       refused = reply.isEmpty();
       if (reply.isPresent() && heed(reply.get())) {
+        savedCommit = pulseRound >= round ? reply.get().index() : savedCommit;
         round = Math.max(round, pulseRound);
       }
     }

@@ -72,6 +72,24 @@ final class Leadership {
     return voter.read(() -> List.copyOf(followers.values()));
   }
 
+  List<Address> absentVoters() {
+    synchronized (voter) {
+      List<Address> absent = new ArrayList<>();
+      for (Peer seated : log.roster().everyone()) {
+        Follower follower = followers.get(seated.id());
+        Peer found = follower == null ? voter.peer() : follower.peer();
+        boolean unfit =
+            follower == null
+                ? log.savedCommit() < log.rosterSince() || log.roster().isChanging()
+                : follower.isAbsent() || follower.hasOldRoster();
+        if (unfit || !found.equals(seated)) {
+          absent.add(found.address());
+        }
+      }
+      return absent.stream().distinct().toList();
+    }
+  }
+
   /** Whether this leader and the followers that pass the test make a quorum. */
   boolean hasQuorum(boolean ownVote, Predicate<Follower> agrees) {
     return log.roster()

@@ -41,6 +41,9 @@ final class Log {
   private long votedFor;
   private long commit;
 
+  /** The entry at which the roster last became a different one. */
+  private long rosterSince;
+
   private long changes;
   private long savedChanges;
   private long savedCommit;
@@ -139,7 +142,9 @@ final class Log {
   }
 
   void append(Entry entry) {
+    boolean changesRoster = !entry.roster().orElse(roster()).equals(roster());
     entries.add(entry);
+    rosterSince = changesRoster ? lastIndex() : rosterSince;
     entry.roster().ifPresent(roster -> rosters.put(lastIndex(), roster));
     changes++;
   }
@@ -147,6 +152,7 @@ final class Log {
   void cutAfter(long index) {
     after(index).clear();
     rosters.tailMap(index, false).clear();
+    rosterSince = Math.min(rosterSince, index);
     takenIndex = Math.min(takenIndex, index);
     savedIndex = Math.min(savedIndex, index);
   }
@@ -201,6 +207,15 @@ final class Log {
   /** The last entry that is on disk. */
   long savedIndex() {
     return savedIndex;
+  }
+
+  /** The last entry that a restart would know to be committed. */
+  long savedCommit() {
+    return savedCommit;
+  }
+
+  long rosterSince() {
+    return rosterSince;
   }
 
   boolean isCommitSaved() {

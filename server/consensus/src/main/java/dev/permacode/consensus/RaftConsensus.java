@@ -181,18 +181,12 @@ public final class RaftConsensus implements Consensus, Transport.Handler, AutoCl
 
   @Override
   public List<Address> absentVoters() {
-    Roster roster = voter.read(log::roster);
-    return voter.leadership().stream()
-        .flatMap(leadership -> leadership.followers().stream())
-        .filter(follower -> roster.names(follower.id) && follower.isAbsent())
-        .map(follower -> follower.peer().address())
-        .distinct()
-        .toList();
+    return voter.leadership().map(Leadership::absentVoters).orElse(List.of());
   }
 
   @Override
-  public CompletableFuture<Boolean> changeVoters(List<Address> wanted) {
-    Roster roster = voter.read(log::roster);
+  public CompletableFuture<Boolean> changeVoters(List<Address> from, List<Address> wanted) {
+    Roster roster = voter.read(() -> voters().equals(from) ? log.roster() : Roster.NONE);
     return asLeader(
         _ -> inBackground(() -> Objects.requireNonNull(reseating).changeTo(roster, wanted)));
   }

@@ -43,7 +43,7 @@ final class RatisSegments {
       long next = segment.first();
       int end = Math.min(HEADER_BYTES, bytes.length);
       for (Stored it; (it = recordAt(bytes, end)) != null && it.index() == next; next++) {
-        if (next > log.lastIndex()) {
+        if (next > log.lastIndex() || (segment.last() >= 0 && next > segment.last())) {
           return false;
         } else if (next == log.lastIndex()) {
           log.append(

@@ -9,8 +9,8 @@ sealed interface Reply {
   /**
    * The answer to one of Raft's own requests.
    *
-   * @param index for an append that was not accepted, the entry to go on after; for a chunk, the
-   *     offset that is wanted next
+   * @param index for an append, the entry to go on after; for a chunk, the offset that is wanted
+   *     next; for a pulse, the last entry that a restart would know to be committed
    */
   @Tag(1)
   record Ack(@Tag(1) long term, @Tag(2) long boot, @Tag(3) boolean accepted, @Tag(4) long index)

@@ -21,7 +21,7 @@ final class Saver {
 
   void run() {
     while (voter.await(() -> hasChanges() || !log.isCommitSaved(), Scheduler.FOREVER)) {
-      voter.await(this::hasChanges, COMMIT_DELAY);
+      voter.await(() -> hasChanges() || log.savedCommit() < log.rosterSince(), COMMIT_DELAY);
       save();
     }
     voter.folder.close();

@@ -244,7 +244,7 @@ final class Voter {
     if (follows && pulse.committed().index() > log.commit() && log.holds(pulse.committed())) {
       change(() -> log.commitThrough(pulse.committed().index()));
     }
-    return ack(follows, 0);
+    return ack(follows, log.savedCommit());
   }
 
   synchronized Reply.Ack standNow(Peer from, Request.Stand stand) {

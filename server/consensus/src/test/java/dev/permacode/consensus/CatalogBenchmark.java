@@ -4,14 +4,9 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.net.NettyTransport;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -137,29 +132,6 @@ final class CatalogBenchmark {
     Process process = running.get(voter);
     process.outputWriter().append(command).append('\n').flush();
     return process.inputReader().readLine();
-  }
-
-  /** Keeps only a count, so that what is timed is the log. */
-  private static final class Counter implements StateMachine {
-    private long commands;
-
-    @Override
-    public byte[] apply(byte[] command) {
-      return ByteBuffer.allocate(Long.BYTES).putLong(++commands).array();
-    }
-
-    @Override
-    public void moved(long cluster) {}
-
-    @Override
-    public void snapshot(OutputStream out) throws IOException {
-      new DataOutputStream(out).writeLong(commands);
-    }
-
-    @Override
-    public void restore(InputStream in) throws IOException {
-      commands = new DataInputStream(in).readLong();
-    }
   }
 
   private static void serve(Path folder, Address self, List<Address> seeds) throws IOException {

@@ -80,6 +80,11 @@ final class LocalNodes implements AutoCloseable {
     return NodeProcess.start(folderOf(node), NodeOptions.defaults(freeAddress(), seeds));
   }
 
+  /** Gives a stopped node an address that the cluster has never seen. The seeds stay. */
+  void readdress(int node) {
+    addresses.set(node, freeAddress());
+  }
+
   void stop(int node) {
     running.remove(node).close();
   }

@@ -91,7 +91,7 @@ class LostHistoryTest {
     copy(folder.resolve(name + node).resolve(part), nodes.folderOf(node).resolve(part));
   }
 
-  private static void copy(Path from, Path to) throws IOException {
+  static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> files = Files.walk(from)) {
       for (Path file : files.toList()) {
         Files.copy(file, to.resolve(from.relativize(file)));

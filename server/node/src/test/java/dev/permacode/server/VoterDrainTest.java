@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.strings.Strings;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,67 @@ class VoterDrainTest {
 
       client.drain(nodes.address(2));
       assertThat(load(client.dictionary("users"), "b")).isEqualTo(2);
+    }
+  }
+
+  private static List<String> votersOnceWell(Permacode client) {
+    LocalNodes.await(() -> client.status().problems().isEmpty());
+    return client.status().nodes().stream()
+        .filter(node -> node.voter())
+        .map(node -> node.address())
+        .toList();
+  }
+
+  @Test
+  void aSpareThatHasJoinedBeforeTakesTheVoteOfOneThatIsGone() {
+    try (LocalNodes nodes = new LocalNodes(folder, 4)) {
+      assertThat(load(nodes.client().create("users"), "a")).isEqualTo(1);
+      List.of(0, 1, 2).forEach(nodes::stop);
+      List.of(1, 2).forEach(nodes::start);
+      Permacode client = nodes.client();
+      client.drain(nodes.address(0));
+      assertThat(votersOnceWell(client)).contains(nodes.address(3).toString()).hasSize(3);
+      assertThat(load(client.dictionary("users"), "b")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aVoterAtANewAddressKeepsItsVote() {
+    try (LocalNodes nodes = new LocalNodes(folder, 3)) {
+      Permacode client = nodes.client();
+      Dictionary users = client.create("users");
+      nodes.stop(2);
+      nodes.readdress(2);
+      nodes.start(2);
+      LocalNodes.await(() -> votersOnceWell(client).contains(nodes.address(2).toString()));
+      nodes.stop(0);
+      nodes.start(0);
+      assertThat(load(users, "a")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aCopyOfTheClusterLeavesTheOriginalAlone() throws IOException {
+    Path originals = folder.resolve("original");
+    try (LocalNodes nodes = new LocalNodes(originals, 4)) {
+      Permacode client = nodes.client();
+      Dictionary users = client.create("users");
+      assertThat(load(users, "a")).isEqualTo(1);
+      client.drain(nodes.address(0));
+      List<String> voters = votersOnceWell(client);
+      List.of(0, 1, 2, 3).forEach(nodes::stop);
+      LostHistoryTest.copy(originals, folder.resolve("copy"));
+      List.of(0, 1, 2, 3).forEach(nodes::start);
+
+      try (LocalNodes copies = new LocalNodes(folder.resolve("copy"), 4)) {
+        Permacode other = copies.client();
+        assertThat(votersOnceWell(other)).hasSize(3).doesNotContainAnyElementsOf(voters);
+        assertThat(other.status().cluster()).isNotEqualTo(client.status().cluster());
+        assertThat(load(other.dictionary("users"), "b")).isEqualTo(2);
+        assertThat(load(other.dictionary("users"), "c")).isEqualTo(3);
+        assertThat(votersOnceWell(client)).isEqualTo(voters);
+        assertThat(load(users, "c")).isEqualTo(2);
+      }
     }
   }
 }

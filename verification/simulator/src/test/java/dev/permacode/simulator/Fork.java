@@ -2,6 +2,7 @@ package dev.permacode.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.simulator.log.OneTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ final class Fork {
                 "-Xmx1g",
                 "-cp",
                 classPath,
-                Simulator.class.getName()));
+                (arguments[0].equals("log") ? OneTest.class : Simulator.class).getName()));
     command.addAll(List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try {

@@ -17,6 +17,9 @@ import java.util.function.ToIntFunction;
  * Chooses the catalog's voters: successors for those that are drained, and any that are lacking.
  */
 final class Seats {
+  /** After that many failures, a node of any rack will do. */
+  private static final int TRIES_FOR_A_RACK = 5;
+
   private final Office office;
   private final Pulses pulses;
   private final int wantedCount;
@@ -55,7 +58,8 @@ final class Seats {
     String message =
         "The node is draining, but it votes in the catalog and no other node can take its seat."
             + " Its vote will move once you add a node.";
-    return office.isNew()
+    // A spare node may be about to join, or be taking the vote already.
+    return office.isNew() || office.consensus.voters().size() > wantedCount
         ? PermacodeException.unavailable(message)
         : PermacodeException.invalid(message);
   }
@@ -94,7 +98,7 @@ final class Seats {
     Address address = successor.get().address();
     timesAsked.merge(address, 1, Integer::sum);
     staying.add(address);
-    change = office.consensus.changeVoters(staying);
+    change = office.consensus.changeVoters(voters, staying);
     return Optional.of(change);
   }
 
@@ -105,6 +109,10 @@ final class Seats {
         Comparator.comparingLong(
             candidate -> voters.stream().filter(it -> it.rack().equals(candidate.rack())).count());
     return candidates.stream()
-        .min(byVotesInRack.thenComparingInt(timesAsked).thenComparingInt(Member::id));
+        .min(
+            Comparator.comparingInt((Member it) -> timesAsked.applyAsInt(it) / TRIES_FOR_A_RACK)
+                .thenComparing(byVotesInRack)
+                .thenComparingInt(timesAsked)
+                .thenComparingInt(Member::id));
   }
 }

@@ -174,14 +174,19 @@ final class StatusReport {
 
   /** Those that no other sentence names. */
   private void noteAbsentVoters(List<NodeStatus> nodes) {
-    for (Address voter : office.consensus.absentVoters()) {
-      if (nodes.stream()
-          .filter(node -> node.address().equals(voter.toString()))
-          .allMatch(node -> node.up() && node.trouble().isEmpty())) {
-        problems.add(
-            "The catalog's voter at %s is not taking part. If that lasts, restart it or drain it."
-                .formatted(voter));
-      }
+    List<String> absent =
+        office.consensus.absentVoters().stream()
+            .map(Address::toString)
+            .filter(
+                voter ->
+                    nodes.stream()
+                        .filter(node -> node.address().equals(voter))
+                        .allMatch(node -> node.up() && node.trouble().isEmpty()))
+            .toList();
+    if (!absent.isEmpty()) {
+      problems.add(
+          "These voters are not taking part in the catalog yet: %s. If that lasts, restart or drain them."
+              .formatted(names(absent)));
     }
   }
 

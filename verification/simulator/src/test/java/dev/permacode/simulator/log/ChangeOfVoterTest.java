@@ -2,8 +2,11 @@ package dev.permacode.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.consensus.RaftConsensus;
 import dev.permacode.core.env.Address;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,33 @@ class ChangeOfVoterTest {
   }
 
   @Test
+  void onceNoVoterIsAbsentARestartDoesWithoutTheOneThatLeft() {
+    Stories.tell(
+        3,
+        1,
+        cluster -> {
+          LogNode leaving = Stories.followers(cluster).getFirst();
+          LogNode leader = cluster.leader();
+          RaftConsensus log = leader.log().orElseThrow();
+          List<Address> wanted = new ArrayList<>(log.voters());
+          wanted.set(wanted.indexOf(leaving.address()), cluster.nodes.get(3).address());
+          leaving.losePower();
+          SimProcess process = leader.process();
+          process.execute(() -> process.join(log.changeVoters(log.voters(), wanted)));
+          assertThat(
+                  cluster.world.runUntil(
+                      () -> log.voters().equals(wanted) && log.absentVoters().isEmpty(),
+                      Duration.ofMinutes(1)))
+              .isTrue();
+          List<LogNode> voters = cluster.voters();
+          voters.forEach(LogNode::losePower);
+          leader.wipe();
+          voters.forEach(LogNode::start);
+          cluster.settle(3);
+        });
+  }
+
+  @Test
   void aNodeWhoseOfferArrivesLateGetsNoVote() {
     Stories.tell(
         3,
@@ -44,7 +74,8 @@ class ChangeOfVoterTest {
               .drive
               .beforeOperation((_, _) -> cluster.cutOff(cluster.nodes.get(4)));
           cluster.withhold(100);
-          assertThat(cluster.succeeds(leader, log -> log.changeVoters(wanted))).isFalse();
+          assertThat(cluster.succeeds(leader, log -> log.changeVoters(log.voters(), wanted)))
+              .isFalse();
           cluster.withhold(0);
           cluster.replace(leaving, cluster.nodes.get(3));
           cluster.nodes.get(4).drive.beforeOperation((_, _) -> {});

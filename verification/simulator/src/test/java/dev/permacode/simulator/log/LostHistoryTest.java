@@ -88,7 +88,7 @@ class LostHistoryTest {
                 giveTheWord(cluster, cluster.chance.pick(cluster.nodes));
                 return cluster.leaderNow().isPresent();
               });
-          assertThat(cluster.leader().commands().get(loss.kept())).isEqualTo(WORD);
+          assertThat(cluster.leader().commands()).element(loss.kept()).isEqualTo(WORD);
           cluster.settle(3);
           // The lost disk comes too late. What only it has is kept for a person to look at.
           LogNode late = loss.others().getFirst();
@@ -118,7 +118,8 @@ class LostHistoryTest {
           loss.others().forEach(LogNode::start);
           List<Address> all = LogCluster.addresses("n", 3);
           cluster.await(
-              "three", () -> cluster.succeeds(cluster.leader(), it -> it.changeVoters(all)));
+              "three",
+              () -> cluster.succeeds(cluster.leader(), it -> it.changeVoters(it.voters(), all)));
           Stories.endWithLateLetters(cluster, 3);
         });
   }

@@ -27,23 +27,23 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Nodes that run only the catalog's log, and the checks that hold for it whatever happens. */
-public final class LogCluster implements Network.Tap {
+final class LogCluster implements Network.Tap {
   /** What a state machine lists where its cluster was copied or moved. */
-  public static final String MOVED = "<moved>";
+  static final String MOVED = "<moved>";
 
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
 
-  public final World world;
-  public final Chance chance;
-  public final Network network;
-  public final List<LogNode> nodes = new ArrayList<>();
+  final World world;
+  final Chance chance;
+  final Network network;
+  final List<LogNode> nodes = new ArrayList<>();
 
   /** Those whose disks were harmed since the cluster was last whole. */
-  public final Set<LogNode> harmed = new LinkedHashSet<>();
+  final Set<LogNode> harmed = new LinkedHashSet<>();
 
   /** Every address that has been dialled. */
-  public final Set<Address> dialled = new LinkedHashSet<>();
+  final Set<Address> dialled = new LinkedHashSet<>();
 
   final int snapshotEvery;
   private final List<Address> seeds;
@@ -57,7 +57,7 @@ public final class LogCluster implements Network.Tap {
   private int majority;
 
   /** Starts that many seeds, and some spare nodes. */
-  public LogCluster(World world, int voters, int spares, int snapshotEvery) {
+  LogCluster(World world, int voters, int spares, int snapshotEvery) {
     this.snapshotEvery = snapshotEvery;
     this.world = world;
     this.chance = world.chance();
@@ -68,11 +68,11 @@ public final class LogCluster implements Network.Tap {
     addresses("n", voters + spares).forEach(address -> add(address).start());
   }
 
-  public static List<Address> addresses(String prefix, int count) {
+  static List<Address> addresses(String prefix, int count) {
     return IntStream.range(0, count).mapToObj(node -> new Address(prefix + node, 7000)).toList();
   }
 
-  public LogNode add(Address address) {
+  LogNode add(Address address) {
     nodes.add(new LogNode(this, address, seeds));
     return nodes.getLast();
   }
@@ -84,12 +84,12 @@ public final class LogCluster implements Network.Tap {
   public void reply(SimProcess from, SimProcess to, byte[] request, byte[] reply) {}
 
   /** Holds back that share of all letters, or copies of them, until {@link #deliverWithheld}. */
-  public void withhold(int percent) {
+  void withhold(int percent) {
     withholdPercent = percent;
   }
 
   /** Delivers each at some time within the span, and keeps some to be delivered once more. */
-  public void deliverWithheld(Duration span) {
+  void deliverWithheld(Duration span) {
     withheld.forEach(letter -> world.after(chance.within(span), letter));
     withheld.removeIf(_ -> !chance.oneIn(4));
   }
@@ -110,7 +110,7 @@ public final class LogCluster implements Network.Tap {
   }
 
   /** For a disk from before history was lost. It must still end with the same as the rest. */
-  public void allowOtherHistoryAt(LogNode node) {
+  void allowOtherHistoryAt(LogNode node) {
     unchecked.add(node);
   }
 
@@ -133,12 +133,12 @@ public final class LogCluster implements Network.Tap {
     }
   }
 
-  public List<String> history() {
+  List<String> history() {
     return List.copyOf(history);
   }
 
   /** History is lost with the operator's word, and this many voters go on. */
-  public void forgetAfter(int kept, int voters) {
+  void forgetAfter(int kept, int voters) {
     history.subList(kept, history.size()).clear();
     confirmed = Math.min(confirmed, kept);
     majority = voters / 2 + 1;
@@ -186,25 +186,25 @@ public final class LogCluster implements Network.Tap {
                     .anyMatch(it -> new String(it, StandardCharsets.ISO_8859_1).contains(command)));
   }
 
-  public Optional<LogNode> leaderNow() {
+  Optional<LogNode> leaderNow() {
     return nodes.stream()
         .filter(node -> node.is(log -> log.leadingTerm() > 0))
         .max(Comparator.comparingLong(node -> node.log().orElseThrow().leadingTerm()));
   }
 
-  public LogNode leader() {
+  LogNode leader() {
     await("a leader", () -> leaderNow().isPresent());
     return leaderNow().orElseThrow();
   }
 
   /** The leader's voters. */
-  public List<LogNode> voters() {
+  List<LogNode> voters() {
     List<Address> addresses = leader().log().orElseThrow().voters();
     return nodes.stream().filter(node -> addresses.contains(node.address())).toList();
   }
 
   /** Returns whether one more command was confirmed within the time. */
-  public boolean tryToCommit(Duration limit) {
+  boolean tryToCommit(Duration limit) {
     for (long end = world.nanos() + limit.toNanos(); world.nanos() < end; ) {
       List<CompletableFuture<Boolean>> offers = offerToAll();
       if (world.runUntil(() -> anyConfirmed(offers), LOOK_AGAIN)) {
@@ -222,7 +222,7 @@ public final class LogCluster implements Network.Tap {
     return offers.stream().anyMatch(it -> !it.isCompletedExceptionally() && it.getNow(false));
   }
 
-  public void commit(int count) {
+  void commit(int count) {
     for (int done = 0; done < count; done++) {
       if (!tryToCommit(PATIENCE)) {
         throw new Violation("Progress", "nothing is committed: " + nodes);
@@ -230,7 +230,7 @@ public final class LogCluster implements Network.Tap {
     }
   }
 
-  public void await(String what, BooleanSupplier condition) {
+  void await(String what, BooleanSupplier condition) {
     for (long end = world.nanos() + PATIENCE.toNanos(); !condition.getAsBoolean(); ) {
       if (world.nanos() > end) {
         throw new Violation("Progress", "a minute passed without " + what + ": " + nodes);
@@ -240,7 +240,7 @@ public final class LogCluster implements Network.Tap {
   }
 
   /** Runs something that blocks on the node, and returns its outcome, or none if the node dies. */
-  public <T> Optional<T> call(LogNode node, Function<RaftConsensus, T> task) {
+  <T> Optional<T> call(LogNode node, Function<RaftConsensus, T> task) {
     await("a start", () -> node.log().isPresent() || !node.process().isAlive());
     SimProcess process = node.process();
     Optional<CompletableFuture<T>> done =
@@ -250,7 +250,7 @@ public final class LogCluster implements Network.Tap {
   }
 
   /** Returns whether the future that the call gives completes normally. */
-  public boolean succeeds(LogNode node, Function<RaftConsensus, CompletableFuture<?>> task) {
+  boolean succeeds(LogNode node, Function<RaftConsensus, CompletableFuture<?>> task) {
     return call(
             node,
             log -> {
@@ -262,22 +262,23 @@ public final class LogCluster implements Network.Tap {
   }
 
   /** Asks whoever leads, until the one has taken the other's place. */
-  public void replace(LogNode leaving, LogNode successor) {
+  void replace(LogNode leaving, LogNode successor) {
     await(
         "the change of voter",
         () -> {
           LogNode leader = leader();
-          List<Address> wanted = new ArrayList<>(leader.log().orElseThrow().voters());
+          List<Address> seen = leader.log().orElseThrow().voters();
+          List<Address> wanted = new ArrayList<>(seen);
           boolean due = wanted.remove(leaving.address());
           if (due && !wanted.contains(successor.address())) {
             wanted.add(successor.address());
-            succeeds(leader, log -> log.changeVoters(wanted));
+            succeeds(leader, log -> log.changeVoters(seen, wanted));
           }
           return !due;
         });
   }
 
-  public void cutOff(LogNode node) {
+  void cutOff(LogNode node) {
     for (LogNode other : nodes) {
       network.cut(node.address().host(), other.address().host());
       network.cut(other.address().host(), node.address().host());
@@ -285,7 +286,7 @@ public final class LogCluster implements Network.Tap {
   }
 
   /** Waits until that many voters, and no others, have all of the history on sound disks. */
-  public void settle(int count) {
+  void settle(int count) {
     commit(1);
     await("every voter taking part", () -> isWhole(count));
     await(

@@ -22,8 +22,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs only the catalog's log, under a state machine that lists its commands. */
-public final class LogNode {
-  public final Drive drive;
+final class LogNode {
+  final Drive drive;
   private final LogCluster cluster;
   private Address address;
   private List<Address> seeds;
@@ -41,33 +41,33 @@ public final class LogNode {
     process.kill();
   }
 
-  public Address address() {
+  Address address() {
     return address;
   }
 
-  public SimProcess process() {
+  SimProcess process() {
     return process;
   }
 
   /** Its log, if it is running and has opened that. */
-  public Optional<RaftConsensus> log() {
+  Optional<RaftConsensus> log() {
     return Optional.ofNullable(log).filter(_ -> process.isAlive());
   }
 
-  public boolean is(Predicate<RaftConsensus> condition) {
+  boolean is(Predicate<RaftConsensus> condition) {
     return log().filter(condition).isPresent();
   }
 
-  public String waitingFor() {
+  String waitingFor() {
     return log().map(it -> it.waitingFor().orElse("")).orElse("It is down.");
   }
 
-  public List<String> commands() {
+  List<String> commands() {
     return Collections.unmodifiableList(machine.commands);
   }
 
   /** Does nothing if it is running. */
-  public void start() {
+  void start() {
     if (process.isAlive()) {
       return;
     }
@@ -91,22 +91,22 @@ public final class LogNode {
   }
 
   /** Stops it, and leaves its disk as in the image. */
-  public void stopWith(Drive.Image image) {
+  void stopWith(Drive.Image image) {
     process.kill();
     drive.restore(image);
   }
 
-  public void losePower() {
+  void losePower() {
     stopWith(drive.imageAfterPowerLoss());
   }
 
-  public void wipe() {
+  void wipe() {
     stopWith(Drive.Image.EMPTY);
     isNew = true;
   }
 
   /** Stops it, so that it next starts there. */
-  public void moveTo(Address newAddress, List<Address> newSeeds) {
+  void moveTo(Address newAddress, List<Address> newSeeds) {
     process.kill();
     address = newAddress;
     seeds = newSeeds;
@@ -117,7 +117,7 @@ public final class LogNode {
   }
 
   /** Damages a few bytes of the file, anywhere and in any way. */
-  public void rot(String file) {
+  void rot(String file) {
     Chance chance = cluster.chance;
     int from = chance.below(Math.max(1, drive.size(file)));
     drive.damage(
@@ -125,11 +125,11 @@ public final class LogNode {
         new Damage(chance.pick(List.of(Damage.Shape.values())), from, from + chance.between(1, 9)));
   }
 
-  public void damageState() {
+  void damageState() {
     machine.damaged = true;
   }
 
-  public void failToApply(String command) {
+  void failToApply(String command) {
     machine.poison = command;
   }
 

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 
 /** One seed: the catalog's log alone goes through rounds of faults, and must heal after each. */
-public final class LogStorm {
+final class LogStorm {
   private final LogCluster cluster;
   private final World world;
   private final Chance chance;
@@ -30,7 +30,7 @@ public final class LogStorm {
   }
 
   /** Throws the first violation, and otherwise returns how many commands were committed. */
-  public static int play(World world) {
+  static int play(World world) {
     LogStorm storm = new LogStorm(world);
     storm.cluster.withhold(world.chance().pickOf(0, 5, 20));
     for (int round = 0; round < 4; round++) {
@@ -154,12 +154,13 @@ public final class LogStorm {
 
   private void changeAVoter(LogNode leader) {
     RaftConsensus log = leader.log().orElseThrow();
-    List<Address> wanted = new ArrayList<>(log.voters());
+    List<Address> seen = log.voters();
+    List<Address> wanted = new ArrayList<>(seen);
     Address successor = anyNode().address();
     if (wanted.size() == size && !wanted.contains(successor)) {
       wanted.set(chance.below(size), successor);
       SimProcess process = leader.process();
-      process.execute(() -> process.await(log.changeVoters(wanted), Scheduler.FOREVER));
+      process.execute(() -> process.await(log.changeVoters(seen, wanted), Scheduler.FOREVER));
     }
   }
 

@@ -1,0 +1,79 @@
+package dev.permacode.simulator;
+
+import dev.permacode.simulator.Plant.Edit;
+import java.util.List;
+
+/** Bugs in the catalog's log, each with the test of the package {@code log} that must catch it. */
+final class LogPlants {
+  private static final String STORMS = "log LogStormTest nothingThatWasConfirmedIsLost";
+
+  static final List<Plant> ALL =
+      List.of(
+          new Plant(
+              "an entry is acknowledged before it is written",
+              "log DiskTroubleTest withOneVoterDownAndAnotherDiskFullNothingIsConfirmed",
+              new Edit("consensus.Voter", "if (!read(() -> log.hasSaved(change)))", "if (false)")),
+          new Plant(
+              "the log's pages are not synced",
+              STORMS,
+              new Edit("consensus.LogFile", "Objects.requireNonNull(file).sync();", "")),
+          new Plant(
+              "a new log's name is not synced",
+              STORMS,
+              new Edit("consensus.LogFile", "disk.syncDirectory();", "")),
+          new Plant(
+              "a failed write is forgotten",
+              STORMS,
+              new Edit("consensus.Saver", "log.askForNewFile();", "")),
+          new Plant(
+              "a restarted voter skips the gate",
+              STORMS,
+              new Edit("consensus.Gate", "hasPast ? Stage.SHUT : Stage.PASSED", "Stage.PASSED")),
+          new Plant(
+              "a restarted voter votes for a log that is behind",
+              STORMS,
+              new Edit("consensus.Gate", "floor = best;", "")),
+          new Plant(
+              "a barrier asks nobody",
+              STORMS,
+              new Edit("consensus.Heartbeats", "&& isConfirmed(barriers.element().round())", "")),
+          new Plant(
+              "a late append cuts the log",
+              STORMS,
+              new Edit(
+                  "consensus.Voter",
+                  "log.commitThrough(Math.min(append.commit(), index));",
+                  "log.cutAfter(Math.max(index, log.commit()));"
+                      + " log.commitThrough(Math.min(append.commit(), index));")),
+          new Plant(
+              "a late request enlists a voter afresh",
+              STORMS,
+              new Edit("consensus.Inbox", "boot != voter.boot() ||", ""),
+              new Edit("consensus.Voter", "(!leftOut && log.roster().names(id()))", "false")),
+          new Plant(
+              "a voter that is given up is not shut out",
+              "log ChangeOfVoterTest aLeaderThatWasWronglyGivenUpIsShutOut",
+              new Edit(
+                  "consensus.Recovery",
+                  "long term = leap(survey);",
+                  "long term = survey.highestTerm() + 1;")),
+          new Plant(
+              "a copy of a cluster dials the original",
+              "log ChangeOfVoterTest aMovedClusterDialsNoOldAddressEvenIfNoVoterIsASeed",
+              new Edit("consensus.Survey", "if (roster.cluster() == cluster)", "")),
+          new Plant(
+              "a copy of a voter takes part",
+              "log ChangeOfVoterTest aCopyOfOneVoterGetsNoVoteWhileTheOriginalRuns",
+              new Edit("consensus.Survey", "it.id() == own.id() &&", "false &&")),
+          new Plant(
+              "the word on lost history is left out",
+              "log LostHistoryTest theWordComesBeforeAllElseThroughAnyCrash",
+              new Edit(
+                  "consensus.Recovery", "leap(survey), command,", "leap(survey), new byte[0],")),
+          new Plant(
+              "a check of the catalog's files skips the log",
+              "log DiskTroubleTest aCheckFindsAnyRottenBitAndHealsItWithNoOtherVoter",
+              new Edit("consensus.Folder", "damaged.add(LogFile.NAME);", "")));
+
+  private LogPlants() {}
+}

@@ -35,6 +35,10 @@ turn, when it next joins. The copy is then an old disk, which the cluster alread
 The asking left a gap, since the `Admit` itself can stall on its way to the log. It now carries the members that had the id or the address
 when the leader asked, and does nothing if they have changed. The whole revision would have been simpler, but has the third option's fault.
 
+A voter's copy is judged twice, by the log for its vote and by the leader for its id. At first a voter that found its twin only stopped voting.
+Once the simulator copied voters, 2 seeds in 500 gave the vote to one copy and the id to the other: one exited, and the other could never
+vote again. Either refusal now ends the whole node.
+
 A refused node could have kept trying, so that a planned move needs no second start. But a forgotten copy would then take over silently at
 the original's next restart. Under systemd it still can, though each of its failed starts is in the log.
 

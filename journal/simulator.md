@@ -113,3 +113,43 @@ The first seed, counting from 1, that caught each when they were first planted.
 | R11 a replaced leader says what is latest | 32 | `PinnedReads` |
 | A pack file is not synced | 1 | `DurableOnAMajority` |
 | A pack file's name is not synced | 1 | `DurableOnAMajority` |
+
+## What the first release's simulator could not see
+
+Reading the code after the release found several ways to lose confirmed data, none of which some 100,000 seeds had shown. Each was
+outside what the simulator could do or see, so more seeds would not have helped.
+
+| It lacked | So it missed | Now |
+|---|---|---|
+| Delays beyond 8 s, and any old message meeting a new one | a late Join that gave a node another's id | `Latecomers` |
+| A page cache, and a file replaced under its name | a `verify` that read no disk | `Inode`, `Damage` |
+| A failed sync that loses pages | any code that tries a sync again | `Inode.failSync` |
+| Doubt about `verify`: it waited for the disks to be whole, and only then asked | every false "all is well" | `AllIsWell` asks first |
+| A node that runs longer than the scrub's period: that was always 4 s | damage that only `verify` should have found | half of the seeds never scrub |
+
+**Late messages.** Giving some messages a delay of minutes was the obvious way, but most seeds end within seconds, and idle minutes cost more
+than the storms. So a few of each kind are kept, ever fewer as a kind proves common, and delivered in later storms. One such seed in eight lets two
+minutes pass before a storm, and a test requires that every kind was delivered that late. The late Join does harm only in the same batch of the
+log as a fresh one, so kept messages are also let go beside a new one of their kind. Even so, with that bug planted, 1 seed of 400 changed a folder's
+id. 19 others failed a check of drains or of healing.
+
+**A cold start is too weak a check by itself.** With three replicas, one that rotted unseen and one wiped still leave a third. So `AllIsWell` also reads every
+replica from its own disk, and the sweep of bytes damages all three nodes one after another. The cold start runs in a second `World`. Doing it in place would have allowed
+only one wiped disk for each healing, and changed the rest of the seed.
+
+**Sweeps.** A run is the same as the calm one up to its mishap, so an operation's number names it. Failing one operation for each call site would
+have been cheaper, but the whole list is only about 350 runs. The node under test is one of a bare majority for most of the script, since a
+false acknowledgement shows only when it was needed.
+
+**Wrong guesses in the checks.** `DeletesOnlyTheNeedless` first failed 5 seeds in 2,000. In those that were traced, a node deleted a spare copy while its other one
+had rotted, before it could know. It now excuses harmed disks, as `DurableOnAMajority` does. Until then that false alarm was also what "caught" three
+planted bugs, which showed only because they named a check that had nothing to do with them.
+
+**What the new faults found in the system.**
+
+| Seeds | Fault | Cure |
+|---|---|---|
+| 11 of 2,000 | `verify` passed over a node with no shard and no vote, whose damaged identity then stayed until the daily scrub | It checks every running node |
+| 1 of 4,000 | A pinned read waited for a topology that it didn't need, when the catalog stopped just after a change | An open replica answers at once |
+| 2 of 500 | Of a voter and its copy, one got the vote and the other the id | Either refusal ends the node ([identity.md](identity.md)) |
+| 1 of 1,000 | Just after a change of voters `status` was clean, but a cold start with a wiped disk waited for the voter that had left | See [catalog.md](catalog.md) |

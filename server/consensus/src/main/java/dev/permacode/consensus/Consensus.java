@@ -101,6 +101,11 @@ public interface Consensus {
     return Optional.empty();
   }
 
+  /** Completes if another node has this one's vote, on a copy of its folder. */
+  default CompletableFuture<PermacodeException> refusal() {
+    return new CompletableFuture<>();
+  }
+
   /** While this voter cannot serve, sentences that say whom it waits for and what to do. */
   Optional<String> waitingFor();
 }

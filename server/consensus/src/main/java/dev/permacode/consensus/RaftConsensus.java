@@ -207,6 +207,11 @@ public final class RaftConsensus implements Consensus, Transport.Handler, AutoCl
   }
 
   @Override
+  public CompletableFuture<PermacodeException> refusal() {
+    return voter.refusal;
+  }
+
+  @Override
   public boolean awaitsWordOnLoss() {
     return leader().isEmpty() && watch.survey().filter(Survey::showsLoss).isPresent();
   }

@@ -7,6 +7,7 @@ import dev.permacode.core.env.Signal;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class Voter {
   final Scheduler scheduler;
   final Setup setup;
   final Folder folder;
+  final CompletableFuture<PermacodeException> refusal = new CompletableFuture<>();
   final Log log;
   private final Signal changed;
   private long boot;
@@ -305,11 +307,13 @@ final class Voter {
       return;
     }
     if (survey.twin().isPresent() && gate.stage() == Gate.Stage.SHUT) {
-      stop(
+      String why =
           ("The node at %s runs on a copy of this node's folder, and has its vote in the catalog."
                   + " To use this folder, stop that node and restart this one.")
-              .formatted(survey.twin().get()));
+              .formatted(survey.twin().get());
+      stop(why);
       close();
+      refusal.complete(new PermacodeException(PermacodeException.Kind.EXISTS, why));
       return;
     }
     leftOut = leader == null && survey.leavesOut(id());

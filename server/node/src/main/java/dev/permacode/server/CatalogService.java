@@ -21,6 +21,7 @@ import dev.permacode.server.leader.Leader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -238,6 +239,10 @@ final class CatalogService implements AutoCloseable {
 
   Optional<ClusterStatus> statusIfLeading() {
     return leader().map(office -> office.status(false));
+  }
+
+  CompletableFuture<PermacodeException> refusal() {
+    return consensus.refusal();
   }
 
   /** Takes two seconds at most. */

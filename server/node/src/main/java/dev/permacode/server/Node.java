@@ -243,9 +243,12 @@ public final class Node implements Transport.Handler, AutoCloseable {
     return voter.isEmpty() ? replicas.unready() : voter;
   }
 
-  /** Completes if another node has this one's identity. Whoever runs this one must then stop it. */
+  /**
+   * Completes if another node has this one's identity or its vote. Whoever runs this one must then
+   * stop it, or each of the two could keep one and neither work.
+   */
   public CompletableFuture<PermacodeException> refusal() {
-    return membership.refusal();
+    return membership.refusal().applyToEither(catalog.refusal(), Function.identity());
   }
 
   public NodeState state() {

@@ -106,7 +106,7 @@ final class Simulation {
       checks.recovery().awaitFreedSpace();
     }
     if (chance.oneIn(8) && cluster.ledger.latest() > 0) {
-      AmnesiaDrill.run(workload);
+      AmnesiaDrill.run(workload, nemesis::echo);
     }
   }
 

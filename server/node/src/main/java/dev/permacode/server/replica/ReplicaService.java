@@ -86,7 +86,9 @@ public final class ReplicaService implements AutoCloseable {
   }
 
   public Reply answer(Envelope envelope, NodeRequest.Scoped<?> request) {
-    if (!membership.hasJoined() && request instanceof NodeRequest.Pinned) {
+    // Its proof is the chain's digest, so it need not wait for a newer topology, or for any.
+    if (request instanceof NodeRequest.Pinned
+        && (!membership.hasJoined() || replicas.ifOpen(request.dictionary()).isPresent())) {
       membership.checkIdentity(envelope);
       return replicas.of(request.dictionary()).answer(request);
     }

@@ -117,6 +117,17 @@ public final class Cluster {
     observers.add(observer);
   }
 
+  /** For when the cluster goes on in a history that the ledger doesn't follow. */
+  public void stopObserving() {
+    observers.clear();
+  }
+
+  /** Whether clients, and nodes that start, could still find the cluster without this host. */
+  public boolean hasSeedBesides(Host host) {
+    return hosts().stream()
+        .anyMatch(other -> !other.equals(host) && seeds.contains(other.address()));
+  }
+
   /** All but those that are gone for good. */
   public List<Host> hosts() {
     return hosts.stream().filter(host -> !host.isRetired()).toList();

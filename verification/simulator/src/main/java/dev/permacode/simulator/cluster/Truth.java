@@ -39,6 +39,7 @@ public final class Truth implements Observer {
   private final Set<Long> crewRuns = new HashSet<>();
 
   private boolean frozen;
+  private boolean resumed;
 
   Truth(World world, Ledger ledger, List<Observer> observers) {
     this.world = world;
@@ -107,7 +108,8 @@ public final class Truth implements Observer {
     Command command = decode(bytes);
     world.log("catalog", () -> TraceText.describe(command));
     if (frozen) {
-      if (command instanceof Command.Commit) {
+      resumed |= command instanceof Command.Resume;
+      if (command instanceof Command.Commit && !resumed) {
         throw new Violation("OneCodeEach", "a catalog that lost history got as far as a commit");
       }
       return;

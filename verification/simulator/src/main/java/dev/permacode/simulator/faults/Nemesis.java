@@ -61,6 +61,13 @@ public final class Nemesis {
     }
   }
 
+  /** Repeats old messages for a moment, with no other fault. */
+  public void echo() {
+    Duration span = Duration.ofSeconds(2);
+    latecomers.startStorm(span);
+    cluster.world.after(span, latecomers::endStorm);
+  }
+
   /** The cluster must be whole. Faults at random times fall within the span. */
   public void startStorm(Duration span) {
     latecomers.startStorm(span);
@@ -105,7 +112,7 @@ public final class Nemesis {
           within(
               span,
               () -> {
-                if (copied && canSpareAHost()) {
+                if (copied && canSpareAHost() && cluster.hasSeedBesides(host)) {
                   loseForGood(host);
                 }
               });
@@ -116,7 +123,7 @@ public final class Nemesis {
         }
       }
       case 8 -> {
-        if (copied && !host.isVoter()) {
+        if (copied && cluster.hasSeedBesides(host)) {
           Drive.Image folder = host.drive().imageAfterPowerLoss();
           within(span, () -> relocations.copy(host, folder));
         }
@@ -215,6 +222,7 @@ public final class Nemesis {
     operators.clear();
     ambushes.clear();
     latecomers.endStorm();
+    relocations.endStorm();
     diskHarm.aimAt(null);
     injector.undoAll();
   }

@@ -19,6 +19,9 @@ final class Relocations {
 
   private final List<Address> vacated = new ArrayList<>();
 
+  /** To the others, two voters that vanish from their addresses at once have lost their disks. */
+  private boolean voterMoved;
+
   /** {@code within} runs an action at some moment of a span, unless the storm has ended. */
   Relocations(Cluster cluster, BiConsumer<Duration, Runnable> within) {
     this.cluster = cluster;
@@ -27,17 +30,26 @@ final class Relocations {
   }
 
   /** An empty folder would take the identity that goes with its new address, so none is moved. */
-  private List<Host> settledHosts() {
+  private List<Host> movableHosts() {
     return cluster.hosts().stream()
+        .filter(host -> !(voterMoved && host.isVoter()))
         .filter(host -> host.drive().durableImage().files().containsKey("identity"))
         .toList();
   }
 
+  void endStorm() {
+    voterMoved = false;
+  }
+
   void swap() {
-    List<Host> hosts = settledHosts();
+    List<Host> hosts = movableHosts();
+    if (hosts.isEmpty()) {
+      return;
+    }
     Host host = chance.pick(hosts);
     Host other = chance.pick(hosts);
     cluster.world.log("FAULT", () -> host.name() + " and " + other.name() + " swap disks");
+    voterMoved |= host.isVoter() || other.isVoter();
     host.swapDrivesWith(other);
     within.accept(chance.millis(1, 3_000), host::startIfDown);
     within.accept(chance.millis(1, 3_000), other::startIfDown);
@@ -45,12 +57,13 @@ final class Relocations {
 
   /** To a new address, or to one that an earlier folder has left. */
   void move() {
-    List<Host> movable = settledHosts().stream().filter(host -> !host.isVoter()).toList();
+    List<Host> movable = movableHosts().stream().filter(cluster::hasSeedBesides).toList();
     if (movable.isEmpty()) {
       return;
     }
     Host host = chance.pick(movable);
     Drive.Image folder = host.drive().imageAfterPowerLoss();
+    voterMoved |= host.isVoter();
     host.retire();
     boolean reused = !vacated.isEmpty() && chance.oneIn(2);
     Host next = reused ? cluster.addHost(vacated.removeLast(), folder) : cluster.addHost(folder);

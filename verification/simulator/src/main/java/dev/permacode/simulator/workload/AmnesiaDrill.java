@@ -17,7 +17,8 @@ import java.util.TreeMap;
 
 /**
  * Takes every voter back to before the last commit. That can't be survived: the nodes must stop the
- * cluster before it gives the same codes to other strings, and must keep their data.
+ * cluster before it gives the same codes to other strings, and must keep their data. After the
+ * operator's word it goes on, above every code that was given out.
  */
 public final class AmnesiaDrill {
   /** Nodes write down the newest version about once a second. */
@@ -25,8 +26,8 @@ public final class AmnesiaDrill {
 
   private AmnesiaDrill() {}
 
-  /** The cluster must be whole, and is of no use afterwards. */
-  public static void run(Workload workload) {
+  /** The cluster must be whole, and is of no use afterwards. The echo repeats old messages. */
+  public static void run(Workload workload, Runnable echo) {
     Cluster cluster = workload.cluster;
     cluster.clients().forEach(SimProcess::kill);
     Map<Host, Drive.Image> before = new LinkedHashMap<>();
@@ -61,6 +62,8 @@ public final class AmnesiaDrill {
     workload.checks.recovery().await(() -> writer.isAlive() ? List.of("no halt") : List.of());
     cluster.world.runFor(TIME_TO_WITNESS);
     cluster.coverage.reach(Case.LOST_CATALOG_HISTORY_HALTS_LOADS);
+    new Resumption(workload, kept).run(echo);
+    cluster.coverage.reach(Case.RESUMED_AFTER_LOST_HISTORY);
   }
 
   private static Drive.Image withCatalogOf(Drive.Image old, Drive.Image current) {

@@ -25,9 +25,15 @@ public final class OddReplicaDrill implements Observer {
   private record Turn(long attempt, long parent, long epoch) {}
 
   private final Map<Turn, Set<Long>> rounds = new HashMap<>();
+
+  /** Repeats of their messages may still be on their way. */
+  private final long earlierAttempts;
+
   private boolean garbled;
 
-  private OddReplicaDrill() {}
+  private OddReplicaDrill(long earlierAttempts) {
+    this.earlierAttempts = earlierAttempts;
+  }
 
   /** The cluster must be whole. */
   public static void run(Workload workload) {
@@ -36,7 +42,7 @@ public final class OddReplicaDrill implements Observer {
     if (layout.spec().replicas() < 3) {
       return;
     }
-    OddReplicaDrill drill = new OddReplicaDrill();
+    OddReplicaDrill drill = new OddReplicaDrill(cluster.truth.catalog().lastAttempt());
     cluster.observe(drill);
     String odd = cluster.truth.catalog().topology().member(layout.holders()[0]).address().host();
     cluster.world.log("FAULT", () -> odd + " acknowledges other strings than it has");
@@ -68,7 +74,8 @@ public final class OddReplicaDrill implements Observer {
 
   @Override
   public void request(SimProcess from, SimProcess to, Request<?> request) {
-    if (request instanceof NodeRequest.Rebase rebase) {
+    if (request instanceof NodeRequest.Rebase rebase
+        && rebase.staging().attempt() > earlierAttempts) {
       Turn turn = new Turn(rebase.staging().attempt(), rebase.parent().version(), rebase.epoch());
       rounds.computeIfAbsent(turn, _ -> new HashSet<>()).add(rebase.rebase());
     }

@@ -79,7 +79,7 @@ clone share them, so a global view works in another session. `experimental.extra
 
 A load committed 150,000 of 200,000 values. An executor had died after its tasks had ended, so a second job read its partitions again. Spark ran
 the shuffle again for that, and the rows fell into other partitions. Spark guards against this within one job, and only for shuffles that it
-knows to be indeterminate. A key from `rand()` or a UDF is not one of those in 3.5.
+knows to be indeterminate. A key from `rand()` or a UDF is not one of those in 3.5. Spark 4.3 notices it by checksums, and fails the job.
 
 | Option | Why not |
 |---|---|
@@ -90,6 +90,12 @@ knows to be indeterminate. A key from `rand()` or a UDF is not one of those in 3
 The first job can mix two dealings too, when Spark retries its stage, and there is no earlier sum to compare with. So a retried stage makes a new
 pass, and two passes that agree are accepted. That also covers a block that a losing task left in the cache. The loaded frame checks the same
 sums when it has to read a partition again.
+
+At first a new pass used the same plan. That is wrong behind two shuffles: what survives of the second holds the first one's old dealing, and
+what is made again holds the new. So a new pass plans the query anew. It can't renew a cached frame or an RDD beneath the plan, so its total must
+also equal the last pass's, or the load fails. A source that really changes then fails too, which seemed better than a guess.
+
+The test in which an executor kills itself first passed with the guards taken out: `destroyForcibly` refuses the current process, so the task only failed.
 
 ## Marks
 

@@ -46,7 +46,6 @@ record Duties(Target target, Reading reading, String crew, boolean wantCodes)
     Pools.dropPassesBefore(crew, turn.pass());
     Pool pool = Pools.open(key, shared, () -> dictionary.contribute(ticket, shared && wantCodes));
     try {
-
       Inspector inspector =
           new Inspector(turn.partition(), reading, target.snapshotForTask(base)::find);
       Tally tally = pool.gather(turn.partition(), rows, inspector);

@@ -46,8 +46,9 @@ final class Passes {
 
   private final JavaSparkContext context;
   private final Source source;
-  private final Query query;
+
   private final @Nullable String cacheName;
+  private Query query;
   private @Nullable Rows rows;
   private List<Tally> tallies = List.of();
   private int pass = -1;
@@ -88,6 +89,10 @@ final class Passes {
     return tallies;
   }
 
+  Tally total() {
+    return tallies.stream().reduce(Tally.ZERO, Tally::plus);
+  }
+
   /** Makes a new pass, and gives each partition's result. */
   <R extends Result> Map<Integer, R> readAll(Task<R> task) {
     return readAll(task, column -> {});
@@ -98,7 +103,7 @@ final class Passes {
     inspection.accept(source.provenance());
     while (true) {
       free();
-      pass++;
+      query = ++pass == 0 ? query : query.anew();
       List<Outcome<R>> outcomes = run(() -> read(openAnew(inspection), task, false));
       List<Tally> before = tallies;
       tallies = outcomes.stream().map(outcome -> outcome.result().tally()).toList();
@@ -115,7 +120,17 @@ final class Passes {
     boolean same =
         IntStream.of(partitions)
             .allMatch(p -> tallies.get(p).equals(Objects.requireNonNull(results.get(p)).tally()));
-    return same ? results : readAll(task);
+    if (same) {
+      return results;
+    }
+    Tally before = total();
+    Map<Integer, R> all = readAll(task);
+    if (!total().equals(before)) {
+      // A new pass can't renew what is beneath the plan: a cached frame, or an RDD's shuffles.
+      throw PermacodeException.unavailable(
+          "The frame had to be read again, and gave other values. Its source is changing, or Spark has lost part of a result that is not deterministic. Make the frame anew, and load it again.");
+    }
+    return all;
   }
 
   /** Returns all of the partitions. */

@@ -65,16 +65,15 @@ public final class SparkDictionary {
    * The same id again gives the same version and codes.
    */
   public LoadedFrame load(Dataset<Row> frame, String column, String id) {
-    Source source = Source.ofValues(frame, column, reading);
+    Source source = Source.ofValues(frame, column, reading());
     Passes passes = Passes.cached(source, "Permacode load " + id);
     try {
-      Duties duties = new Duties(target, reading, UUID.randomUUID().toString(), true);
-      LoadResult result = commit(duties, passes, id);
+      String crew = UUID.randomUUID().toString();
+      LoadResult result = commit(passes, id, crew, true);
       LongAccumulator lookedUp = passes.context().sc().longAccumulator("Permacode: rows looked up");
       Encoding byString =
-          new Encoding(target, result.mark(), reading, Encoding.OnMiss.INPUT_CHANGED);
-      KeptCodes kept =
-          new KeptCodes(duties.crew(), passes.pass(), passes.tallies(), byString, lookedUp);
+          new Encoding(target, result.mark(), reading(), Encoding.OnMiss.INPUT_CHANGED);
+      KeptCodes kept = new KeptCodes(crew, passes.pass(), passes.tallies(), byString, lookedUp);
       Dataset<Row> withCodes = DataFrames.stashed(source.addCodes(byString), passes.rows(), kept);
       return new LoadedFrame(withCodes, result, passes.rows().batches(), lookedUp);
     } catch (PermacodeException failure) {
@@ -85,12 +84,18 @@ public final class SparkDictionary {
 
   /** For a backfill: reads no other column, caches nothing and gives no codes. */
   public LoadResult loadValues(Dataset<Row> frame, String column, String id) {
-    Passes passes = Passes.streamed(Source.ofValues(frame, column, reading).columnAlone());
-    return commit(new Duties(target, reading, UUID.randomUUID().toString(), false), passes, id);
+    Passes passes = Passes.streamed(Source.ofValues(frame, column, reading()).columnAlone());
+    return commit(passes, id, UUID.randomUUID().toString(), false);
   }
 
-  private LoadResult commit(Duties duties, Passes passes, String id) {
+  /** With the dictionary's own kind, as of the last word with the cluster. */
+  private Reading reading() {
+    return target.dictionary().reading(reading);
+  }
+
+  private LoadResult commit(Passes passes, String id, String crewName, boolean wantCodes) {
     try (Load load = target.dictionary().begin(LoadOptions.defaults().withId(id))) {
+      Duties duties = new Duties(target, reading(), crewName, wantCodes);
       SparkCrew crew = new SparkCrew(duties, load.base(), passes);
       Optional<Ticket> forCodes = Optional.empty();
       LoadResult result;
@@ -106,7 +111,7 @@ public final class SparkDictionary {
       if (forCodes.isEmpty()) {
         crew.requireAllIn(result);
       }
-      Tally tally = passes.tallies().stream().reduce(Tally.ZERO, Tally::plus);
+      Tally tally = passes.total();
       return result.withRows(tally.rows(), tally.nulls());
     }
   }

@@ -44,8 +44,9 @@ public final class SparkSnapshot {
   }
 
   private Dataset<Row> encode(Dataset<Row> frame, String column, Encoding.OnMiss onMiss) {
-    return Source.ofValues(frame, column, reading)
-        .addCodes(new Encoding(target, snapshot.mark(), reading, onMiss));
+    Reading own = target.dictionary().reading(reading);
+    return Source.ofValues(frame, column, own)
+        .addCodes(new Encoding(target, snapshot.mark(), own, onMiss));
   }
 
   /**

@@ -39,6 +39,8 @@ public abstract class Checks {
     SparkSession spark =
         SparkSession.builder()
             .config("spark.sql.shuffle.partitions", 5)
+            // So that every executor has a share of each stage.
+            .config("spark.shuffle.reduceLocality.enabled", false)
             .config("spark.speculation", true)
             .config("spark.speculation.minTaskRuntime", "5s")
             .getOrCreate();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.permacode.client.LoadResult;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
 import java.io.File;
 import java.io.Serializable;
@@ -23,6 +24,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -186,11 +188,11 @@ class FaultChecks extends Checks {
   }
 
   /**
-   * All of the ids, behind that shuffle. When the other tasks have ended, the last kills its own
-   * executor or the other, with the strings and the share of the shuffle that it had.
+   * The same rows. When the other tasks have ended, the last kills its own executor or the other,
+   * with the strings and the share of the shuffle that it had.
    */
-  private Dataset<Row> idsThatLoseAnExecutor(boolean own) throws Exception {
-    waitUntil(() -> spark.sparkContext().statusTracker().getExecutorInfos().length > 2);
+  private Dataset<Row> losingAnExecutor(Dataset<Row> shuffled, boolean own) throws Exception {
+    awaitBothExecutors();
     String happened = marker;
     String ended = Files.createDirectory(Path.of(marker + "-ended")).toString();
     MapPartitionsFunction<Row, String> rows =
@@ -208,14 +210,29 @@ class FaultChecks extends Checks {
                 .map(name -> Long.parseLong(name.substring(name.indexOf('-') + 1)))
                 .filter(pid -> (pid == self) == own)
                 .findAny()
-                .flatMap(ProcessHandle::of)
-                .filter(executor -> new File(happened).mkdir())
-                .ifPresent(ProcessHandle::destroyForcibly);
+                .filter(pid -> new File(happened).mkdir())
+                .ifPresent(FaultChecks::kill);
           }
           return ids.iterator();
         };
-    Dataset<Row> ids = spark.range(0, DISTINCT, 1, PARTITIONS).selectExpr("'user-' || id AS id");
-    return dealtAtRandom(ids).mapPartitions(rows, Encoders.STRING()).toDF("id");
+    return shuffled.mapPartitions(rows, Encoders.STRING()).toDF("id");
+  }
+
+  private Dataset<Row> usersDealtAtRandom() {
+    return dealtAtRandom(spark.range(0, DISTINCT, 1, PARTITIONS).selectExpr("'user-' || id AS id"));
+  }
+
+  private static void kill(long pid) {
+    if (pid == ProcessHandle.current().pid()) {
+      Runtime.getRuntime().halt(1);
+    }
+    ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+  }
+
+  /** An earlier test may have killed one. The driver is on the list too. */
+  private void awaitBothExecutors() throws InterruptedException {
+    SparkContext context = spark.sparkContext();
+    waitUntil(() -> context.isLocal() || context.statusTracker().getExecutorInfos().length > 2);
   }
 
   private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
@@ -228,7 +245,11 @@ class FaultChecks extends Checks {
   void anIdleExecutorDiesBehindAShuffleThatIsNotDeterministic() throws Exception {
     assumeExecutorsAreProcesses();
 
-    LoadedFrame loaded = users().load(idsThatLoseAnExecutor(false), "id");
+    spark.conf().set("spark.sql.adaptive.coalescePartitions.enabled", false);
+    // What survives of a second shuffle is from the first one's first dealing.
+    Dataset<Row> twice = usersDealtAtRandom().distinct().repartition(PARTITIONS, col("id"));
+
+    LoadedFrame loaded = users().load(losingAnExecutor(twice, false), "id");
 
     assertThat(Path.of(marker)).exists();
     assertThat(List.of(loaded.result().rows(), loaded.result().size()))
@@ -240,10 +261,36 @@ class FaultChecks extends Checks {
   void aBusyExecutorDiesBehindAShuffleThatIsNotDeterministic() throws Exception {
     assumeExecutorsAreProcesses();
 
-    LoadResult result = users().loadValues(idsThatLoseAnExecutor(true), "id", "backfill");
+    Dataset<Row> ids = losingAnExecutor(usersDealtAtRandom(), true);
+    LoadResult result;
+    try {
+      result = users().loadValues(ids, "id", "backfill");
+    } catch (PermacodeException failure) {
+      // Spark 4 may notice this by itself, and then fails any job, a plain one too.
+      assertThat(failure).hasMessageContaining("indeterminate output");
+      assertThat(plain.versions()).isEmpty();
+      result = users().loadValues(ids, "id", "backfill");
+    }
 
     assertThat(Path.of(marker)).exists();
     assertThat(List.of(result.rows(), result.size())).containsOnly((long) DISTINCT);
+  }
+
+  @Test
+  void aFrameThatGivesOtherValuesWhenItIsReadAgainCommitsNothing() throws Exception {
+    awaitBothExecutors();
+    Ids failingOnce =
+        withGhostAttempt(
+            () -> {
+              throw new IllegalStateException("Planned.");
+            });
+    Ids changing =
+        (partition, row) -> row == 7000 ? "" + UUID.randomUUID() : failingOnce.at(partition, row);
+
+    assertThatThrownBy(() -> users().loadValues(source(changing), "id", "backfill"))
+        .hasMessageContaining("gave other values");
+
+    assertThat(plain.versions()).isEmpty();
   }
 
   /** Makes the next job run the shuffles again, as it would once their executors had died. */

@@ -1,5 +1,6 @@
 package dev.permacode.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.col;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,7 +9,9 @@ import dev.permacode.client.Mark;
 import dev.permacode.core.strings.Strings;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.types.MetadataBuilder;
@@ -70,6 +73,84 @@ class MarkChecks extends Checks {
     assertThat(markOf(stored("encoded", List.of(ours)))).isEqualTo(plain.at(1).mark().toString());
     assertThat(markOf(stored("loaded", List.of(loaded.frame()))))
         .isEqualTo(loaded.result().mark().toString());
+  }
+
+  /** Runs the command, and gives what it printed. */
+  private String command(int status, Object... words) throws Exception {
+    List<String> line = new ArrayList<>(List.of(spark.conf().get("spark.checks.launcher")));
+    Stream.of(words).map(Object::toString).forEach(line::add);
+    Process process = new ProcessBuilder(line).redirectErrorStream(true).start();
+    String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(said).isEqualTo(status);
+    return said;
+  }
+
+  @Test
+  void theCommandSeesSparksMarks() throws Exception {
+    stored("days", List.of(ours, theirs));
+
+    command(
+        0,
+        "decode",
+        plain.name(),
+        folder.resolve("days/hour=0"),
+        "--column",
+        "id_code",
+        "--out",
+        folder.resolve("values"));
+    assertThat(
+            command(
+                1,
+                "decode",
+                plain.name(),
+                folder.resolve("days/hour=1"),
+                "--column",
+                "id_code",
+                "--out",
+                folder.resolve("none")))
+        .contains(FORKED);
+
+    assertThat(spark.read().parquet(folder.resolve("values").toString()).head().getString(1))
+        .isEqualTo("ann");
+  }
+
+  @Test
+  void sparkSeesTheCommandsMarks() throws Exception {
+    Dataset<Row> input =
+        stored(
+            "in",
+            List.of(
+                spark.sql(
+                    "SELECT 'ann' AS id, 1.5 AS price, now() AS time, map(1, array(2Y)) AS more")));
+    String other = client.create("other-" + plain.name()).name();
+    command(
+        0,
+        "load",
+        plain.name(),
+        folder.resolve("in"),
+        "--column",
+        "id",
+        "--out",
+        folder.resolve("out/ours"));
+    command(
+        0,
+        "load",
+        other,
+        folder.resolve("in"),
+        "--column",
+        "id",
+        "--out",
+        folder.resolve("out/theirs"),
+        "--codes-only");
+
+    Dataset<Row> output = spark.read().parquet(folder.resolve("out/ours").toString());
+
+    assertThat(output.drop("id_code").schema()).isEqualTo(input.schema());
+    assertThat(markOf(output)).isEqualTo(plain.latest().mark().toString());
+    assertThat(decoded(output)).containsExactly("ann");
+    Dataset<Row> foreign =
+        spark.read().schema("id_code long").parquet(folder.resolve("out/theirs").toString());
+    assertThatThrownBy(() -> decoded(foreign)).hasMessageContaining("different dictionaries");
   }
 
   @Test

@@ -157,7 +157,8 @@ class PlanChecks extends Checks {
   @Test
   void readingAheadDoesNotChangeTheFileThatTheSourceSees() throws Exception {
     String path = folder.resolve("large").toString();
-    events(0, 180_000).repartition(3).write().parquet(path);
+    // Each file ends with a window, when the source has just moved on to the next.
+    events(0, 2 * Encoding.WINDOW_ROWS).write().parquet(path);
     spark.conf().set("spark.sql.files.minPartitionNum", 1);
     Dataset<Row> named = spark.read().parquet(path).selectExpr("*", "input_file_name() AS before");
 

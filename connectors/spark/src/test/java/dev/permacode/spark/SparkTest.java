@@ -39,14 +39,22 @@ class SparkTest {
   }
 
   @Test
+  void framesOfSpark35() throws Exception {
+    checkInTheDriver("3.5.10", "2.12", List.of(), PlanChecks.class, MarkChecks.class);
+  }
+
+  @Test
+  void framesOfSpark4() throws Exception {
+    checkInTheDriver(
+        "4.3.0", "2.13", List.of(), PlanChecks.class, MarkChecks.class, SpellingChecks.class);
+  }
+
+  @Test
   void spark35WithScala213AndKryo() throws Exception {
-    try (TestCluster cluster = TestCluster.of(3);
-        Spark spark = new Spark("3.5.10", "2.13", cluster.cli(folder))) {
-      submitChecks(
-          spark,
-          cluster,
-          List.of("--conf", "spark.serializer=org.apache.spark.serializer.KryoSerializer"));
-    }
+    List<String> kryo =
+        List.of("--conf", "spark.serializer=org.apache.spark.serializer.KryoSerializer");
+    checkInTheDriver(
+        "3.5.10", "2.13", kryo, ValueChecks.class, SpellingChecks.class, FaultChecks.class);
   }
 
   @Test
@@ -101,6 +109,14 @@ class SparkTest {
     return cli;
   }
 
+  private void checkInTheDriver(
+      String version, String scala, List<String> options, Class<?>... checks) throws Exception {
+    try (TestCluster cluster = TestCluster.of(3);
+        Spark spark = new Spark(version, scala, cluster.cli(folder))) {
+      submitChecks(spark, cluster, options, checks);
+    }
+  }
+
   /** With TLS. The event log holds all that Spark's UI shows. */
   private void checkOnCluster(String version, String scala) throws Exception {
     try (TestCluster cluster = TestCluster.of(3, "--tls")) {
@@ -116,7 +132,9 @@ class SparkTest {
                 List.of(
                     "--conf", "spark.eventLog.enabled=true",
                     "--conf", "spark.eventLog.compress=false",
-                    "--conf", "spark.eventLog.dir=" + folder));
+                    "--conf", "spark.eventLog.dir=" + folder),
+                ValueChecks.class,
+                FaultChecks.class);
       }
       String secret = lineOfKey(credential);
       assertThat(driver.out() + driver.err()).doesNotContain(secret);
@@ -136,22 +154,16 @@ class SparkTest {
     return Cli.in(folder).launchedBy("grep", "-rlF", "--").run(text, ".").out().lines().toList();
   }
 
-  private Cli.Result submitChecks(Spark spark, TestCluster cluster, List<String> options)
-      throws Exception {
+  private Cli.Result submitChecks(
+      Spark spark, TestCluster cluster, List<String> options, Class<?>... checks) throws Exception {
     Cli.Result result =
         spark.submit(
             options,
             List.of("--conf", "spark.checks.victim=" + cluster.pid(1)),
+            List.of("--conf", "spark.checks.launcher=" + Cli.LAUNCHER),
             List.of("--jars", Spark.JAR + "," + testLibraries(), "--class", Checks.class.getName()),
             jarOf(TEST_CLASSES),
-            Stream.of(
-                    ValueChecks.class,
-                    SpellingChecks.class,
-                    MarkChecks.class,
-                    PlanChecks.class,
-                    FaultChecks.class)
-                .map(Class::getName)
-                .toList());
+            Stream.of(checks).map(Class::getName).toList());
     assertThat(result.status()).as("%s%n%s", result.out(), result.err()).isZero();
     System.out.print(result.out());
     return result;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.ValueKind;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
@@ -75,6 +76,20 @@ class SpellingChecks extends Checks {
     }
     assertRefused(users().as("integer"), ids("double(id + 1234567890123456789)"), "lost digits");
     assertRefused(users().as("integer"), ids("float(id)"), "cast it");
+  }
+
+  @Test
+  void aDictionarysOwnKindNeedsNoOption() {
+    SparkDictionary users = users();
+    List<Row> expected = codes(users.load(ids(UUID), "id").frame());
+    Dataset<Row> upper = ids("upper(" + UUID + ")");
+
+    plain.alter(ValueKind.UUID);
+
+    assertThat(codes(users.latest().find(upper, "id"))).isEqualTo(expected);
+    assertThat(codes(users.load(upper, "id").frame())).isEqualTo(expected);
+    assertRefused(users.exact(), ids("'guest'"), "not a UUID");
+    assertRefused(users.as("integer"), upper, "holds its values as uuid");
   }
 
   @Test

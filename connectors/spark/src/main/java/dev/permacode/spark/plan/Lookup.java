@@ -1,7 +1,6 @@
 package dev.permacode.spark.plan;
 
 import dev.permacode.core.PermacodeException;
-import java.io.Serializable;
 import java.util.List;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import scala.collection.immutable.Seq;
 
 /** The cell that an addition gives for another. Only {@link LookupExec} can work it out. */
-public final class Lookup extends Expression implements Serializable {
+public final class Lookup extends Expression implements CaseClass {
   private static final long serialVersionUID = 1L;
 
   private final Expression child;
@@ -80,28 +79,14 @@ public final class Lookup extends Expression implements Serializable {
     return "permacode";
   }
 
-  private List<Object> parts() {
+  @Override
+  public List<Object> parts() {
     return List.of(child, addition);
   }
 
   @Override
-  public Object productElement(int index) {
-    return parts().get(index);
-  }
-
-  @Override
-  public int productArity() {
-    return parts().size();
-  }
-
-  @Override
-  public boolean canEqual(Object other) {
-    return other instanceof Lookup;
-  }
-
-  @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Lookup that && parts().equals(that.parts());
+    return hasPartsOf(other);
   }
 
   @Override

@@ -58,7 +58,7 @@ public final class LookupExec extends Operator {
   }
 
   @Override
-  List<Object> parts() {
+  public List<Object> parts() {
     return List.of(output(), lookup, child);
   }
 }

@@ -8,8 +8,8 @@ import org.apache.spark.sql.execution.SparkPlan;
 import org.jspecify.annotations.Nullable;
 import scala.collection.immutable.Seq;
 
-/** What Scala writes for a case class, and Spark needs to copy, compare and print an operator. */
-public abstract class Operator extends SparkPlan {
+/** What the connector's physical operators share. */
+public abstract class Operator extends SparkPlan implements CaseClass {
   private static final long serialVersionUID = 1L;
 
   final List<Attribute> columns;
@@ -17,9 +17,6 @@ public abstract class Operator extends SparkPlan {
   Operator(scala.collection.Seq<Attribute> output) {
     this.columns = Catalyst.list(output);
   }
-
-  /** The arguments of the one public constructor. */
-  abstract List<Object> parts();
 
   abstract SparkPlan withChildren(List<SparkPlan> children);
 
@@ -46,23 +43,8 @@ public abstract class Operator extends SparkPlan {
   }
 
   @Override
-  public final Object productElement(int index) {
-    return parts().get(index);
-  }
-
-  @Override
-  public final int productArity() {
-    return parts().size();
-  }
-
-  @Override
-  public final boolean canEqual(@Nullable Object other) {
-    return getClass().isInstance(other);
-  }
-
-  @Override
   public final boolean equals(@Nullable Object other) {
-    return other instanceof Operator that && canEqual(that) && parts().equals(that.parts());
+    return hasPartsOf(other);
   }
 
   @Override

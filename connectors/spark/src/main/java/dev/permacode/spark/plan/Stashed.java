@@ -1,6 +1,5 @@
 package dev.permacode.spark.plan;
 
-import java.io.Serializable;
 import java.util.List;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.AttributeSet;
@@ -15,7 +14,7 @@ import scala.collection.immutable.Seq;
  * read from, and the optimizer moves no filter or choice of columns past a node that it doesn't
  * know.
  */
-public final class Stashed extends LogicalPlan implements UnaryNode, Serializable {
+public final class Stashed extends LogicalPlan implements UnaryNode, CaseClass {
   private static final long serialVersionUID = 1L;
 
   private final Stash stash;
@@ -67,28 +66,14 @@ public final class Stashed extends LogicalPlan implements UnaryNode, Serializabl
     return withNewChildInternal(Catalyst.<LogicalPlan>list(children).get(0));
   }
 
-  private List<Object> parts() {
+  @Override
+  public List<Object> parts() {
     return List.of(stash, child);
   }
 
   @Override
-  public Object productElement(int index) {
-    return parts().get(index);
-  }
-
-  @Override
-  public int productArity() {
-    return parts().size();
-  }
-
-  @Override
-  public boolean canEqual(Object other) {
-    return other instanceof Stashed;
-  }
-
-  @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Stashed that && parts().equals(that.parts());
+    return hasPartsOf(other);
   }
 
   @Override

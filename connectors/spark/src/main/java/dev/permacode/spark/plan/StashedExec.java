@@ -39,7 +39,7 @@ public final class StashedExec extends Operator {
   }
 
   @Override
-  List<Object> parts() {
+  public List<Object> parts() {
     return List.of(output(), stash);
   }
 }

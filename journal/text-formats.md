@@ -107,7 +107,8 @@ without a word, and are now refused:
 | `cat` of CSV files | The column's name, as a value |
 | A tar archive named `.txt.gz`; xz, LZ4 or pzstd data named `.txt` | The first value with the header in front, and the trailer |
 
-Windows-1252 is still taken as its bytes, because a value may be any bytes and nothing tells the two apart.
+Windows-1252 was still taken as its bytes, because a value may be any bytes. [framing.md](framing.md) tells why that, and the choice about UTF-16
+below, did not last.
 
 ## Choices where the formats are vague
 

@@ -11,29 +11,25 @@ import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** CSV or TSV. An output keeps the input's delimiter, style of cells and line breaks. */
-final class CsvDialect implements Dialect {
+final class CsvDialect extends TableDialect {
   /** The line by which Excel is told the delimiter. */
   private static final Pattern SEP_LINE =
       Pattern.compile("(?i)(\"?)sep=([\\t -!#-~])\\1(\\r\\n?|\\n)");
 
-  private final Table table;
-  private final Rivals rivals;
   private final byte[] lineBreak;
 
   private record FirstRow(
       RowShape shape, List<String> cells, byte[] bytes, byte[] lineBreak, long end) {}
 
   private CsvDialect(Table table, byte[] lineBreak) {
-    this.table = table;
+    super(table);
     this.lineBreak = lineBreak;
-    rivals = new Rivals(table);
   }
 
   /**
@@ -59,7 +55,6 @@ final class CsvDialect implements Dialect {
     }
     Table table =
         framing.header() ? withHeader(file, first, column, top) : bare(file, first, column, top);
-    Checks.ofStart(table);
     return new CsvDialect(table, first.lineBreak());
   }
 
@@ -146,21 +141,6 @@ final class CsvDialect implements Dialect {
       return column.nameFor(table.name());
     }
     return Integer.toString(layout == Layout.WHOLE_TABLE ? table.shape().columns() + 1 : 1);
-  }
-
-  @Override
-  public List<Span> sections(int sectionBytes) {
-    return table.sections(sectionBytes);
-  }
-
-  @Override
-  public Rows rows(Window window) {
-    return table.parser().apply(window);
-  }
-
-  @Override
-  public Consumer<Rows> watch() {
-    return new Watch(table, rivals);
   }
 
   @Override

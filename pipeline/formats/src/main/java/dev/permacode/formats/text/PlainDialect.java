@@ -6,12 +6,15 @@ import static dev.permacode.formats.text.OutputStyle.NOTHING;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One value a line. It also stands for a table that has no columns, and so no values. */
-record PlainDialect(Table table, Rivals rivals) implements Dialect {
+final class PlainDialect extends TableDialect {
+  private PlainDialect(Table table) {
+    super(table);
+  }
+
   /** A table that has at most empty lines from {@code start} on. */
   static Dialect withoutColumns(TextFile file, long start) {
     return of(file, null, start, false);
@@ -24,9 +27,7 @@ record PlainDialect(Table table, Rivals rivals) implements Dialect {
     }
     int start = ByteOrderMark.skip(head);
     boolean marked = start > 0 && !head.startsWith(ByteOrderMark.TEXT, start);
-    PlainDialect dialect = of(file, column, start, marked);
-    Checks.ofStart(dialect.table);
-    return dialect;
+    return of(file, column, start, marked);
   }
 
   /**
@@ -40,7 +41,7 @@ record PlainDialect(Table table, Rivals rivals) implements Dialect {
     Function<Window, Rows> parser =
         window -> style == CellStyle.RAW ? new Lines(window, marked) : new CsvRows(window, shape);
     Table table = new Table(file, shape, List.of(), column, start, start, parser);
-    return new PlainDialect(table, new Rivals(table));
+    return new PlainDialect(table);
   }
 
   /** A carriage return may be part of a value, unless the file has no other kind of line break. */
@@ -59,21 +60,6 @@ record PlainDialect(Table table, Rivals rivals) implements Dialect {
   @Override
   public @Nullable String columnName() {
     return null;
-  }
-
-  @Override
-  public List<Span> sections(int sectionBytes) {
-    return table.sections(sectionBytes);
-  }
-
-  @Override
-  public Rows rows(Window window) {
-    return table.parser().apply(window);
-  }
-
-  @Override
-  public Consumer<Rows> watch() {
-    return new Watch(table, rivals);
   }
 
   @Override

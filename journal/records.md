@@ -109,9 +109,10 @@ What keeps 0.1.0 off a newer folder, tried with its real build:
 | | 0.1.0 |
 |---|---|
 | A folder that the new release has run on | refuses to start, naming `identity`; no file changes |
-| The same without `identity` and `witness` | stops at the catalog, and changes no pack file |
+| A voter's folder without `identity` and `witness`, or one that was converted and never joined | refuses to start, naming the catalog; no file changes |
 | Its client, at new nodes | fails at its timeout: "it runs a release of Permacode with another network protocol" |
 | Its nodes, for a new client | `TOO_OLD` at once |
+| One voter left on it | The others wait for it. At first they said only that it "does not answer", which invited a drain; now they say what it runs. |
 
 That message is why the connection's preamble was raised, and not the old protocol byte: an answer to that byte would have had to be in the old encoding.
 

@@ -113,7 +113,7 @@ final class Post {
       future.cancel(false);
       if (future.state() == Future.State.FAILED
           && future.exceptionNow() instanceof PermacodeException failure
-          && failure.kind() == Kind.DENIED) {
+          && failure.kind() != Kind.UNAVAILABLE) {
         throw PermacodeException.unavailable(
             to + " is out of reach (" + failure.getMessage() + ")");
       } else if (future.isCompletedExceptionally()) {

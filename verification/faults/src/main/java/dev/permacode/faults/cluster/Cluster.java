@@ -285,6 +285,7 @@ public final class Cluster implements Closeable {
   public void mend() throws IOException {
     network.heal();
     for (Node node : nodes) {
+      node.disk.end();
       node.mend();
     }
     if (gateway != null) {

@@ -22,7 +22,7 @@ public final class FailingCalls {
   /** How long the calls at a site fail. */
   public enum Span {
     ONCE,
-    /** Until {@link #end}. */
+    /** Until the cluster is mended. */
     LASTING;
 
     private String fileName() {
@@ -74,7 +74,7 @@ public final class FailingCalls {
   }
 
   /** The orders go first, so that no site takes one while the marks are being removed. */
-  public void end() throws IOException {
+  void end() throws IOException {
     for (Span span : Span.values()) {
       Files.deleteIfExists(orders.resolve(span.fileName()));
     }

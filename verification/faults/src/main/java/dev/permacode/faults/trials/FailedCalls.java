@@ -78,7 +78,6 @@ record FailedCalls(Span span) implements Trial.Script {
         .failed()
         .ifPresent(site -> trial.recorder.fault(FAULT, site + " on " + victim + ", at a commit"));
     trial.coldStarts.without(leader);
-    victim.disk.end();
     trial.cluster.mend();
   }
 
@@ -126,7 +125,6 @@ record FailedCalls(Span span) implements Trial.Script {
         trial.coldStarts.without(scene == Scene.ELECTION ? third : partner);
       }
     }
-    victim.disk.end();
     trial.cluster.mend();
     trial.audit.awaitProgress();
     if (couldLoseData && (span == Span.ONCE || scene == Scene.EMPTY_START)) {

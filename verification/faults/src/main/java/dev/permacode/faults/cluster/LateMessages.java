@@ -28,7 +28,8 @@ public final class LateMessages {
   /** A request on its way from a party to a node. */
   record Request(String kind, int sender, InetSocketAddress to, byte[] preamble, Frame frame) {}
 
-  private record Held(Request request, int dueInRound) {}
+  /** One that {@code races} waits to arrive together with a new one of its kind. */
+  private record Held(Request request, int dueInRound, boolean races) {}
 
   private final SplittableRandom random = new SplittableRandom(0);
   private final Map<String, Integer> seen = new HashMap<>();
@@ -54,12 +55,12 @@ public final class LateMessages {
     holding = false;
   }
 
-  /** Returns whether it keeps the request. If not, due ones of its kind arrive together with it. */
+  /** Returns whether it keeps the request. If not, late ones of its kind may race it. */
   synchronized boolean holds(Request request) {
     // The length is all that tells a vote from a heartbeat.
     int size = request.kind().equals(LOG) ? Math.min(request.frame().body().length, 200) / 4 : 0;
     if (isChosen(request.kind() + " " + request.sender() + " " + request.to() + " " + size, 2)) {
-      held.add(new Held(request, round + random.nextInt(1, MOST_ROUNDS_LATE + 1)));
+      held.add(new Held(request, round + random.nextInt(1, MOST_ROUNDS_LATE + 1), random.nextBoolean()));
       return true;
     }
     deliver(
@@ -67,7 +68,7 @@ public final class LateMessages {
             isDue(each)
                 && each.request().kind().equals(request.kind())
                 && each.request().to().equals(request.to())
-                && random.nextBoolean());
+                && each.races());
     return false;
   }
 
@@ -92,14 +93,13 @@ public final class LateMessages {
     return each.dueInRound() <= round;
   }
 
-  /** Delivers half of what a party sent in earlier rounds. Returns how many that was. */
+  /** Delivers some of what a party has sent. Returns how many that was. */
   public synchronized int deliverSomeFrom(int sender) {
-    return deliver(each -> each.request().sender() == sender && random.nextBoolean());
+    return deliver(each -> each.request().sender() == sender && random.nextInt(3) == 0);
   }
 
-  /** Those of rare kinds may stay, and wait for a round in which one of their kind is sent. */
-  public synchronized int deliverSomeOfThoseDue() {
-    return deliver(each -> isDue(each) && random.nextInt(3) == 0);
+  public synchronized int deliverThoseDue() {
+    return deliver(each -> isDue(each) && !each.races());
   }
 
   public synchronized int deliverAll() {

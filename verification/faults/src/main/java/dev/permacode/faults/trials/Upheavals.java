@@ -87,9 +87,10 @@ final class Upheavals {
       awaitNodes();
       late.stopHolding();
       checkIdentities();
-      noteLate(round + 1 < rounds ? late.deliverSomeOfThoseDue() : late.deliverAll());
-      trial.audit.awaitProgress();
+      noteLate(round + 1 < rounds ? late.deliverThoseDue() : late.deliverAll());
+      Waits.sleep(1000);
       checkIdentities();
+      trial.audit.awaitProgress();
     }
     trial.recorder.expectSoon(
         "messages of each main kind have come late",

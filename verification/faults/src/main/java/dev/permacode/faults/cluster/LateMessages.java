@@ -60,7 +60,8 @@ public final class LateMessages {
     // The length is all that tells a vote from a heartbeat.
     int size = request.kind().equals(LOG) ? Math.min(request.frame().body().length, 200) / 4 : 0;
     if (isChosen(request.kind() + " " + request.sender() + " " + request.to() + " " + size, 2)) {
-      held.add(new Held(request, round + random.nextInt(1, MOST_ROUNDS_LATE + 1), random.nextBoolean()));
+      held.add(
+          new Held(request, round + random.nextInt(1, MOST_ROUNDS_LATE + 1), random.nextBoolean()));
       return true;
     }
     deliver(

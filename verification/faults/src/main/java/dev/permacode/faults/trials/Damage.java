@@ -25,18 +25,17 @@ final class Damage {
   }
 
   /** With no loads, no merge puts a damaged file out of the way, and no reader finds it. */
-  static Trial.Script toDataAtRest(List<Harm> harms) {
-    return trial -> {
-      trial.workload.stop();
-      for (Harm harm : harms) {
-        round(trial, harm, Node::data, _ -> true);
-      }
-    };
+  static void toDataAtRest(Trial trial, List<Harm> harms) throws IOException {
+    trial.workload.stop();
+    for (Harm harm : harms) {
+      round(trial, harm, Node::data, _ -> true);
+    }
   }
 
   /** One kind of file at a time, since the repair of one may rewrite the others. */
   static void toCatalogAtRest(Trial trial) throws IOException {
     trial.workload.stop();
+    Scenarios.loadUntilSnapshots(trial, () -> {});
     List<String> kinds =
         Folders.files(trial.leader().catalog()).stream().map(Damage::kindOf).distinct().toList();
     for (Harm harm : Harm.all()) {

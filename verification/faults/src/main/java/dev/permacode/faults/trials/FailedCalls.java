@@ -40,6 +40,7 @@ record FailedCalls(Span span) implements Trial.Script {
     for (int turn = 0; turn < FAILED_COMMITS; turn++) {
       failCommit(trial, turn % 3 == 2 ? "sync" : "write");
     }
+    Scenarios.loadUntilSnapshots(trial, () -> {});
     trial.startClients();
     Set<String> tried = new TreeSet<>();
     // One file of the catalog holds different things in different scenes, so it is tried in each.

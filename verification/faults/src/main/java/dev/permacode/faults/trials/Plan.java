@@ -78,11 +78,10 @@ public record Plan(
         new Plan("calls-fail-once", 3, NEVER, new FailedCalls(Span.ONCE), FAILING_CALLS),
         new Plan("calls-keep-failing", 3, NEVER, new FailedCalls(Span.LASTING), FAILING_CALLS),
         new Plan("damage-under-load", 3, NEVER, Damage::underLoad),
-        new Plan("damaged-data", 3, NEVER, Damage.toDataAtRest(Harm.all())),
+        new Plan("damaged-data", 3, NEVER, trial -> Damage.toDataAtRest(trial, Harm.all())),
         new Plan("damaged-catalog", 3, NEVER, Damage::toCatalogAtRest),
         new Plan(
-            "late-messages", 3, NEVER, Upheavals.ofVoters(15), LATE_MESSAGES, COLD_STARTS, CREWS),
-        new Plan("moving-folders", 3, NEVER, Upheavals.ofFolders(20), LATE_MESSAGES, COLD_STARTS));
+            "late-messages", 3, NEVER, Upheavals::inRounds, LATE_MESSAGES, COLD_STARTS, CREWS));
   }
 
   public static List<Plan> quick() {
@@ -94,7 +93,10 @@ public record Plan(
             "late-and-damaged",
             3,
             NEVER,
-            Upheavals.ofVoters(1).then(Damage.toDataAtRest(List.of(Harm.REPLACED))),
+            trial -> {
+              Upheavals.once(trial);
+              Damage.toDataAtRest(trial, List.of(Harm.REPLACED));
+            },
             LATE_MESSAGES));
   }
 }

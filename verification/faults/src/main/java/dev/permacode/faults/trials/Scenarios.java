@@ -183,17 +183,13 @@ final class Scenarios {
   /** Loads until every voter has dropped the start of its log, then restarts and wipes. */
   static void restartFromSnapshot(Trial trial) throws IOException {
     List<Node> nodes = trial.cluster.nodes;
-    for (int turn = 0; turn < 20 && !nodes.stream().allMatch(Scenarios::isTruncated); turn++) {
-      loadMany(trial, 400);
-      // A new term begins a new file, and only whole files are dropped.
-      Node leader = trial.leader();
-      trial.recorder.fault("kill", leader + " (leader)");
-      leader.kill();
-      trial.cluster.mend();
-      trial.audit.awaitProgress();
-    }
-    trial.recorder.expect(
-        "every log is truncated", nodes.stream().allMatch(Scenarios::isTruncated), "not all are");
+    loadUntilSnapshots(
+        trial,
+        () -> {
+          Node leader = trial.leader();
+          trial.recorder.fault("kill", leader + " (leader)");
+          leader.kill();
+        });
     trial.recorder.fault("kill every node, with logs truncated", nodes);
     trial.cluster.killAll();
     trial.cluster.mend();
@@ -204,6 +200,19 @@ final class Scenarios {
       Folders.delete(node.folder);
       trial.cluster.mend();
     }
+  }
+
+  /** So that the voters have every kind of file. */
+  static void loadUntilSnapshots(Trial trial, Runnable faultBetweenBatches) throws IOException {
+    List<Node> nodes = trial.cluster.nodes;
+    for (int turn = 0; turn < 20 && !nodes.stream().allMatch(Scenarios::isTruncated); turn++) {
+      loadMany(trial, 400);
+      faultBetweenBatches.run();
+      trial.cluster.mend();
+      trial.audit.awaitProgress();
+    }
+    trial.recorder.expect(
+        "every log is truncated", nodes.stream().allMatch(Scenarios::isTruncated), "not all are");
   }
 
   private static void loadMany(Trial trial, int loads) {
@@ -220,11 +229,10 @@ final class Scenarios {
     }
   }
 
+  /** A log holds only what follows its snapshot. */
   private static boolean isTruncated(Node node) {
-    List<String> names =
-        Folders.walk(node.catalog()).stream().map(path -> path.getFileName().toString()).toList();
-    return names.stream().anyMatch(name -> name.startsWith("snapshot"))
-        && names.stream().noneMatch(name -> name.matches("log_(0-.*|inprogress_0)"));
+    return Folders.files(node.catalog()).stream()
+        .anyMatch(file -> file.getFileName().toString().startsWith("snapshot-"));
   }
 
   private static long down(ClusterStatus status) {

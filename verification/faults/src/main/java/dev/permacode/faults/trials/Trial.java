@@ -35,13 +35,6 @@ public final class Trial {
   /** What is done to a cluster while its clients run. */
   interface Script {
     void play(Trial trial) throws IOException;
-
-    default Script then(Script next) {
-      return trial -> {
-        play(trial);
-        next.play(trial);
-      };
-    }
   }
 
   final Cluster cluster;

@@ -20,6 +20,7 @@ import java.util.Set;
  * from processes that have died, from folders that are gone, and at addresses that others now have.
  */
 final class Upheavals {
+  private static final int ROUNDS = 24;
   private static final List<String> KINDS_EXPECTED =
       List.of(
           "Join",
@@ -52,27 +53,26 @@ final class Upheavals {
     this.late = cluster.network.late;
   }
 
-  /** Every node is a voter. Each round has a restart, the leader's death or a wipe. */
-  static Trial.Script ofVoters(int rounds) {
-    return trial -> {
-      Upheavals script = new Upheavals(trial);
-      script.play(rounds, List.of(script::wipeAny, script::killLeader, script::restartAny));
-    };
+  /** One round, in which a node is wiped. */
+  static void once(Trial trial) throws IOException {
+    Upheavals script = new Upheavals(trial);
+    script.play(1, List.of(script::wipeAny));
   }
 
-  /** Two more nodes join. Their folders keep changing places, among three addresses. */
-  static Trial.Script ofFolders(int rounds) {
-    return trial -> {
-      List<Node> places =
-          List.of(trial.cluster.addNode(), trial.cluster.addNode(), trial.cluster.addNode());
-      trial.cluster.nodes.remove(places.getLast());
-      trial.cluster.mend();
-      trial.awaitStatus(
-          "a new node joins", status -> status.nodes().size() == trial.cluster.nodes.size());
-      Upheavals script = new Upheavals(trial);
-      Upheaval move = () -> script.exchange(places);
-      script.play(rounds, List.of(move, move, script::wipeAny, move, script::killLeader));
-    };
+  /**
+   * Two nodes join three voters. Their folders and one voter's keep moving among four addresses.
+   */
+  static void inRounds(Trial trial) throws IOException {
+    Cluster cluster = trial.cluster;
+    List<Node> places =
+        List.of(cluster.nodes.getLast(), cluster.addNode(), cluster.addNode(), cluster.addNode());
+    cluster.nodes.remove(places.getLast());
+    cluster.mend();
+    Upheavals script = new Upheavals(trial);
+    script.awaitNodes();
+    Upheaval move = () -> script.exchange(places);
+    script.play(
+        ROUNDS, List.of(move, move, script::wipeAny, move, script::killLeader, script::restartAny));
   }
 
   private void play(int rounds, List<Upheaval> upheavals) throws IOException {
@@ -163,7 +163,7 @@ final class Upheavals {
   private void exchange(List<Node> places) throws IOException {
     int first = trial.random.nextInt(places.size());
     Node a = places.get(first);
-    Node b = places.get((first + 1) % places.size());
+    Node b = places.get((first + trial.random.nextInt(1, places.size())) % places.size());
     trial.recorder.fault("folders change addresses", a + " and " + b);
     a.kill();
     b.kill();

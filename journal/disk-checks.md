@@ -71,3 +71,10 @@ It walks back from the head only as far as the size that they were checked again
 still has the newest version that this node has seen: one that has lost history would call a committed load aborted.
 
 A damaged file is still kept until its shards are whole, since its other pages may be the only copy. Repair needs room for one copy of what it replaces.
+
+## A sound copy in a log's place
+
+Pack files never change, so a sound copy put in one's place is harmless. The catalog's log is appended to. With a copy under its name, every check passed,
+rightly, and the voter went on adding to the file that it had open, which no longer had a name. A test then lost a confirmed version at the next restart.
+No check of files can prevent that, since the damage is done afterwards. So after each sync the voter looks at the size of whatever has the name, and
+treats a difference as a failed write. That is one `stat` for each sync.

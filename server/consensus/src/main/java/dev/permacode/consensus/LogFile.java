@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,6 +111,10 @@ final class LogFile implements AutoCloseable {
     if (!state.whole()) {
       write(Pages.of(state, false, state.first(), state.entries()));
       Objects.requireNonNull(file).sync();
+      // A restart reads whatever has the name, which may by now be a copy of the file, or nothing.
+      if (!disk.size(NAME).equals(OptionalLong.of(end))) {
+        throw PermacodeException.damaged("The catalog's log was replaced, cut or removed.");
+      }
       return;
     }
     close();

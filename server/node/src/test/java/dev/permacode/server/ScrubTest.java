@@ -97,6 +97,22 @@ class ScrubTest {
     }
   }
 
+  /** The copy is sound, so no check can object. But the voter has the original open. */
+  @Test
+  void aCommitGoesToTheLogThatHasTheName() throws IOException {
+    try (LocalNodes nodes = new LocalNodes(folder, 1, Duration.ofDays(1))) {
+      Dictionary users = nodes.client().create("users", ONE_SHARD.withReplicas(1));
+      users.load(numbered(0, 10));
+      assertThat(users.verify(1).problems()).isEmpty();
+      Path log = nodes.folderOf(0).resolve("catalog/log");
+      Files.move(Files.copy(log, folder.resolve("copy")), log, REPLACE_EXISTING);
+      users.load(numbered(10, 20));
+      nodes.stop(0);
+      nodes.start(0);
+      assertThat(users.latest().version()).isEqualTo(2);
+    }
+  }
+
   /** Its files can rot while the cache stays sound, until they are written again. */
   private static final class RottingDisk extends LocalDisk {
     final Set<String> rotten = ConcurrentHashMap.newKeySet();

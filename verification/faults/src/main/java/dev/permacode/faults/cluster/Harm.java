@@ -51,6 +51,7 @@ public record Harm(String name, Action action) {
         Stream.of(
             flip("in the first 16 bytes", _ -> 0, _ -> 16),
             REPLACED,
+            new Harm("replaced by a copy", (file, bytes, _, _) -> putInPlaceOf(file, bytes)),
             new Harm(
                 "replaced by zeros",
                 (file, bytes, _, _) -> putInPlaceOf(file, new byte[bytes.length])),

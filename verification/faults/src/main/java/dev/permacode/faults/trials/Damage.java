@@ -67,6 +67,8 @@ final class Damage {
       }
     }
     trial.audit.awaitHealing();
+    // What is added to a file that has lost its name would be lost too.
+    trial.audit.awaitProgress();
     trial.coldStarts.without(spared);
   }
 }

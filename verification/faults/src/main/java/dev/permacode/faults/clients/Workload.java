@@ -145,8 +145,13 @@ public final class Workload {
         });
   }
 
-  public void stop() {
+  /** The clients begin nothing more. */
+  public void askToStop() {
     running = false;
+  }
+
+  public void stop() {
+    askToStop();
     threads.close();
   }
 

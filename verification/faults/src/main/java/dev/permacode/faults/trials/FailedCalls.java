@@ -16,15 +16,17 @@ import java.util.regex.Pattern;
 
 /**
  * On three nodes, fails each kind of disk call on each kind of file in turn. Each scene is played
- * again until it meets no site that has not been tried.
+ * again until it meets no site that has not been tried. Clients rest between the scenes, or the
+ * dictionaries would grow until each cold start took minutes.
  */
-record FailedCalls(Span span) implements Trial.Script {
+record FailedCalls(Span span) {
   private static final String FAULT = "a disk call fails";
   private static final int LOOKS_FOR_A_SITE = 80;
   private static final int FAILED_COMMITS = 6;
 
-  /** These sites store no strings or versions, so one cold start for each scene does for them. */
-  private static final Pattern HARMLESS = Pattern.compile("^open |data:(identity|witness|checks)");
+  /** These sites store no strings or versions, so they get no cold start of their own. */
+  private static final Pattern HARMLESS =
+      Pattern.compile("^open |:(identity|witness|checks|partial)");
 
   /** What a node is going through when its disk fails. */
   private enum Scene {
@@ -34,31 +36,40 @@ record FailedCalls(Span span) implements Trial.Script {
     EMPTY_START
   }
 
-  @Override
-  public void play(Trial trial) throws IOException {
+  void inTheCatalog(Trial trial) throws IOException {
     trial.workload.stop();
     for (int turn = 0; turn < FAILED_COMMITS; turn++) {
       failCommit(trial, turn % 3 == 2 ? "sync" : "write");
     }
-    Scenarios.loadUntilSnapshots(trial, () -> {});
-    trial.startClients();
     Set<String> tried = new TreeSet<>();
-    // One file of the catalog holds different things in different scenes, so it is tried in each.
+    // One file holds different things in different scenes, so it is tried in each.
     for (Scene scene : Scene.values()) {
       tried.addAll(failEach(trial, scene, "* catalog*", Set.of()));
     }
+    Scenarios.loadUntilSnapshots(trial, () -> {});
+    for (Scene scene : List.of(Scene.RESTART, Scene.EMPTY_START)) {
+      tried.addAll(failEach(trial, scene, "* catalog*", tried));
+    }
+    expectEachCall(trial, tried);
+  }
+
+  void inTheData(Trial trial) throws IOException {
+    trial.workload.stop();
+    Set<String> tried = new TreeSet<>();
     for (Scene scene : List.of(Scene.LOADS, Scene.RESTART, Scene.EMPTY_START)) {
       tried.addAll(failEach(trial, scene, "* data*", tried));
       trial.audit.awaitHealing();
       trial.coldStarts.withoutNext();
     }
-    for (String call : List.of("create", "open", "write", "sync", "rename")) {
-      for (String part : List.of("data", "catalog")) {
-        trial.recorder.expect(
-            "each kind of call has failed, in the data and in the catalog",
-            tried.stream().anyMatch(site -> site.startsWith(call + " " + part)),
-            call + " " + part + " is not in " + tried);
-      }
+    expectEachCall(trial, tried);
+  }
+
+  private static void expectEachCall(Trial trial, Set<String> tried) {
+    for (String call : List.of("create ", "open ", "write ", "sync ", "rename ")) {
+      trial.recorder.expect(
+          "each kind of disk call has failed",
+          tried.stream().anyMatch(site -> site.startsWith(call)),
+          call + "is not in " + tried);
     }
   }
 
@@ -110,6 +121,7 @@ record FailedCalls(Span span) implements Trial.Script {
     Node partner = victim.equals(leader) ? follower : leader;
 
     begin(trial, scene, victim, third);
+    trial.startClients();
     victim.disk.failNext(span, pattern, spared);
     if (scene == Scene.ELECTION) {
       leader.kill();
@@ -121,12 +133,14 @@ record FailedCalls(Span span) implements Trial.Script {
     if (site.isPresent()) {
       trial.recorder.fault(FAULT, "%s on %s, in %s".formatted(site.get(), victim, scene));
       Waits.sleep(1500);
-      // Whatever was confirmed meanwhile must be on the victim's disk, if it was counted.
-      if (couldLoseData && span == Span.LASTING && scene != Scene.EMPTY_START) {
-        trial.coldStarts.without(scene == Scene.ELECTION ? third : partner);
-      }
+    }
+    trial.workload.askToStop();
+    // Whatever was confirmed meanwhile must be on the victim's disk, if it was counted.
+    if (couldLoseData && span == Span.LASTING && scene != Scene.EMPTY_START) {
+      trial.coldStarts.without(scene == Scene.ELECTION ? third : partner);
     }
     trial.cluster.mend();
+    trial.workload.stop();
     trial.audit.awaitProgress();
     if (couldLoseData && (span == Span.ONCE || scene == Scene.EMPTY_START)) {
       trial.audit.awaitHealing();

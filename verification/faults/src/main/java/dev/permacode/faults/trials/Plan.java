@@ -74,9 +74,13 @@ public record Plan(
 
   /** Those that harm disks choose their own moments for cold starts, and the disk to wipe. */
   private static List<Plan> ofDisksAndMessages() {
+    FailedCalls once = new FailedCalls(Span.ONCE);
+    FailedCalls lasting = new FailedCalls(Span.LASTING);
     return List.of(
-        new Plan("calls-fail-once", 3, NEVER, new FailedCalls(Span.ONCE), FAILING_CALLS),
-        new Plan("calls-keep-failing", 3, NEVER, new FailedCalls(Span.LASTING), FAILING_CALLS),
+        new Plan("catalog-fails-once", 3, NEVER, once::inTheCatalog, FAILING_CALLS),
+        new Plan("catalog-keeps-failing", 3, NEVER, lasting::inTheCatalog, FAILING_CALLS),
+        new Plan("data-fails-once", 3, NEVER, once::inTheData, FAILING_CALLS),
+        new Plan("data-keeps-failing", 3, NEVER, lasting::inTheData, FAILING_CALLS),
         new Plan("damage-under-load", 3, NEVER, Damage::underLoad),
         new Plan("damaged-data", 3, NEVER, trial -> Damage.toDataAtRest(trial, Harm.all())),
         new Plan("damaged-catalog", 3, NEVER, Damage::toCatalogAtRest),

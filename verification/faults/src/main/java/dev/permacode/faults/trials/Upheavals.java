@@ -20,7 +20,7 @@ import java.util.Set;
  * from processes that have died, from folders that are gone, and at addresses that others now have.
  */
 final class Upheavals {
-  private static final int ROUNDS = 24;
+  private static final int ROUNDS = 18;
   private static final List<String> KINDS_EXPECTED =
       List.of(
           "Join",

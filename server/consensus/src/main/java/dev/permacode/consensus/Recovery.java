@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 final class Recovery {
   private static final System.Logger LOG = System.getLogger(Recovery.class.getName());
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration FENCE_TIMEOUT = Duration.ofSeconds(3);
 
   /** More terms than elections can ever use up. */
   private static final long LEAP = 1L << 32;
@@ -81,14 +82,23 @@ final class Recovery {
     if (survey.awaited().isEmpty()
         && survey.provesHistory()
         && !survey.showsLeader()
-        && survey.found().stream()
-            .anyMatch(it -> it.stage() != Gate.Stage.PASSED && !it.fenced().containsAll(gone))) {
+        && survey.found().stream().anyMatch(node -> needsFence(node, survey))) {
       long term = leap(survey);
       for (Reply.Status node : survey.found()) {
         Request.Fence fence = new Request.Fence(node.boot(), term, gone);
-        post.ask(node.peer(), fence, Reply.Ack.class, TIMEOUT);
+        post.ask(node.peer(), fence, Reply.Ack.class, FENCE_TIMEOUT);
       }
     }
+  }
+
+  /** A fence that reached only some of the voters counts for nothing. */
+  private static boolean needsFence(Reply.Status node, Survey survey) {
+    boolean partial =
+        node.stage() == Gate.Stage.SHUT
+            && survey.found().stream().anyMatch(other -> other.term() < node.term());
+    return !survey.silent().isEmpty()
+        && node.stage() != Gate.Stage.PASSED
+        && (partial || !node.fenced().containsAll(survey.silent()));
   }
 
   /** At random, so that two who leap at once don't share a term. */

@@ -43,6 +43,7 @@ class ChangeOfVoterTest {
           List<Address> wanted = new ArrayList<>(log.voters());
           wanted.set(wanted.indexOf(leaving.address()), cluster.nodes.get(3).address());
           leaving.losePower();
+          cluster.withhold(0);
           SimProcess process = leader.process();
           process.execute(() -> process.join(log.changeVoters(log.voters(), wanted)));
           assertThat(
@@ -93,7 +94,7 @@ class ChangeOfVoterTest {
         cluster -> {
           LogNode former = cluster.nodes.get(2);
           LogNode forgetful = cluster.nodes.get(1);
-          Drive.Image old = forgetful.drive.durableImage();
+          Drive.Image old = forgetful.drive.imageAfterPowerLoss();
           former.losePower();
           cluster.replace(former, cluster.nodes.get(3));
           cluster.settle(3);
@@ -130,7 +131,7 @@ class ChangeOfVoterTest {
         0,
         cluster -> {
           LogNode copy = cluster.add(new Address("copy", 7000));
-          copy.stopWith(cluster.nodes.getFirst().drive.durableImage());
+          copy.stopWith(cluster.nodes.getFirst().drive.imageAfterPowerLoss());
           copy.start();
           Stories.awaitAdvice(cluster, copy, "runs on a copy of this node's folder");
           Stories.endWithLateLetters(cluster, 3);

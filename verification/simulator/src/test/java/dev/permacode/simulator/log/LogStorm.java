@@ -48,6 +48,8 @@ final class LogStorm {
     }
     if (chance.oneIn(3)) {
       ambush(victims);
+    } else if (chance.oneIn(4)) {
+      giveUp(victims.getFirst());
     } else {
       storm(victims);
     }
@@ -91,6 +93,33 @@ final class LogStorm {
     world.runFor(chance.millis(5, 500));
     cluster.cutOff(leader);
     work(Duration.ofSeconds(3));
+  }
+
+  /** A voter is cut off and said to be gone, and the rest must go on through their restarts. */
+  private void giveUp(LogNode gone) {
+    List<LogNode> rest = new ArrayList<>(cluster.nodes);
+    rest.remove(gone);
+    work(chance.millis(2, 50));
+    cluster.cutOff(gone);
+    cluster.network.setWeather(new Network.Weather(chance.pickOf(0, 20), 2, chance.pickOf(0, 10)));
+    Runnable drain =
+        () -> chance.pick(rest).log().ifPresent(log -> log.declareGone(gone.address()));
+    for (int steps = chance.between(1, 12); steps > 0; steps--) {
+      LogNode node = chance.pick(rest);
+      if (chance.oneIn(2)) {
+        node.losePower();
+        node.start();
+      }
+      drain.run();
+      work(chance.millis(2, 2_000));
+    }
+    cluster.network.setWeather(Network.Weather.CALM);
+    cluster.await(
+        "a leader that does without " + gone.address(),
+        () -> {
+          drain.run();
+          return cluster.tryToCommit(Duration.ofMillis(200));
+        });
   }
 
   private void storm(List<LogNode> victims) {

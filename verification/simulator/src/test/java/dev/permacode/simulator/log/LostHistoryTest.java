@@ -26,7 +26,7 @@ class LostHistoryTest {
       cluster.world.runFor(Duration.ofSeconds(1));
       survivor.losePower();
       cluster.commit(3);
-      Drive.Image disk = others.getFirst().drive.durableImage();
+      Drive.Image disk = others.getFirst().drive.imageAfterPowerLoss();
       others.forEach(LogNode::wipe);
       survivor.start();
       return new Loss(survivor, others, disk, kept);

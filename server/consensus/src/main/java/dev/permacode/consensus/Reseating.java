@@ -81,7 +81,12 @@ final class Reseating {
         LOG.log(Level.DEBUG, notNow.getMessage());
       }
     }
-    return survey.find(seated.id()).map(Reply.Status::peer).orElse(seated);
+    // One that is still at its gate may turn out to be a copy.
+    return survey
+        .find(seated.id())
+        .filter(found -> found.stage() != Gate.Stage.SHUT)
+        .map(Reply.Status::peer)
+        .orElse(seated);
   }
 
   /** Blocks until these nodes are the voters. {@code asked} is the roster that the caller saw. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One round of asking nodes how far their logs are, and what follows from the answers. */
 final class Survey {
@@ -193,11 +194,14 @@ final class Survey {
     return best.isPresent() && !voters.containsKey(id);
   }
 
+  private Stream<Reply.Status> twins() {
+    return kin.stream().filter(it -> it.id() == own.id() && it.boot() != own.boot());
+  }
+
   /** Another node that runs on a copy of this one's folder, and has the better claim. */
   Optional<Address> twin() {
     boolean atHome = own.peer().equals(voters.get(own.id()));
-    return kin.stream()
-        .filter(it -> it.id() == own.id() && it.boot() != own.boot())
+    return twins()
         .filter(it -> !atHome || it.stage() != Gate.Stage.SHUT)
         .map(Reply.Status::address)
         .findFirst();
@@ -223,7 +227,7 @@ final class Survey {
   boolean opensGate() {
     boolean fenced = word.fence() > 0 && found().stream().allMatch(it -> it.term() >= word.fence());
     return voters.containsKey(own.id())
-        && twin().isEmpty()
+        && twins().findAny().isEmpty()
         && provesHistory()
         && awaited().isEmpty()
         && (silent().isEmpty() || fenced);

@@ -2,12 +2,12 @@
 
 ## The problem
 
-The simulator runs the real code, but it samples schedules, and it replaces Raft and the rejoin gate with a model. Some ways to lose a
+The simulator runs the real code, but it samples schedules. Some ways to lose a
 commit need five or six steps in one order. We wanted every order tried, on a model small enough for that, and we wanted to know that
 each rule is needed.
 
-`model/` has three Promela models. `model/check` searches each with all of its rules, where it must find nothing, and then once without
-each rule, where it must find a violated assertion. It takes 34 s on four cores (two minutes of processor time), and `bin/test` runs it.
+`model/` has four Promela models; [catalog.md](catalog.md#changing-voters) has the fourth, `voters`, and the fence in `rejoin`, both added later. `model/check` searches each with all of its rules, where it must find nothing, and then once without
+each rule, where it must find a violated assertion. The first three took 34 s on four cores (two minutes of processor time), and `bin/test` runs it.
 
 ## What was searched
 
@@ -71,5 +71,6 @@ few, and breadth first took 407.
 - Only safety. The simulator checks progress.
 - One shard. A version is one record for all shards, so dense codes and atomic commits hold by construction here.
 - Digests, checksums and merging: a version is assumed to join a chain only if it is the right one.
-- In `rejoin`, each leader appends one entry and followers take its log whole. There are no snapshots, pre-votes or replaced voters.
+- In `rejoin`, each leader appends one entry and followers take its log whole. There are no snapshots or pre-votes. `voters` has one
+  replacement among three, and one old disk.
 - Commit and placement assume a correct log. The witness, which halts a catalog that lost history anyway, is not modelled.

@@ -1,28 +1,105 @@
 # Output folders
 
 **Problem.** No output may replace another load's or part's file, and a clash should be refused before the commit, since a load can't be
-undone. Parts run on different machines and often have inputs of the same name. Looking for existing files is not enough: before the
-commit, nobody has written any.
+undone. Parts run on different machines and often have inputs of the same name. And nothing may pass for a whole output that isn't one.
+
+Release 0.1.0 kept the first half with locks, and missed the second. Its readers listed a folder and glanced at the manifests' sizes. Eleven
+scripts against real processes each got a wrong answer or a false refusal: `count` beside a finishing writer printed 102 for 30,000; two days
+copied into one folder passed, because dense bitmaps have equal sizes; a second `load` turned an incomplete folder into a complete one; a Parquet
+file swapped for one of the same size and time gave all 1,000 rows another string's code.
+
+## Reserving names
 
 | Option | Why not |
 |---|---|
 | Refuse to replace a file when renaming | Safe, but finds the clash after the commit. Kept as the last defence against other programs. |
-| Put the load's id in each file's name | Outputs must keep their inputs' names. |
+| Put the load's id in each file's name, as Iceberg does | Outputs must keep their inputs' names. |
 | Write the manifest first, marked unfinished | Scripts take a manifest to mean that the part is done. |
 | One lock for the folder | Parts must write at the same time. |
+| A claim that stays locked while its run lives (0.1.0) | An object store has no locks, and a lock belongs to a process: a second load in one JVM makes the first look dead. |
+| A claim with a lease | Clocks would decide what is safe, and a killed load's retry would have to wait. |
 
-**Chosen.** Each run writes a hidden claim that lists its names, and then reads the others'. Of two runs that want one name, at least one
-sees the other. The claim's file stays locked while its run lives, so the claim of a run that was killed before it wrote anything can be
-taken over. Without that, a killed load with a random id would block its own retry. These were reasoned, not timed.
+**Chosen.** Each run writes a hidden claim that lists its names, and then reads the others'. Of two runs that want one name, at least one sees the
+other. Nobody asks whether a claim's run is alive. The lock had one use: a killed load with a random id must not block its own retry. A claim now
+lists its inputs, and one for the same job or the same inputs is taken over, since two loads of one file into one dictionary write the same codes.
+
+A run that was taken over may be alive, so it is fenced: the winner discards its drafts, the manifest's among them, and a discarded draft can't be
+published. The first plan fenced before publishing. But a stalled writer and its replacement are released by the same commit, and would have
+discarded each other's work. So a run fences only after its own manifest is there, and the loser succeeds if that manifest has its checksums.
+
+`RacesTest` runs this on an object store in memory. It kills a run, or lets another overtake it, before every one of its requests, in all pairs,
+and does the same to a reader. A read gives one run's files or a refusal, and one more run mends the folder.
+
+## Reading
+
+One reader serves every command. It lists the data, then the claims, then the manifests. A claim goes only after its manifest is there, so for any
+file that was seen, one of the two is found, even though no listing is atomic. The files are then the manifests', and each is read once for its
+CRC-32C, which S3 can also give for a whole object.
+
+That check, and the one that an input did not change, meet in `Source`: it keeps a checksum for each block from its first read, and holds every
+later read against it. So no format has a check of its own, and there is no gap between checking a file and using it. Comparing the inode's change
+time was cheaper, but a hard link or a `chmod` changes it, and a store has none.
+
+Medians of five runs in turns against 0.1.0, on 19 million rows in 32 Parquet files (692 MB). The 32 cores had a load average of 130 from other
+work, so the times are rough. The worst run is in brackets.
+
+| | 0.1.0 | Now |
+|---|---|---|
+| Write phase, `--codes-only` | 0.29 s (0.36) | 0.29 s (0.38) |
+| Write phase, whole table | 0.34 s (0.50) | 0.42 s (0.45) |
+| `bitmap`, user CPU | 1.9 s (2.1) | 2.2 s (2.4) |
+| `count` of 1,000 files, user CPU | 1.1 s (1.3) | 1.3 s (1.4) |
+
+A wrong guess: that a manifest is small. With a checksum for each of 100,000 bitmaps, parsing it into a tree kept a rerun under `--memory 256m`
+in the collector for ten minutes. It is now bound straight from its bytes.
+
+## Replays
+
+A rerun of an id accepts any subset of its input. So it can neither keep the earlier files, which doubles a renamed one's rows, nor drop them.
+
+| Fingerprint | |
+|---|---|
+| A sum over the column's values or codes | It survives a new order or split of the rows. But two days' snapshots of one table have the same ids and other facts, and one would replace the other. |
+| The output's checksum | Free, but known only after the commit, and a Parquet file's mark changes with the version. |
+| **The input's blocks** | Free too, since `Source` has them. A re-export with other bytes needs `--overwrite`, which is the safe error. |
+
+With `--codes-only` only the column's blocks count, so that a wide table's other columns are still never read. Another job's file is a twin only if
+its input is one of this run's or has gone: two hours may well have identical small files.
+
+## A failed run
+
+It used to leave an empty folder, which readers of the folder above passed over. Removing the folder has the same result. Keeping the claim, as a
+killed run does, would let one mistyped command block a folder of good outputs. So a run that fails leaves a claim that says so only where there is
+no output, and that claim holds no names.
+
+## The manifest among the data
+
+Tried in DuckDB 1.5.1 and Polars 1.44.2, with Parquet, CSV and JSON data.
+
+| Manifest | `out/*.ENDING`, DuckDB's folder | `out/*` | Polars' folder |
+|---|---|---|---|
+| `_permacode-X.json` | right, but **a row** among JSON | an error, but **a row** among JSON | the same |
+| Another ending, or a leading dot | right | the same | an error |
+| In a subfolder, as `.json` | right, but **a row** among JSON by folder | right | an error, but **a row** among JSON |
+
+Polars takes every file that isn't empty, so no manifest inside the folder suits it unless it is told to skip `_`. A subfolder would mend `out/*`, but
+the manifest's name is released, and `cp out/* elsewhere` would leave it behind. So the name stays, except beside JSON, where the manifest has
+another ending and a first line that makes every reader stop.
+
+## Shared listings
+
+Writers with `--split` could compare listings through their output folder, but they need not have one. Each report to the leader carries a digest
+of the names and sizes, and the leader stages nothing until all agree. It needs no record in the catalog, since writers repeat everything to a new
+leader. The manifests have the digest too, which catches a part that is run again after the commit on other files.
 
 ## What a killed command leaves
 
-`load`, `encode`, `decode`, `export` and `bitmap` were sent SIGKILL at random moments and run again, on 2 million Parquet rows.
+In 0.1.0, `load`, `encode`, `decode`, `export` and `bitmap` were sent SIGKILL at random moments and run again, on 2 million Parquet rows.
 
 | Left after the rerun | How often | Cure |
 |---|---|---|
 | The copy of standard input | 13 of 24 kills of commands that read it | It loses its name before it is written, and is read through `/proc/self/fd` |
-| A claim that was still being written | 5 of 138 kills | A run that ends well removes those that it saw at its start, unless they are locked |
+| A claim that was still being written | 5 of 138 kills | A run that ends well removes those that it saw at its start |
 | A manifest that was still being written | Never seen; found by reading | Its draft is named after the run, and goes with the run's claim |
 
 With these cures, 203 kills left nothing. Readers could have shared one open channel to the copy instead, but interrupting one of them would
@@ -30,7 +107,7 @@ close it for all. That was not built.
 
 ## Flushing, and folders inside inputs
 
-Outputs are not flushed unless `--sync` is given. They can be made again from the load's id, and the manifest's sizes show a file that a
+Outputs are not flushed unless `--sync` is given. They can be made again from the load's id, and the manifest shows a file that a
 power failure cut short.
 
 The wrong guess was that claims and manifests could go unflushed too. A real power loss left them empty, and an unreadable one stops every

@@ -83,8 +83,8 @@ public record Manifest(
 
   static Manifest parse(Location file, byte[] text) {
     int start = text.length > 0 && text[0] == '#' ? Math.min(text.length, NOT_DATA.length()) : 0;
-    Stored stored =
-        Json.parse(file.toString(), Arrays.copyOfRange(text, start, text.length), Stored.class);
+    byte[] json = start == 0 ? text : Arrays.copyOfRange(text, start, text.length);
+    Stored stored = Json.parse(file.toString(), json, Stored.class);
     var origins = CodeColumn.originsOf(stored.codeColumns, stored.marks.orElse(List.of()));
     Map<String, Content> contents = stored.contents.orElse(Map.of());
     SortedMap<String, Entry> files = new TreeMap<>();

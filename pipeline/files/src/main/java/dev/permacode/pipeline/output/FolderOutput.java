@@ -156,6 +156,9 @@ final class FolderOutput implements Output {
   }
 
   private Map<String, Origin> codeColumnsOf(Plan.File file, @Nullable Mark mark) {
+    if (file.added().codes().isEmpty()) {
+      return file.keptCodes();
+    }
     Map<String, Origin> columns = new TreeMap<>(file.keptCodes());
     for (String column : file.added().codes()) {
       columns.put(column, new Origin(plan.job().dictionary(), Objects.requireNonNull(mark)));

@@ -6,9 +6,9 @@ import dev.permacode.core.env.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
@@ -27,6 +27,8 @@ public final class Json {
   private static final int FORMAT = 1;
 
   private record Stored(int format, @JsonUnwrapped Object content) {}
+
+  private record Header(Optional<Long> format) {}
 
   private Json() {}
 
@@ -51,14 +53,14 @@ public final class Json {
 
   public static <T> T parse(String file, byte[] text, Class<T> type) {
     try {
-      JsonNode tree = MAPPER.readTree(text);
-      long format = tree.path("format").asLong(FORMAT);
-      if (format > FORMAT) {
-        throw PermacodeException.tooNew(file, format, FORMAT);
-      } else if (!tree.isObject()) {
+      // In two passes, as a tree of a large manifest would take several times its memory.
+      Header header = MAPPER.readValue(text, Header.class);
+      if (header == null) {
         throw damaged(file);
+      } else if (header.format.orElse(0L) > FORMAT) {
+        throw PermacodeException.tooNew(file, header.format.orElseThrow(), FORMAT);
       }
-      return MAPPER.treeToValue(tree, type);
+      return MAPPER.readValue(text, type);
     } catch (JacksonException e) {
       throw damaged(file);
     }

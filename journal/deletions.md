@@ -36,6 +36,7 @@ Pack files go in one place, `Holdings.sweep`, once no slab in them is in use. Th
 | The end of the log, where it conflicts | A leader's entries | They are refused unless their term is the voter's newest. A late message from the same leader matches what is there, and cuts nothing. |
 | The old log, and snapshots that the new one doesn't name | The voter | The new log and its snapshot are synced first. |
 | A draft of a log or snapshot | Its writer | Nothing names it yet. |
+| Release 0.1.0's `raft/` (`FirstFormat`) | The mark in `voters` | It is written only once the converted log is synced. A folder that can't be converted is set aside. |
 | A damaged log | Nobody's | It is set aside, not deleted. |
 
 ## Outside a node

@@ -37,7 +37,7 @@ when the leader asked, and does nothing if they have changed. The whole revision
 
 A voter's copy is judged twice, by the log for its vote and by the leader for its id. At first a voter that found its twin only stopped voting.
 Once the simulator copied voters, 2 seeds in 500 gave the vote to one copy and the id to the other: one exited, and the other could never
-vote again. Either refusal now ends the whole node.
+vote again. Either refusal now ends the whole node. That in turn showed, in 2 seeds of 4,000, that two copies of a former voter each gave way to the other. With no vote at stake, the log now leaves them to the leader.
 
 A refused node could have kept trying, so that a planned move needs no second start. But a forgotten copy would then take over silently at
 the original's next restart. Under systemd it still can, though each of its failed starts is in the log.

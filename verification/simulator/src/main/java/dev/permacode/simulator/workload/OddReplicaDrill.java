@@ -11,8 +11,8 @@ import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.Violation;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,14 +24,18 @@ import java.util.function.UnaryOperator;
 public final class OddReplicaDrill implements Observer {
   private record Turn(long attempt, long parent, long epoch) {}
 
-  private final Map<Turn, Set<Long>> rounds = new HashMap<>();
+  private final Layout layout;
+
+  /** For each round of each turn, the nodes that have acknowledged all of their shards. */
+  private final Map<Turn, Map<Long, Set<Integer>>> rounds = new LinkedHashMap<>();
 
   /** Repeats of their messages may still be on their way. */
   private final long earlierAttempts;
 
   private boolean garbled;
 
-  private OddReplicaDrill(long earlierAttempts) {
+  private OddReplicaDrill(Layout layout, long earlierAttempts) {
+    this.layout = layout;
     this.earlierAttempts = earlierAttempts;
   }
 
@@ -42,7 +46,7 @@ public final class OddReplicaDrill implements Observer {
     if (layout.spec().replicas() < 3) {
       return;
     }
-    OddReplicaDrill drill = new OddReplicaDrill(cluster.truth.catalog().lastAttempt());
+    OddReplicaDrill drill = new OddReplicaDrill(layout, cluster.truth.catalog().lastAttempt());
     cluster.observe(drill);
     String odd = cluster.truth.catalog().topology().member(layout.holders()[0]).address().host();
     cluster.world.log("FAULT", () -> odd + " acknowledges other strings than it has");
@@ -53,10 +57,17 @@ public final class OddReplicaDrill implements Observer {
     cluster.network.garbleRepliesOf(odd, UnaryOperator.identity());
     cluster.world.runFor(Duration.ofSeconds(1));
     cluster.world.allowLoggedErrors(false);
-    if (drill.rounds.values().stream().anyMatch(each -> each.size() > 1)) {
+    if (drill.rounds.values().stream().anyMatch(drill::wastedARound)) {
       throw new Violation("OddReplicaDrill", "one wrong replica cost a load its turn");
     }
     cluster.coverage.reachIf(drill.garbled, Case.R7_ODD_REPLICA_OUTVOTED);
+  }
+
+  /** A round in which a sound replica has yet to stage may rightly run out. */
+  private boolean wastedARound(Map<Long, Set<Integer>> turn) {
+    return turn.values().stream()
+        .limit(turn.size() - 1L)
+        .anyMatch(nodes -> nodes.size() == layout.nodes().length);
   }
 
   private byte[] garble(byte[] reply) {
@@ -73,11 +84,16 @@ public final class OddReplicaDrill implements Observer {
   }
 
   @Override
-  public void request(SimProcess from, SimProcess to, Request<?> request) {
+  public void reply(SimProcess from, SimProcess to, Request<?> request, Reply reply) {
     if (request instanceof NodeRequest.Rebase rebase
-        && rebase.staging().attempt() > earlierAttempts) {
+        && rebase.staging().attempt() > earlierAttempts
+        && reply instanceof Reply.Rebased answer
+        && answer.shards().size() == layout.shardsOf(answer.node()).length) {
       Turn turn = new Turn(rebase.staging().attempt(), rebase.parent().version(), rebase.epoch());
-      rounds.computeIfAbsent(turn, _ -> new HashSet<>()).add(rebase.rebase());
+      rounds
+          .computeIfAbsent(turn, _ -> new LinkedHashMap<>())
+          .computeIfAbsent(rebase.rebase(), _ -> new HashSet<>())
+          .add(answer.node());
     }
   }
 }

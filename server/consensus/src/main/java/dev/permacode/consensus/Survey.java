@@ -198,10 +198,14 @@ final class Survey {
     return kin.stream().filter(it -> it.id() == own.id() && it.boot() != own.boot());
   }
 
-  /** Another node that runs on a copy of this one's folder, and has the better claim to its vote. */
+  /**
+   * Another node that runs on a copy of this one's folder, and has the better claim to its vote.
+   */
   Optional<Address> twin() {
     boolean atHome = own.peer().equals(voters.get(own.id()));
-    return twins().filter(it -> voters.containsKey(it.id())).filter(it -> !atHome || it.stage() != Gate.Stage.SHUT)
+    return twins()
+        .filter(it -> voters.containsKey(it.id()))
+        .filter(it -> !atHome || it.stage() != Gate.Stage.SHUT)
         .map(Reply.Status::address)
         .findFirst();
   }

@@ -9,12 +9,15 @@ import dev.permacode.simulator.workload.AmnesiaDrill;
 import dev.permacode.simulator.workload.DeadFileDrill;
 import dev.permacode.simulator.workload.MinorityDrill;
 import dev.permacode.simulator.workload.OddReplicaDrill;
+import dev.permacode.simulator.workload.OldPulseDrill;
 import dev.permacode.simulator.workload.ScrubDrill;
+import dev.permacode.simulator.workload.StalledCommitDrill;
 import dev.permacode.simulator.workload.Workload;
 import dev.permacode.simulator.world.Chance;
 import dev.permacode.simulator.world.Violation;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -98,8 +101,10 @@ final class Simulation {
       ScrubDrill.run(workload);
       heal();
     }
-    if (chance.oneIn(16)) {
-      DeadFileDrill.run(workload);
+    List<Consumer<Workload>> rarer =
+        List.of(DeadFileDrill::run, OldPulseDrill::run, StalledCommitDrill::run);
+    if (chance.oneIn(4)) {
+      chance.pick(rarer).accept(workload);
       heal();
     }
     if (chance.oneIn(4)) {

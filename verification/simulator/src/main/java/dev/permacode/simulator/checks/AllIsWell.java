@@ -41,7 +41,7 @@ public final class AllIsWell extends Check {
     operator.execute(
         () -> {
           try (Permacode client = cluster.connect(operator, ClientOptions.defaults())) {
-            for (String why = audit(client); !why.isEmpty(); why = audit(client)) {
+            for (String why = auditAll(client); !why.isEmpty(); why = auditAll(client)) {
               complaints.add(why);
               operator.sleep(LOOK_AGAIN);
             }
@@ -63,6 +63,16 @@ public final class AllIsWell extends Check {
           }
           operator.kill();
         });
+  }
+
+  /** Verify passes over a drained node that is not yet heard from, and status doesn't miss it. */
+  private String auditAll(Permacode client) {
+    try {
+      long up = client.status().nodes().stream().filter(ClusterStatus.NodeStatus::up).count();
+      return up < cluster.hosts().size() ? "only " + up + " nodes are up" : audit(client);
+    } catch (PermacodeException e) {
+      return e.getMessage();
+    }
   }
 
   /** Returns what the operator is told is wrong. If nothing is, that is put to the test. */

@@ -142,7 +142,7 @@ have been cheaper, but the whole list is only about 350 runs. The node under tes
 false acknowledgement shows only when it was needed.
 
 **Wrong guesses in the checks.** `DeletesOnlyTheNeedless` first failed 5 seeds in 2,000. In those that were traced, a node deleted a spare copy while its other one
-had rotted, before it could know. It now excuses harmed disks, as `DurableOnAMajority` does. Until then that false alarm was also what "caught" three
+had rotted, before it could know. It now excuses harmed disks, as `DurableOnAMajority` does. It also excuses a file that its own writer gave up after an error. Until then the first false alarm was also what "caught" three
 planted bugs, which showed only because they named a check that had nothing to do with them.
 
 **What the new faults found in the system.**
@@ -152,4 +152,8 @@ planted bugs, which showed only because they named a check that had nothing to d
 | 11 of 2,000 | `verify` passed over a node with no shard and no vote, whose damaged identity then stayed until the daily scrub | It checks every running node |
 | 1 of 4,000 | A pinned read waited for a topology that it didn't need, when the catalog stopped just after a change | An open replica answers at once |
 | 2 of 500 | Of a voter and its copy, one got the vote and the other the id | Either refusal ends the node ([identity.md](identity.md)) |
-| 1 of 1,000 | Just after a change of voters `status` was clean, but a cold start with a wiped disk waited for the voter that had left | See [catalog.md](catalog.md) |
+| 1 of 1,000 | Just after a change of voters `status` was clean, but a cold start with a wiped disk waited for the voter that had left | `status` names a problem until every voter has the change on disk |
+| 3 of 4,000 | After a lost voter was drained with no leader, the other two never elected one | A fence that reached only some voters is repeated ([catalog.md](catalog.md)) |
+
+Two planted bugs, against R1's check of the head and the unreadable file, were not caught in 300 seeds once the real log ran here. Each got a drill,
+which catches it within 30.

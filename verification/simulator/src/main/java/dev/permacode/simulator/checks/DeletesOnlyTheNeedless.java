@@ -4,6 +4,9 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
+import dev.permacode.storage.PackWriter;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -11,13 +14,23 @@ import java.util.TreeMap;
  * was harmed is excused, since it may not know that yet.
  */
 final class DeletesOnlyTheNeedless extends Check {
+  private record Deletion(SimProcess process, String file) {}
+
+  private final Set<Deletion> deletions = new HashSet<>();
+
   DeletesOnlyTheNeedless(Cluster cluster) {
     super(cluster);
   }
 
   @Override
   public void disk(SimProcess process, String operation, String file) {
-    if (!operation.equals("delete") || !file.endsWith(PackFile.SUFFIX)) {
+    if (!operation.equals("delete") || !file.contains(PackFile.SUFFIX)) {
+      return;
+    }
+    deletions.add(new Deletion(process, file));
+    // A writer that fails deletes both names. Its file may be whole, but nothing rests on it.
+    if (!file.endsWith(PackFile.SUFFIX)
+        || deletions.contains(new Deletion(process, file + PackWriter.UNFINISHED))) {
       return;
     }
     Drive.Image with = cluster.host(process.name()).orElseThrow().drive().durableImage();

@@ -80,7 +80,7 @@ record Plant(String name, String command, Edit... edits) {
           new Plant(
               "R10 a wiped node at an old address counts twice",
               new Edit(
-                  "server.catalog.Catalog",
+                  "server.catalog.Topologies",
                   "occupant.map(Member::id).orElse(members.size())",
                   "members.size()"),
               new Edit(

@@ -1,7 +1,6 @@
 package dev.permacode.server.catalog;
 
 import dev.permacode.consensus.StateMachine;
-import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
@@ -28,7 +27,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,17 +68,16 @@ public final class Catalog implements StateMachine, AutoCloseable {
   @Override
   public synchronized byte[] apply(byte[] command) {
     switch (Frame.decode(Command.class, command, "The catalog's log")) {
-      case Command.Found found -> found(found);
-      case Command.Admit admit -> admit(admit);
-      case Command.Drain drain -> drain(topology.member(drain.node()));
+      case Command.Found found -> topology = Topologies.found(topology, found);
+      case Command.Admit admit -> topology = Topologies.admit(topology, admit);
+      case Command.Drain drain -> topology = Topologies.drain(topology, drain.node());
       case Command.Create create -> create(create);
       case Command.Alter alter -> alter(alter);
       case Command.Begin begin -> begin(begin);
       case Command.Abort abort -> attempts.remove(abort.attempt());
       case Command.Commit commit -> commit(commit);
       case Command.Place place -> place(place);
-      case Command.Upgrade upgrade -> upgrade(upgrade.level());
-
+      case Command.Upgrade upgrade -> topology = Topologies.upgrade(topology, upgrade.level());
       case Command.Halt halt -> closeAll(halt.reason());
       case Command.Close close -> close.closures().forEach(this::close);
       case Command.Resume resume -> resume(resume);
@@ -88,33 +85,14 @@ public final class Catalog implements StateMachine, AutoCloseable {
     return NO_RESULT;
   }
 
-  private void found(Command.Found found) {
-    if (topology.cluster() == Envelope.ANY_CLUSTER) {
-      FormatLevel.requireKnown("The catalog", found.level());
-      topology = new Topology(found.cluster(), 1, List.of(), List.of(), found.level());
-    }
-  }
-
-  /** The nodes join again, from wherever they are now. Nobody dials port 0. */
   @Override
   public synchronized void moved(long cluster) {
     if (topology.cluster() != Envelope.ANY_CLUSTER) {
       formerClusters =
           LongStream.concat(Arrays.stream(formerClusters), LongStream.of(topology.cluster()))
               .toArray();
-      topology =
-          new Topology(
-              cluster,
-              topology.revision() + 1,
-              topology.members().stream().map(Catalog::nowhere).toList(),
-              topology.layouts(),
-              topology.level());
+      topology = Topologies.move(topology, cluster);
     }
-  }
-
-  private static Member nowhere(Member member) {
-    Address address = new Address(member.address().host(), 0);
-    return new Member(member.id(), address, member.rack(), member.draining());
   }
 
   /** Whether this was the cluster's identity before it was copied or moved. */
@@ -122,53 +100,13 @@ public final class Catalog implements StateMachine, AutoCloseable {
     return Arrays.stream(formerClusters).anyMatch(former -> former == cluster);
   }
 
-  private void upgrade(int level) {
-    FormatLevel.requireKnown("The catalog", level);
-    if (level > topology.level()) {
-      topology =
-          new Topology(
-              topology.cluster(),
-              topology.revision() + 1,
-              topology.members(),
-              topology.layouts(),
-              level);
-    }
-  }
-
-  private void admit(Command.Admit admit) {
-    if (!admit.appliesTo(topology)) {
-      return;
-    }
-    List<Member> members = new ArrayList<>(topology.members());
-    Optional<Member> occupant = memberAt(admit.address());
-    int id = admit.node() >= 0 ? admit.node() : occupant.map(Member::id).orElse(members.size());
-    if (id == members.size()) {
-      members.add(new Member(id, admit.address(), admit.rack(), false));
-    } else {
-      // One id an address, so that no process is ever counted twice (R10).
-      occupant.ifPresent(old -> members.set(old.id(), nowhere(old)));
-      // A drained node that comes back with an empty folder is a new machine.
-      boolean draining = members.get(id).draining() && admit.node() >= 0;
-      members.set(id, new Member(id, admit.address(), admit.rack(), draining));
-    }
-    revise(members, topology.layouts());
-  }
-
-  private void drain(Member member) {
-    List<Member> members = new ArrayList<>(topology.members());
-    members.set(member.id(), new Member(member.id(), member.address(), member.rack(), true));
-    revise(members, topology.layouts());
-  }
-
   private void create(Command.Create create) {
     Layout layout = create.layout();
     if (create.appliesTo(topology)
         && layout(layout.spec().name()).isEmpty()
         && !logs.containsKey(layout.spec().id())) {
-      List<Layout> layouts = new ArrayList<>(topology.layouts());
-      layouts.add(layout);
       logs.put(layout.spec().id(), new VersionLog(layout.spec(), spool));
-      revise(topology.members(), layouts);
+      topology = Topologies.add(topology, layout);
     }
   }
 
@@ -192,30 +130,7 @@ public final class Catalog implements StateMachine, AutoCloseable {
         || topology.layout(attempt.dictionary()).epoch() != commit.epoch()) {
       return;
     }
-    long[] shardDigests = new long[commit.shards().length];
-    long firstCode = commit.parent().size() + 1;
-    for (int i = 0; i < shardDigests.length; firstCode += commit.counts()[i++]) {
-      shardDigests[i] =
-          Digests.extendShard(
-              log.shardDigest(commit.shards()[i]),
-              firstCode,
-              commit.counts()[i],
-              commit.segmentDigests()[i]);
-    }
-    log.append(
-        new VersionRecord(
-            VersionRecord.Kind.LOAD,
-            commit.storedParent(),
-            attempt.loadId(),
-            attempt.id(),
-            commit.runs(),
-            commit.rebase(),
-            commit.epoch(),
-            commit.shards(),
-            commit.counts(),
-            shardDigests,
-            commit.era(),
-            0));
+    log.append(commit, attempt);
     attempts.remove(attempt.id());
   }
 
@@ -256,33 +171,17 @@ public final class Catalog implements StateMachine, AutoCloseable {
     boolean sameHolders = Arrays.equals(current.holders(), place.layout().holders());
     if (topology.revision() == place.revision()
         && (sameHolders || log(id).head().equals(place.proved()))) {
-      replace(place.layout());
+      topology = Topologies.replace(topology, place.layout());
     }
   }
 
   private void alter(Command.Alter alter) {
     if (log(alter.dictionary()).head().equals(alter.checked().toHead())) {
       attempts.values().removeIf(open -> open.dictionary() == alter.dictionary());
-      replace(topology.layout(alter.dictionary()).withKind(alter.kind().toKind()));
+      topology =
+          Topologies.replace(
+              topology, topology.layout(alter.dictionary()).withKind(alter.kind().toKind()));
     }
-  }
-
-  private void replace(Layout next) {
-    revise(
-        topology.members(),
-        topology.layouts().stream()
-            .map(layout -> layout.spec().id() == next.spec().id() ? next : layout)
-            .toList());
-  }
-
-  private void revise(List<Member> members, List<Layout> layouts) {
-    topology =
-        new Topology(
-            topology.cluster(),
-            topology.revision() + 1,
-            List.copyOf(members),
-            List.copyOf(layouts),
-            topology.level());
   }
 
   public Topology topology() {

@@ -9,6 +9,8 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.records.Attempt;
+import dev.permacode.records.Command;
 import dev.permacode.records.VersionRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,12 +51,36 @@ final class VersionLog {
     return new Head(version, sizes[(int) version], digests[(int) version], lineage.eraOf(version));
   }
 
-  long shardDigest(int shard) {
-    return shardDigests[shard];
-  }
-
   LongSummaryStatistics shardSizes() {
     return Arrays.stream(shardSizes).summaryStatistics();
+  }
+
+  /** Adds the version that the commit makes of the head. */
+  void append(Command.Commit commit, Attempt attempt) {
+    long[] extended = new long[commit.shards().length];
+    long firstCode = commit.parent().size() + 1;
+    for (int i = 0; i < extended.length; firstCode += commit.counts()[i++]) {
+      extended[i] =
+          Digests.extendShard(
+              shardDigests[commit.shards()[i]],
+              firstCode,
+              commit.counts()[i],
+              commit.segmentDigests()[i]);
+    }
+    append(
+        new VersionRecord(
+            VersionRecord.Kind.LOAD,
+            commit.storedParent(),
+            attempt.loadId(),
+            attempt.id(),
+            commit.runs(),
+            commit.rebase(),
+            commit.epoch(),
+            commit.shards(),
+            commit.counts(),
+            extended,
+            commit.era(),
+            0));
   }
 
   void append(VersionRecord record) {

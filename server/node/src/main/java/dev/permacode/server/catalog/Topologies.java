@@ -1,0 +1,89 @@
+package dev.permacode.server.catalog;
+
+import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Member;
+import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What commands make of the members and the layouts. Each change raises the revision. */
+final class Topologies {
+  private Topologies() {}
+
+  static Topology found(Topology old, Command.Found found) {
+    if (old.cluster() != Envelope.ANY_CLUSTER) {
+      return old;
+    }
+    FormatLevel.requireKnown("The catalog", found.level());
+    return new Topology(found.cluster(), 1, List.of(), List.of(), found.level());
+  }
+
+  /** The nodes join again, from wherever they are now. */
+  static Topology move(Topology old, long cluster) {
+    List<Member> members = old.members().stream().map(Topologies::nowhere).toList();
+    return new Topology(cluster, old.revision() + 1, members, old.layouts(), old.level());
+  }
+
+  /** Nobody dials port 0. */
+  private static Member nowhere(Member member) {
+    Address address = new Address(member.address().host(), 0);
+    return new Member(member.id(), address, member.rack(), member.draining());
+  }
+
+  static Topology upgrade(Topology old, int level) {
+    FormatLevel.requireKnown("The catalog", level);
+    return level > old.level()
+        ? new Topology(old.cluster(), old.revision() + 1, old.members(), old.layouts(), level)
+        : old;
+  }
+
+  static Topology admit(Topology old, Command.Admit admit) {
+    if (!admit.appliesTo(old)) {
+      return old;
+    }
+    List<Member> members = new ArrayList<>(old.members());
+    Optional<Member> occupant = old.memberAt(admit.address());
+    int id = admit.node() >= 0 ? admit.node() : occupant.map(Member::id).orElse(members.size());
+    if (id == members.size()) {
+      members.add(new Member(id, admit.address(), admit.rack(), false));
+    } else {
+      // One id an address, so that no process is ever counted twice (R10).
+      occupant.ifPresent(former -> members.set(former.id(), nowhere(former)));
+      // A drained node that comes back with an empty folder is a new machine.
+      boolean draining = members.get(id).draining() && admit.node() >= 0;
+      members.set(id, new Member(id, admit.address(), admit.rack(), draining));
+    }
+    return revise(old, members, old.layouts());
+  }
+
+  static Topology drain(Topology old, int node) {
+    Member member = old.member(node);
+    List<Member> members = new ArrayList<>(old.members());
+    members.set(node, new Member(node, member.address(), member.rack(), true));
+    return revise(old, members, old.layouts());
+  }
+
+  static Topology add(Topology old, Layout layout) {
+    return revise(
+        old, old.members(), Stream.concat(old.layouts().stream(), Stream.of(layout)).toList());
+  }
+
+  static Topology replace(Topology old, Layout next) {
+    List<Layout> layouts =
+        old.layouts().stream()
+            .map(layout -> layout.spec().id() == next.spec().id() ? next : layout)
+            .toList();
+    return revise(old, old.members(), layouts);
+  }
+
+  private static Topology revise(Topology old, List<Member> members, List<Layout> layouts) {
+    return new Topology(
+        old.cluster(), old.revision() + 1, List.copyOf(members), layouts, old.level());
+  }
+}

@@ -320,3 +320,42 @@ because of that miss.
 - Replacing every seed: `replace-nodes` keeps the first.
 - The removal of an aborted load's files was watched once, in an empty dictionary. `bin/faults` sees only that `status` no longer lists it.
 - A seed fixes the choices of faults and strings, not the timing, so a failure may not repeat. Its record and logs are kept for that reason.
+
+## Faults that chance does not reach
+
+The first release could lose confirmed data in several ways, and over a thousand random faults met none of them. Three things were missing. A full disk
+fails every write, where the bugs needed one call to fail and the next to succeed. A cut delays bytes only while their connection lives, where the bugs needed a
+message to outlive its sender. And the check believed `status` and `verify`, so damage that they missed was noticed only if a later fault happened to
+take the other copies.
+
+| Failing one disk call | Verdict |
+|---|---|
+| A switch in the product's `Disk` | It tests a build that nobody runs, and Ratis did not use `Disk`. Not built. |
+| `strace -e inject` | It counts calls for each thread, and its orders can't be changed while it runs. Not built. |
+| FUSE, or device-mapper | They need privileges. Not built. |
+| **A preloaded library** | Chosen. It needs `gcc`, as the models do. |
+
+Failing call number n for every n, as the simulator can, would take hours of restarts. So the unit is a *site*: a call, and a file's name without its numbers.
+The library fails the first site that it has not yet tried, so nobody keeps a list. That paid at once: the catalog's files were all replaced in the same
+release, and the trials went through the new ones unchanged.
+
+The cold start runs on a copy. In place it would have had to stop the clients and then roll the cluster back behind them. The copy's nodes keep their names
+and port, in another part of 127/8, so they don't take themselves for a moved cluster. One wiped disk can't show one damaged disk, since a third copy is left.
+So the trials of damage harm two nodes in turn, and wipe the third.
+
+Each new trial was run against the first release, and at first two kinds passed there:
+
+- **Failing the log's next write under load** gave no violation in 18 turns. The loss needs the failed entry to be a commit. With the clients stopped, and the
+  failure set between a load's rows and its commit, a confirmed version was lost at the first or second turn.
+- **Late messages** displaced a node only for moments, unseen. Held joins had mostly been meant for a node that did not lead, and were nearly all delivered
+  beside a fresh join, which put things right. Now messages are held for each receiver, half of them arrive while the cluster is calm, and the check looks a second later.
+
+| Trial | On the first release |
+|---|---|
+| A disk call of the catalog fails, once or for a while | The cold start lacks a confirmed version. |
+| `damaged-data` | Strings are gone, after the files were replaced by their first halves. |
+| `damaged-catalog`, `damage-under-load` | No voter has an undamaged catalog. |
+| `late-messages` | Running nodes lose their addresses. |
+
+Failing the calls in `data/` is there to keep what was already right: no loss is known from it. Replacing a file by a sound copy was added last, after reading
+the new log's code: [that lost versions too](disk-checks.md#a-sound-copy-in-a-logs-place).

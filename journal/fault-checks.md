@@ -357,5 +357,10 @@ Each new trial was run against the first release, and at first two kinds passed 
 | `damaged-catalog`, `damage-under-load` | No voter has an undamaged catalog. |
 | `late-messages` | Running nodes lose their addresses. |
 
-Failing the calls in `data/` is there to keep what was already right: no loss is known from it. Replacing a file by a sound copy was added last, after reading
+Failing the calls in `data/` is there to keep what was already right: no loss is known from it. With a failed sync of a pack file ignored on purpose,
+`data-keeps-failing` lost strings. Replacing a file by a sound copy was added last, after reading
 the new log's code: [that lost versions too](disk-checks.md#a-sound-copy-in-a-logs-place).
+
+A cold start ends when the wiped node has been refilled and verified, so its time grows with the dictionaries: 8 s at the start of `late-messages`, and 20 to 30 s at
+3,000 versions, with a load average of about 170 on 32 cores. When the load average passed 400, it and `gateway-tls` each broke the 90 s limit twice. The
+files showed the refill still going on, at about 4 MB in 45 s, and `verify` named no other node. The limit was left as it is.

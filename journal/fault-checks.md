@@ -363,4 +363,5 @@ the new log's code: [that lost versions too](disk-checks.md#a-sound-copy-in-a-lo
 
 A cold start ends when the wiped node has been refilled and verified, so its time grows with the dictionaries: 8 s at the start of `late-messages`, and 20 to 30 s at
 3,000 versions, with a load average of about 170 on 32 cores. When the load average passed 400, it and `gateway-tls` each broke the 90 s limit twice. The
-files showed the refill still going on, at about 4 MB in 45 s, and `verify` named no other node. The limit was left as it is.
+files showed the refill still going on, at about 4 MB in 45 s, and `verify` named no other node. `replace-nodes` broke it then too, with 123 of 142
+replicas moved. The limit was left as it is.

@@ -238,6 +238,14 @@ class PlanChecks extends Checks {
             results.add(rows(events.join(broadcast(frame.select("n", "id_code")), "n")));
             results.add(rows(frame.where("n < 3").union(frame).groupBy("id_code").count()));
             results.add(rows(frame.sort("n").limit(3)));
+            // Two choices of columns that have the same types must not share one shuffle.
+            results.add(
+                rows(
+                    frame
+                        .select("n")
+                        .repartition(2)
+                        .union(frame.select("id_code").repartition(2))));
+            results.add(rows(frame.selectExpr("part + 1", "id")));
             results.add(
                 rows(
                     spark.sql(

@@ -13,10 +13,13 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.plans.QueryPlan;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNode;
+import org.apache.spark.sql.execution.ProjectExec$;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.jspecify.annotations.Nullable;
 import scala.collection.JavaConverters;
 import scala.collection.immutable.Seq;
@@ -60,6 +63,14 @@ public final class Catalyst {
 
   static UnsafeProjection projection(List<Expression> bound) {
     return call(method(UnsafeProjection.class, "create", SEQ), null, seq(bound));
+  }
+
+  static SparkPlan project(List<NamedExpression> columns, SparkPlan child) {
+    return call(
+        method(ProjectExec$.class, "apply", SEQ, SparkPlan.class),
+        ProjectExec$.MODULE$,
+        seq(columns),
+        child);
   }
 
   static Column column(Expression expression) {

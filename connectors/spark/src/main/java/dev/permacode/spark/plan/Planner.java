@@ -4,12 +4,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.AttributeSet;
 import org.apache.spark.sql.catalyst.expressions.Stack;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
 import scala.collection.immutable.Seq;
@@ -36,11 +40,15 @@ public final class Planner extends SparkStrategy {
 
   private List<SparkPlan> candidates(LogicalPlan plan) {
     if (plan instanceof Stashed stashed) {
-      Seq<Attribute> output = stashed.output();
       return List.of(
-          stashed.stash().canGive(output.size())
-              ? new StashedExec(output, stashed.stash())
-              : planLater(stashed.child()));
+          stashed.isAtHand() ? scan(stashed, stashed.outputSet()) : planLater(stashed.child()));
+    }
+    if (plan instanceof Project project
+        && project.child() instanceof Stashed stashed
+        && stashed.isAtHand()) {
+      return List.of(
+          Catalyst.project(
+              Catalyst.list(project, "projectList"), scan(stashed, project.references())));
     }
     if (plan instanceof Generate generate
         && generate.generator() instanceof Stack stack
@@ -49,5 +57,15 @@ public final class Planner extends SparkStrategy {
       return List.of(new LookupExec(output, lookup, planLater(generate.child())));
     }
     return List.of();
+  }
+
+  /** Copies only the columns that are wanted out of the cache, and always adds the last. */
+  private static SparkPlan scan(Stashed stashed, AttributeSet wanted) {
+    List<Attribute> all = Catalyst.output(stashed);
+    int last = all.size() - 1;
+    List<Integer> kept =
+        IntStream.range(0, last).filter(i -> wanted.contains(all.get(i))).boxed().toList();
+    List<Attribute> output = Stream.concat(kept.stream(), Stream.of(last)).map(all::get).toList();
+    return new StashedExec(Catalyst.seq(output), stashed.stash(), kept);
   }
 }

@@ -61,8 +61,10 @@ public final class Provenance {
     } else if (plan instanceof InMemoryTableScanExec cache) {
       int cached = Catalyst.indexOf(Catalyst.output(cache.relation()), column);
       trace(cache.relation().cachedPlan(), cached);
+    } else if (plan instanceof StashedExec stashed && position < stashed.kept.size()) {
+      trace(stashed.stash.source(), stashed.kept.get(position));
     } else if (children.isEmpty()) {
-      hiddenIn(plan, position).ifPresent(inner -> trace(inner, position));
+      hiddenIn(plan).ifPresent(inner -> trace(inner, position));
     } else {
       for (Attribute source : sourcesOf(column, plan)) {
         for (QueryPlan<?> child : children) {
@@ -76,15 +78,13 @@ public final class Provenance {
   }
 
   /** Some leaves stand for a whole plan, whose columns they have in the same positions. */
-  private static Optional<QueryPlan<?>> hiddenIn(QueryPlan<?> leaf, int position) {
+  private static Optional<QueryPlan<?>> hiddenIn(QueryPlan<?> leaf) {
     if (leaf instanceof AdaptiveSparkPlanExec adaptive) {
       return Optional.of(adaptive.executedPlan());
     } else if (leaf instanceof QueryStageExec stage) {
       return Optional.of(stage.plan());
     } else if (leaf instanceof ReusedExchangeExec reused) {
       return Optional.of(reused.child());
-    } else if (leaf instanceof StashedExec stashed && position < stashed.columns.size() - 1) {
-      return Optional.of(stashed.stash.source());
     }
     return Optional.empty();
   }

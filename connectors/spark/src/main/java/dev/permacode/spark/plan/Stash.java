@@ -1,7 +1,7 @@
 package dev.permacode.spark.plan;
 
 import java.io.Serializable;
-import java.util.stream.IntStream;
+import java.util.List;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.execution.SparkPlan;
@@ -35,8 +35,9 @@ public final class Stash implements Serializable {
     return rows.plan;
   }
 
-  RDD<InternalRow> read() {
-    return rows.append(IntStream.range(0, width - 1), addition);
+  /** The cached columns at these positions, and then the last. */
+  RDD<InternalRow> read(List<Integer> kept) {
+    return rows.append(kept.stream().mapToInt(Integer::intValue), addition);
   }
 
   @Override

@@ -25,6 +25,10 @@ public final class Stashed extends LogicalPlan implements UnaryNode, CaseClass {
     this.child = child;
   }
 
+  boolean isAtHand() {
+    return stash.canGive(output().size());
+  }
+
   Stash stash() {
     return stash;
   }

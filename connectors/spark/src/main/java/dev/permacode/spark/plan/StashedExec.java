@@ -13,14 +13,18 @@ public final class StashedExec extends Operator {
 
   final Stash stash;
 
-  public StashedExec(scala.collection.Seq<Attribute> output, Stash stash) {
+  /** Where in the stash each column is, but the last. */
+  final List<Integer> kept;
+
+  public StashedExec(scala.collection.Seq<Attribute> output, Stash stash, List<Integer> kept) {
     super(output);
+    this.kept = kept;
     this.stash = stash;
   }
 
   @Override
   public RDD<InternalRow> doExecute() {
-    return stash.read();
+    return stash.read(kept);
   }
 
   @Override
@@ -40,6 +44,6 @@ public final class StashedExec extends Operator {
 
   @Override
   public List<Object> parts() {
-    return List.of(output(), stash);
+    return List.of(output(), stash, kept);
   }
 }

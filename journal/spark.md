@@ -97,6 +97,23 @@ also equal the last pass's, or the load fails. A source that really changes then
 
 The test in which an executor kills itself first passed with the guards taken out: `destroyForcibly` refuses the current process, so the task only failed.
 
+## What staying in the plan costs
+
+`bin/bench spark --scale 0.08 --dictionary 10000000 --no-plain --warm-up 3 --hours 4`, 6.6 million rows an hour, every code checked. The machine was
+four to six times oversubscribed, so wall times mean nothing, and the builds ran side by side to meet the same noise. These are the median
+core-seconds of each of three runs, nodes included.
+
+| | `load` and write | `encode` and write |
+|---|---|---|
+| The first release | 6.98, 6.81, 7.70 | 9.72, 10.0, 11.4 |
+| In the plan, with the checks on values (4e3d14b) | 7.63, 7.49, 8.67 | 9.39, 9.82, 10.8 |
+| The same, `exact` | 7.18, 7.74, 8.35 | 9.40, 9.60, 10.9 |
+
+So the load costs about a tenth more at this size, and not for the checks, which was the first guess. Of 11,000 samples in a profile, 340 more went
+to copying each row on its way out, 120 to the sums of hashes, 60 to generating projections and 50 to the checks. An operator must give whole
+rows, where Spark's scan of an RDD read only the columns that were used. So a choice of columns above a loaded frame now goes into its scan. One
+further pair of runs, on a still busier machine, gave 9.16 against 8.72, which is too little to show the gain. The full hour has not been timed again.
+
 ## Marks
 
 Spark gives a union the metadata of its first part, and a folder the schema of one file. So the connector walks the plan back from the column:

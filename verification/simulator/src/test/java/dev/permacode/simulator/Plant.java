@@ -102,7 +102,21 @@ record Plant(String name, String command, Edit... edits) {
                   "storage.PackWriter",
                   "writing.file().sync();",
                   "try { writing.file().sync(); } catch (PermacodeException e) { writing.file().sync(); }")),
+          new Plant(
+              "the word on one dictionary opens all after lost disks",
+              new Edit("server.catalog.Catalog", "closeAll(halt.reason());", "{}")),
+          new Plant(
+              "a resume below a witnessed code is taken",
+              new Edit("server.leader.Resumptions", "request.after() < highest", "false"),
+              new Edit(
+                  "server.catalog.Catalog", "resume.after() < closure.highestCode()", "false")),
+          new Plant(
+              "a merged file that spans the fork is let go",
+              new Edit("storage.Holdings", "discard(isKnown);", "discard(header -> true);")),
           // The rest are what release 0.1.0 did.
+          new Plant(
+              "R4 a read of a lost version is answered from another history",
+              new Edit("server.replica.Replica", "!shards.history.contains(version)", "false")),
           new Plant(
               "R10 a node takes the id of whoever has its address",
               new Edit("server.leader.Admissions", "requireStillAsking(join);", ""),

@@ -16,13 +16,16 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Takes every voter back to before the last commit. That can't be survived: the nodes must stop the
- * cluster before it gives the same codes to other strings, and must keep their data. After the
- * operator's word it goes on, above every code that was given out.
+ * Takes the last commits from every voter. That can't be survived: the cluster must stop before it
+ * gives the same codes to other strings, and must keep its data. After the operator's word it goes
+ * on, above every code that was given out.
  */
 public final class AmnesiaDrill {
   /** Nodes write down the newest version about once a second. */
   private static final Duration TIME_TO_WITNESS = Duration.ofSeconds(3);
+
+  /** So many that the surviving versions' files are merged with lost ones. */
+  private static final int COMMITS_FOR_A_MERGE = 12;
 
   private AmnesiaDrill() {}
 
@@ -30,12 +33,29 @@ public final class AmnesiaDrill {
   public static void run(Workload workload, Runnable echo) {
     Cluster cluster = workload.cluster;
     cluster.clients().forEach(SimProcess::kill);
+    Resumption resumption =
+        anyOneNodeHasAll(cluster) && cluster.chance.oneIn(2)
+            ? loseDisks(workload)
+            : restoreCatalogs(workload);
+    resumption.run(echo);
+    cluster.coverage.reach(Case.RESUMED_AFTER_LOST_HISTORY);
+  }
+
+  private static boolean anyOneNodeHasAll(Cluster cluster) {
+    int replicas = cluster.settings.replicas();
+    return replicas >= 3
+        && cluster.hosts().size() == replicas
+        && cluster.voters() == replicas
+        && cluster.hosts().stream().allMatch(cluster::hasSeedBesides);
+  }
+
+  /** Every voter gets an old catalog, so only the nodes' data can tell. */
+  private static Resumption restoreCatalogs(Workload workload) {
+    Cluster cluster = workload.cluster;
     Map<Host, Drive.Image> before = new LinkedHashMap<>();
     cluster.hosts().forEach(host -> before.put(host, host.drive().durableImage()));
-    int kept = cluster.ledger.latest();
-    workload.commitOneMore();
-    cluster.world.runFor(TIME_TO_WITNESS);
-    cluster.world.log("FAULT", () -> "every voter forgets the versions after " + kept);
+    Resumption resumption = commit(workload, cluster.chance.pickOf(1, COMMITS_FOR_A_MERGE));
+    cluster.world.log("FAULT", () -> "every voter gets its old catalog");
     before.forEach(
         (host, old) -> {
           if (host.isVoter()) {
@@ -44,12 +64,53 @@ public final class AmnesiaDrill {
             host.losePower();
           }
         });
+    restartAndAwaitHalt(workload);
+    cluster.coverage.reach(Case.LOST_CATALOG_HISTORY_HALTS_LOADS);
+    resumption.tryTooLow();
+    return resumption;
+  }
+
+  /** One node misses a commit and all others lose their disks, so no node has seen it. */
+  private static Resumption loseDisks(Workload workload) {
+    Cluster cluster = workload.cluster;
+    cluster.world.runFor(TIME_TO_WITNESS);
+    Host survivor = cluster.chance.pick(cluster.hosts());
+    survivor.losePower();
+    Resumption resumption = commit(workload, 1);
+    cluster.world.log("FAULT", () -> "every disk is lost but that of " + survivor.name());
+    cluster.hosts().stream()
+        .filter(host -> !host.equals(survivor))
+        .forEach(host -> host.stopWith(Drive.Image.EMPTY));
+    restartAndAwaitHalt(workload);
+    resumption.tryAnotherDictionary();
+    awaitHalt(workload);
+    cluster.coverage.reach(Case.LOST_DISKS_OF_MOST_VOTERS_HALT_LOADS);
+    return resumption;
+  }
+
+  private static Resumption commit(Workload workload, int toBeLost) {
+    int kept = workload.cluster.ledger.latest();
+    for (int i = 0; i < toBeLost; i++) {
+      workload.commitOneMore();
+    }
+    Resumption resumption = new Resumption(workload, kept);
+    workload.cluster.world.runFor(TIME_TO_WITNESS);
+    return resumption;
+  }
+
+  private static void restartAndAwaitHalt(Workload workload) {
+    Cluster cluster = workload.cluster;
     cluster.truth.freeze();
     cluster.world.allowLoggedErrors(true);
     cluster
         .hosts()
         .forEach(host -> cluster.world.after(cluster.chance.millis(1, 3_000), host::startIfDown));
-    SimProcess writer = cluster.newClient("writer");
+    awaitHalt(workload);
+    cluster.world.runFor(TIME_TO_WITNESS);
+  }
+
+  private static void awaitHalt(Workload workload) {
+    SimProcess writer = workload.cluster.newClient("writer");
     writer.execute(
         () -> {
           try (Permacode client = workload.connect(writer)) {
@@ -60,10 +121,6 @@ public final class AmnesiaDrill {
           writer.kill();
         });
     workload.checks.recovery().await(() -> writer.isAlive() ? List.of("no halt") : List.of());
-    cluster.world.runFor(TIME_TO_WITNESS);
-    cluster.coverage.reach(Case.LOST_CATALOG_HISTORY_HALTS_LOADS);
-    new Resumption(workload, kept).run(echo);
-    cluster.coverage.reach(Case.RESUMED_AFTER_LOST_HISTORY);
   }
 
   private static Drive.Image withCatalogOf(Drive.Image old, Drive.Image current) {

@@ -3,8 +3,10 @@ package dev.permacode.simulator.workload;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
 import dev.permacode.client.Verification;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
@@ -14,10 +16,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What must hold once a dictionary has stopped for lost versions, and after it is resumed. */
 final class Resumption {
@@ -26,34 +32,64 @@ final class Resumption {
   private final Workload workload;
   private final Cluster cluster;
   private final int kept;
+  private final long highest;
   private final SimProcess operator;
 
   /** Every string that has ever had a code, in the order of those. */
   private final List<String> strings;
 
+  private @Nullable Snapshot lost;
   private String trouble = "";
 
+  /** For just before the versions after {@code kept} are lost. It opens the first of them. */
   Resumption(Workload workload, int kept) {
     this.workload = workload;
     this.cluster = workload.cluster;
     this.kept = kept;
+    this.highest = cluster.ledger.size(cluster.ledger.latest());
     this.operator = cluster.newClient("admin");
     this.strings =
         cluster.ledger.entries().stream().flatMap(entry -> entry.added().stream()).toList();
+    operate(client -> lost = patiently(() -> client.dictionary(Cluster.DICTIONARY).at(kept + 1)));
   }
 
-  void run(Runnable echo) {
+  /** The client stays open, as a snapshot of it may be read later. */
+  private void operate(Consumer<Permacode> step) {
+    AtomicBoolean done = new AtomicBoolean();
     operator.execute(
         () -> {
-          try (Permacode client = cluster.connect(operator, ClientOptions.defaults())) {
-            goOn(client, echo);
-          }
-          operator.kill();
+          step.accept(cluster.connect(operator, ClientOptions.defaults()));
+          done.set(true);
         });
     workload
         .checks
         .recovery()
-        .await(() -> operator.isAlive() ? List.of("a resumption: " + trouble) : List.of());
+        .await(() -> done.get() ? List.of() : List.of("a resumption: " + trouble));
+  }
+
+  /** For when the nodes have seen every code. */
+  void tryTooLow() {
+    if (highest > cluster.ledger.size(kept)) {
+      operate(
+          client ->
+              require(
+                  isRefused(Kind.INVALID, () -> client.resume(Cluster.DICTIONARY, highest - 1)),
+                  "a code that a node has seen can be given out again"));
+    }
+  }
+
+  /** That word brings the catalog a leader, and must not open this dictionary. */
+  void tryAnotherDictionary() {
+    operate(
+        client ->
+            require(
+                isRefused(Kind.NOT_FOUND, () -> client.resume("another", 0)),
+                "there is another dictionary"));
+  }
+
+  void run(Runnable echo) {
+    operate(client -> goOn(client, echo));
+    operator.kill();
   }
 
   private void goOn(Permacode client, Runnable echo) {
@@ -62,7 +98,6 @@ final class Resumption {
     workload.checks.codes().checkRows(operator, kept, new ArrayList<>(strings), pinned);
 
     cluster.stopObserving();
-    long highest = cluster.ledger.size(cluster.ledger.latest());
     cluster.world.log("FAULT", () -> "the operator resumes after " + highest);
     patiently(() -> client.resume(Cluster.DICTIONARY, highest));
     echo.run();
@@ -84,6 +119,22 @@ final class Resumption {
     Codes again = patiently(() -> dictionary.load(Strings.of(rows)).codes());
     require(Arrays.equals(again.array(), given.array()), "a string got a second code");
     patiently(() -> verified(dictionary));
+    require(
+        isRefused(Kind.HALTED, () -> Objects.requireNonNull(lost).find(Strings.of(rows))),
+        "a lost version is answered from the new history");
+  }
+
+  private boolean isRefused(Kind kind, Runnable request) {
+    return patiently(
+        () -> {
+          try {
+            request.run();
+            return false;
+          } catch (PermacodeException failure) {
+            failure.rethrowUnless(kind);
+            return true;
+          }
+        });
   }
 
   /** Returns whether the string is in a surviving version. It must then have its old code. */

@@ -12,7 +12,7 @@ Pack files go in one place, `Holdings.sweep`, once no slab in them is in use. Th
 
 | What goes | On whose word | Why an old word is harmless |
 |---|---|---|
-| A shard that is no longer placed here (`Holdings.place`) | A topology, read under the folder's own id | The first is the leader's after a barrier, at every start, and revisions only rise. The shard left only after its new holder proved the head (R9). If it is on its way back, the node counts for nothing until it answers `Prove`, which makes it catch up first, and the `Place` is void at any other revision. |
+| A shard that is no longer placed here (`Holdings.place`) | A topology, read under the folder's own id, and then a holder's proof (`Departures`) | A restored catalog can have lost a move, hence the proof ([history-review.md](history-review.md)). The first is the leader's after a barrier, at every start, and revisions only rise. The shard left only after its new holder proved the head (R9). If it is on its way back, the node counts for nothing until it answers `Prove`, which makes it catch up first, and the `Place` is void at any other revision. |
 | A staged slab whose attempt has ended (`ShardHolding.prune`) | A pulse | An attempt never opens again. If it committed, that was at or before the same pulse's head, and the chain must have reached that head. |
 | The same, while the shard is behind (`Shards.sweep`) | A pulse, and the version records up to its head | The records never change, and none of them names that staging. |
 | A spare slab that the chain has passed | The node's own chain | Local, under the shard's lock. |

@@ -52,7 +52,8 @@ and names the abandoned versions in its pulses. That word can't go stale.
 - **Attempts' and layouts' counters go back too**, and running nodes hold the higher values. `resume` adds 2^32 to both. Doing that when the
   dictionary closes would be wrong: putting back the newest catalogs must still work then.
 - **Moves of replicas can be lost.** The nodes that now hold a shard would delete it as not theirs. They delete nothing while the dictionary
-  is closed, and `resume` wants a proof from a holder of every shard.
+  is closed, and `resume` wants a proof from a holder of every shard. That missed a dictionary that lost moves and no version
+  ([history-review.md](history-review.md)).
 - **A `resume` that is delivered late** would give up a later loss with an earlier number. It counts only with a token from the answer before.
 - A restarted node can't join while there is no leader, so the versions that were not in doubt could not be read. It now serves pinned reads on
   any voter's placement, and opens its replicas afresh once it has joined. An old placement can fail a read, but not falsify it.

@@ -98,7 +98,7 @@ public final class Dictionary {
     if (!newest.accountsFor(seen)) {
       throw new PermacodeException(
           PermacodeException.Kind.HALTED,
-          "The cluster has lost version %d of '%s', with codes up to %d, which this client has seen. Put back its newest folders, or else give that version up for good with 'permacode resume'."
+          "The cluster has lost version %d of '%s', with codes up to %d, which this client has seen. Put back its newest folders, which loses whatever it has committed without them, or else give that version up for good with 'permacode resume'."
               .formatted(seen.version(), name(), seen.size()));
     }
     return newest;

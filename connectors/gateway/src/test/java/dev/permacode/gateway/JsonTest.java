@@ -98,7 +98,11 @@ final class JsonTest {
   }
 
   @Test
-  void codesThatNoDoubleHoldsStayExact() throws Exception {
+  void theHighestCodeAndNumbersThatNoDoubleHoldsStayExact() throws Exception {
+    for (String number : new String[] {"9007199254740993", "'9007199254740993'"}) {
+      assertThat(post("decode", "{'dictionary': 'wide', 'codes': [" + number + "]}"))
+          .contains("Code 9007199254740993,");
+    }
     assertThat(post("load", "{'dictionary': 'wide', 'values': ['a']}"))
         .contains("\"codes\":[140737488355327]");
     assertThat(

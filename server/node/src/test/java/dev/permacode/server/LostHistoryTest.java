@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Contribution;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Loaded;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.RowStream;
 import dev.permacode.client.Snapshot;
+import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Disk;
@@ -32,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters go back in time, and each piece of advice that they then give is followed. */
 class LostHistoryTest {
@@ -252,8 +259,9 @@ class LostHistoryTest {
     devices.load(ids(0, 100));
     LocalNodes.await(() -> devices.verify(1).problems().isEmpty());
     whileStopped(ALL, node -> putBack(node, "old", "catalog"));
-    awaitProblem("has lost dictionary " + devices.identity());
+    // At once: the nodes have yet to join the new leader.
     refused(Kind.HALTED, () -> admin.create("devices"));
+    awaitProblem("has lost dictionary " + devices.identity());
     assertThat(users().load(ids(100, 101)).codes().get(0)).isEqualTo(101);
     for (int node : ALL) {
       for (Path pack : packs(node)) {
@@ -264,6 +272,125 @@ class LostHistoryTest {
     }
     awaitWhole();
     admin.create("devices");
+  }
+
+  /** No version is lost, so nothing closes the dictionary. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aShardWhoseMoveIsLostIsKept(boolean newestCatalogsExist) throws IOException {
+    int[] four = {0, 1, 2, nodes.add()};
+    awaitReplicasOn(3);
+    Dictionary devices =
+        admin.create("devices", DictionaryOptions.defaults().withReplicas(1).withShards(4));
+    Codes codes = devices.load(ids(0, 100)).codes();
+    whileStopped(four, node -> save(node, "old"));
+    admin.drain(nodes.address(3));
+    LocalNodes.await(() -> packs(3).isEmpty());
+    whileStopped(
+        four,
+        node -> {
+          save(node, "new");
+          if (node < 3) {
+            putBack(node, "old", "catalog");
+          }
+        });
+    awaitProblem("no running node has code");
+    awaitProblem("may have the only copy of shard");
+    if (newestCatalogsExist) {
+      whileStopped(ALL, node -> putBack(node, "new", "catalog"));
+    } else {
+      nodes.stop(3);
+      for (int node : ALL) {
+        for (Path pack : packs(node)) {
+          if (pack.getFileName().toString().startsWith(devices.identity())) {
+            Files.copy(pack, nodes.folderOf(3).resolve("data").resolve(pack.getFileName()));
+          }
+        }
+      }
+      nodes.start(3);
+    }
+    assertThat(nodes.client().dictionary("devices").load(ids(0, 100)).codes().array())
+        .isEqualTo(codes.array());
+  }
+
+  private void awaitReplicasOn(int node) {
+    LocalNodes.await(
+        () -> admin.status().nodes().stream().anyMatch(n -> n.id() == node && n.replicas() > 0));
+  }
+
+  /** The copy is from before that node was added, so there is none of its folder. */
+  @Test
+  void aNodeThatTheCatalogHasForgottenIsHeard() throws IOException {
+    whileStopped(ALL, node -> save(node, "old"));
+    int gone = nodes.add();
+    awaitReplicasOn(gone);
+    int added = nodes.add();
+    awaitReplicasOn(added);
+    users().load(ids(100, 200));
+    LocalNodes.await(() -> hasWrittenDown(added, 2));
+    nodes.stop(gone);
+    nodes.stop(added);
+    whileStopped(ALL, node -> putBack(node, "old", ""));
+    nodes.start(added);
+    awaitProblem("with codes up to 200");
+    admin.resume("users", 200);
+    assertThat(users().load(ids(100, 101)).codes().get(0)).isEqualTo(201);
+    awaitWhole();
+  }
+
+  @Test
+  void aRunThatOutlivesItsHistoryHandsOutNoCodeOfIt() throws IOException {
+    whileStopped(ALL, node -> save(node, "old"));
+    users().load(ids(100, 200));
+    LoadOptions hour = new LoadOptions("hour", 0, 1, true);
+    Dictionary writer = users();
+    Ticket ticket;
+    try (Load load = writer.begin(hour)) {
+      ticket = load.ticket();
+    }
+    try (Contribution stalled = users().contribute(ticket, true)) {
+      RowStream rows = stalled.newStream();
+      rows.add(ids(100, 200));
+      rows.end();
+      stalled.deliver(ticket);
+      whileStopped(ALL, node -> putBack(node, "old", ""));
+      admin.resume("users", 200);
+      users().load("hour", ids(100, 200));
+      try (Load rerun = users().begin(hour)) {
+        refused(Kind.HALTED, () -> stalled.fetchCodes(rerun.ticket()));
+      }
+    }
+  }
+
+  @Test
+  void aWriterRemembersTheVersionThatItBeganOn() throws IOException {
+    whileStopped(ALL, node -> save(node, "old"));
+    users().load(ids(100, 200));
+    Dictionary writer = users();
+    writer.begin(new LoadOptions("hour", 0, 1, true)).close();
+    whileStopped(ALL, node -> putBack(node, "old", ""));
+    refused(Kind.HALTED, () -> writer.load("hour", ids(200, 201)));
+  }
+
+  @Test
+  void theAdviceOnTheNewestCatalogsSaysWhatTheyLack() throws IOException {
+    admin.create("devices");
+    whileStopped(ALL, node -> save(node, "old"));
+    users().load(ids(100, 200));
+    awaitWhole();
+    whileStopped(
+        ALL,
+        node -> {
+          save(node, "new");
+          putBack(node, "old", "catalog");
+        });
+    awaitProblem("newest catalog folders");
+    String advice = refused(Kind.HALTED, () -> users().latest()).getMessage();
+    nodes.client().dictionary("devices").load(ids(0, 7));
+    LocalNodes.await(() -> nodes.client().dictionary("devices").verify(1).problems().isEmpty());
+    whileStopped(ALL, node -> putBack(node, "new", "catalog"));
+    awaitProblem("Loads into 'devices' are stopped");
+    assertThat(advice).contains("loses whatever any dictionary has committed since");
   }
 
   @Test

@@ -41,6 +41,9 @@ public final class Holdings implements AutoCloseable {
   /** Merged slabs found on disk, which count for nothing until the catalog confirms them. */
   private final List<Slab> unconfirmed = new ArrayList<>();
 
+  /** By shard, the slabs of those that have left this node and are not yet released. */
+  private final Map<Integer, List<Slab>> departed = new TreeMap<>();
+
   private volatile Map<Integer, ShardHolding> shards = Map.of();
 
   private record Retired(PackFile file, Deadline grace) {}
@@ -104,6 +107,7 @@ public final class Holdings implements AutoCloseable {
   }
 
   private void takeInSlabs(List<PackFile> opened) {
+    opened.stream().flatMap(file -> file.slabs().stream()).forEach(this::keepIfDeparted);
     Map<Start, List<Slab>> byStart =
         opened.stream()
             .flatMap(file -> file.slabs().stream())
@@ -130,8 +134,9 @@ public final class Holdings implements AutoCloseable {
     return spec;
   }
 
-  /** Sets the shards that belong here. What this node had of any other is let go. */
+  /** Sets the shards that belong here. What this node had of any other is kept until released. */
   public synchronized void place(int[] placed) {
+    List<Slab> before = slabsInUse();
     Map<Integer, ShardHolding> next = new TreeMap<>();
     Arrays.stream(placed)
         .forEach(
@@ -140,6 +145,22 @@ public final class Holdings implements AutoCloseable {
                     shard, shards.getOrDefault(shard, new ShardHolding(shard, spec.emptyHead()))));
     // Hashed, since every lookup asks, and still in order.
     shards = new LinkedHashMap<>(next);
+    before.forEach(this::keepIfDeparted);
+  }
+
+  private void keepIfDeparted(Slab slab) {
+    if (!shards.containsKey(slab.header().shard())) {
+      departed.computeIfAbsent(slab.header().shard(), _ -> new ArrayList<>()).add(slab);
+    }
+  }
+
+  public synchronized List<Integer> departed() {
+    return List.copyOf(departed.keySet());
+  }
+
+  /** Lets go of what a shard left here, since one of its holders has it whole. */
+  public synchronized void release(int shard) {
+    departed.remove(shard);
   }
 
   public Collection<ShardHolding> shards() {
@@ -227,7 +248,10 @@ public final class Holdings implements AutoCloseable {
       unused.addAll(unreadable);
       unreadable.clear();
     }
-    Set<PackFile> used = slabsInUse().stream().map(Slab::file).collect(Collectors.toSet());
+    Set<PackFile> used =
+        Stream.concat(slabsInUse().stream(), departed.values().stream().flatMap(List::stream))
+            .map(Slab::file)
+            .collect(Collectors.toSet());
     for (PackFile file : files) {
       if (!used.contains(file)) {
         unused.add(file.name());

@@ -72,6 +72,7 @@ public final class Participation {
     LoadState state = ask(request, timeout);
     if (state instanceof LoadState.Open open) {
       checkKind(open);
+      shardMap.seen.note(open.lineage());
       // A replaced leader may name an earlier one, and withdrawing from that would stop nothing.
       attempt = Math.max(attempt, open.attempt());
     }

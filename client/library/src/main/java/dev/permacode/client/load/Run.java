@@ -104,6 +104,10 @@ public final class Run {
    * false, and gives no row a code, if a string is not in the version.
    */
   public boolean fetchCodes(LoadState.Committed load) {
+    // Its hits are from the base, which the cluster may have lost before another run committed.
+    if (!load.lineage().contains(base)) {
+      throw base.notInThisHistory();
+    }
     Head version = load.version().head();
     boolean ours = load.includes(id);
     if (ours && !wantCodes) {

@@ -6,6 +6,10 @@ import dev.permacode.core.protocol.Head;
 
 /** What people are told when a dictionary may have lost versions. */
 public final class LostHistory {
+  /** Other dictionaries and other writers may have gone on in the meantime. */
+  public static final String PRICE_OF_GOING_BACK =
+      "That loses whatever any dictionary has committed since they were last in use, so first stop all loads, and check 'permacode versions' for such.";
+
   private LostHistory() {}
 
   /** The evidence is sentences that say how it is known, and how to get the versions back. */

@@ -48,6 +48,10 @@ final class Topologies {
       return old;
     }
     List<Member> members = new ArrayList<>(old.members());
+    // Members whose admission was lost with the log's end hold nothing here, so they are drained.
+    while (members.size() <= admit.node()) {
+      members.add(nowhere(new Member(members.size(), admit.address(), "", true)));
+    }
     Optional<Member> occupant = old.memberAt(admit.address());
     int id = admit.node() >= 0 ? admit.node() : occupant.map(Member::id).orElse(members.size());
     if (id == members.size()) {

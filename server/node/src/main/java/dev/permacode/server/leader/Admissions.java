@@ -25,6 +25,7 @@ import java.util.Optional;
 final class Admissions {
   private static final int MAX_RACK_LENGTH = 128;
   private static final int MAX_HOST_LENGTH = 255;
+  private static final int MAX_FORGOTTEN_MEMBERS = 4096;
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final Office office;
@@ -58,7 +59,10 @@ final class Admissions {
           .ifPresent(this::refuseIfRunning);
       requireStillAsking(join);
       // A folder that has only lost its id is no new machine, so a drain of it goes on.
-      int node = join.node() == Envelope.ANY_NODE ? join.node() : former.orElseThrow().id();
+      int node =
+          join.node() == Envelope.ANY_NODE
+              ? join.node()
+              : former.map(Member::id).orElse(join.node());
       office.propose(new Command.Admit(node, join.address(), join.rack(), before));
     }
     Topology after = catalog.topology();
@@ -97,17 +101,19 @@ final class Admissions {
 
   /** The member that the node is, or nothing if it is to be a new one. */
   private static Optional<Member> formerSelf(Join join, Topology topology) {
-    if (join.node() >= topology.members().size()) {
+    if (join.node() >= topology.members().size() + MAX_FORGOTTEN_MEMBERS) {
       throw PermacodeException.unavailable("The catalog has never heard of this node's folder.");
     } else if (join.node() >= 0) {
-      return Optional.of(topology.member(join.node()));
+      // One that a restored catalog has forgotten may be the last witness of lost versions.
+      return topology.members().stream().filter(member -> member.id() == join.node()).findAny();
     }
     Optional<Member> occupant = topology.memberAt(join.address());
     if (occupant.isEmpty() && join.node() != Envelope.ANY_NODE) {
       throw PermacodeException.invalid(
           "This node's folder has strings but no identity, and no member has the address "
               + join.address()
-              + ". Start it at its former address, or empty the folder to make it a new node.");
+              + ". Start it at its former address. Or, once 'permacode verify' passes without it,"
+              + " empty the folder to make it a new node.");
     }
     return occupant;
   }

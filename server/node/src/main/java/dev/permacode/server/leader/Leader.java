@@ -106,8 +106,22 @@ public final class Leader {
   /** Returns once the running nodes have had their chance to say that history is lost. */
   public void awaitWitnesses() {
     if (!pulses.awaitFirstRound()) {
-      throw PermacodeException.unavailable("The catalog's leader has yet to hear from the nodes.");
+      throw nodesUnheard();
     }
+  }
+
+  /** After a full restart nodes answer only once they have joined, which a rare request awaits. */
+  private void awaitJoiningWitnesses() {
+    awaitWitnesses();
+    boolean allHeard =
+        catalog.topology().members().stream().allMatch(m -> m.draining() || pulses.isUp(m.id()));
+    if (!office.isHeld() || (office.isNew() && !allHeard)) {
+      throw nodesUnheard();
+    }
+  }
+
+  private static PermacodeException nodesUnheard() {
+    return PermacodeException.unavailable("The catalog's leader has yet to hear from the nodes.");
   }
 
   public void barrier() {
@@ -139,7 +153,7 @@ public final class Leader {
             "A cluster has at most " + MAX_DICTIONARIES + " dictionaries.");
       }
       // It may be the lost one's name, whose values would all get second codes.
-      awaitWitnesses();
+      awaitJoiningWitnesses();
       List<String> lost = pulses.witnesses.lostDictionaries();
       if (!lost.isEmpty()) {
         throw new PermacodeException(Kind.HALTED, lost.getFirst());
@@ -215,7 +229,7 @@ public final class Leader {
 
   /** The layout must have been read after a barrier. */
   public Reply.Resumed resume(Layout layout, CatalogRequest.Resume request) {
-    awaitWitnesses();
+    awaitJoiningWitnesses();
     return new Resumptions(office, pulses).resume(layout, request);
   }
 

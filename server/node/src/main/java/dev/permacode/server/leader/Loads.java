@@ -84,8 +84,9 @@ final class Loads {
             catalog.head(request.dictionary()),
             ("This client has seen a version %d at this address, with codes up to %d, which the"
                     + " cluster lacks. If it was restored from an old copy and the newer folders"
-                    + " still exist, stop it and put those back, which loses nothing.")
-                .formatted(lost.get().version(), lost.get().size()));
+                    + " still exist, stop it and put those back. %s")
+                .formatted(
+                    lost.get().version(), lost.get().size(), LostHistory.PRICE_OF_GOING_BACK));
       }
     }
   }

@@ -103,8 +103,9 @@ final class Pulses implements Poll.Listener<Reply.Health> {
 
   @Override
   public void answered(int node, Reply.Health health) {
-    heard.put(node, new Heard(health, office.scheduler.nanoTime(), false));
+    // First, so that a node counts as up only once its evidence is judged.
     witnesses.hear(node, health.witnessed());
+    heard.put(node, new Heard(health, office.scheduler.nanoTime(), false));
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.permacode.core.protocol.Reply.Witnessed;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.LostHistory;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
@@ -65,8 +66,12 @@ final class Witnesses {
     String evidence =
         ("The catalog has lost committed history: %s has seen a version %d, with codes up to %d."
                 + " If the voters' newest catalog folders still exist, stop the voters and put"
-                + " those back, which loses nothing.")
-            .formatted(catalog.topology().member(node), version.head().version(), size);
+                + " those back. %s")
+            .formatted(
+                catalog.topology().member(node),
+                version.head().version(),
+                size,
+                LostHistory.PRICE_OF_GOING_BACK);
     return new Closure(version.dictionary(), evidence, size);
   }
 
@@ -94,9 +99,9 @@ final class Witnesses {
             dictionary ->
                 ("The catalog has lost dictionary %1$016x, whose files some nodes keep. If the"
                         + " voters' newest catalog folders still exist, stop the voters and put"
-                        + " those back. Failing that, its codes can't be read any more: to give"
+                        + " those back. %2$s Failing that, its codes can't be read any more: to give"
                         + " it up for good, delete the files data/%1$016x-* on every node.")
-                    .formatted(dictionary))
+                    .formatted(dictionary, LostHistory.PRICE_OF_GOING_BACK))
         .toList();
   }
 }

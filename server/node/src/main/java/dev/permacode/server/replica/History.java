@@ -127,6 +127,7 @@ final class History {
         last > 0 && changes.stream().allMatch(change -> change.head().size() > size); ) {
       long first = Math.max(1, last - Math.max(VERSIONS_SHARED, changes.size()) + 1);
       askAll(LongStream.rangeClosed(first, last).toArray(), NO_SHARDS, changes::add);
+      machine.witness().saw(dictionary, lineage.head());
       last = first - 1;
     }
     return changes.stream().map(Change::staging).collect(Collectors.toSet());

@@ -316,6 +316,10 @@ final class Replica implements AutoCloseable {
         .anyMatch(load -> load.getKey() <= lastServed && load.getValue().isInUse());
   }
 
+  boolean hasDepartedShards() {
+    return !shards.holdings.departed().isEmpty();
+  }
+
   private boolean hasShardBehind() {
     return shards.holdings.shards().stream().anyMatch(ShardHolding::isBehind);
   }

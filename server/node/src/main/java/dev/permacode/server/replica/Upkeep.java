@@ -35,6 +35,7 @@ final class Upkeep implements AutoCloseable {
   private final Signal pulsed;
   private final Chore keepingUp;
   private final Chore repairing;
+  private final Chore releasing;
   private final Chore compacting;
   private final Chore scrubbing;
   private final Chore watching;
@@ -54,6 +55,7 @@ final class Upkeep implements AutoCloseable {
     this.pulsed = new Signal(scheduler);
     this.keepingUp = new Chore(scheduler, RETRY, this::keepUp);
     this.repairing = new Chore(scheduler, RETRY, () -> forEach(replicas.allOpen(), this::repair));
+    this.releasing = new Chore(scheduler, SECOND, this::release);
     this.compacting =
         new Chore(scheduler, SECOND, () -> forEach(replicas.allOpen(), this::compact));
     this.scrubbing = new Chore(scheduler, SECOND, () -> scrub.run(this::paceScrub));
@@ -70,6 +72,10 @@ final class Upkeep implements AutoCloseable {
       if (replicas.allOpen().stream().anyMatch(Replica::needsRepair)
           || !repairing.trouble().isEmpty()) {
         repairing.start();
+      }
+      if (replicas.allOpen().stream().anyMatch(Replica::hasDepartedShards)
+          || !releasing.trouble().isEmpty()) {
+        releasing.start();
       }
       compacting.start();
       if (nextCheck.passed()) {
@@ -99,7 +105,7 @@ final class Upkeep implements AutoCloseable {
 
   /** Why some of the work last failed; empty if none did. */
   String trouble() {
-    return Stream.of(keepingUp, repairing, compacting, scrubbing, watching, recording)
+    return Stream.of(keepingUp, repairing, releasing, compacting, scrubbing, watching, recording)
         .map(Chore::trouble)
         .filter(why -> !why.isEmpty())
         .findFirst()
@@ -161,6 +167,17 @@ final class Upkeep implements AutoCloseable {
     if (replica.needsRepair()) {
       Repair.run(replica.shards);
     }
+  }
+
+  private void release() {
+    Pulse pulse = lastPulse;
+    forEach(
+        pulse == null ? List.<Progress>of() : pulse.progress(),
+        progress ->
+            replicas
+                .ifOpen(progress.dictionary())
+                .filter(Replica::hasDepartedShards)
+                .ifPresent(replica -> Departures.settle(replica.shards, progress)));
   }
 
   private void compact(Replica replica) {

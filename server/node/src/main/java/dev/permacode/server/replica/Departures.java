@@ -1,0 +1,65 @@
+package dev.permacode.server.replica;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.Call;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Progress;
+import dev.permacode.core.protocol.Reply;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Lets go of the shards that are no longer placed here, once a holder proves that it has them. A
+ * placement alone is not enough (R8): a catalog that has lost a move names nodes that have none.
+ */
+final class Departures {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private Departures() {}
+
+  /** Throws, saying why, if all of some shard's holders answer that they lack it. */
+  static void settle(Shards shards, Progress progress) {
+    Head head = progress.head();
+    // A proof of the surviving versions says nothing of the later ones, which may yet return.
+    boolean mayRelease = !progress.inDoubt() && !shards.isInDoubt();
+    Layout layout = shards.layout();
+    Set<Integer> lacked = new TreeSet<>(shards.holdings.departed());
+    Map<Integer, Call<Reply.Proved>> calls = new TreeMap<>();
+    for (int node : layout.nodes()) {
+      int[] its = Arrays.stream(layout.shardsOf(node)).filter(lacked::contains).toArray();
+      if (its.length > 0) {
+        NodeRequest.Prove prove = new NodeRequest.Prove(shards.spec.id(), head, its);
+        calls.put(node, shards.machine.membership().call(node, prove));
+      }
+    }
+    calls.forEach(
+        (node, call) -> {
+          try {
+            for (int shard : call.await(PATIENCE).shards()) {
+              lacked.remove(shard);
+              if (mayRelease) {
+                shards.holdings.release(shard);
+              }
+            }
+          } catch (PermacodeException askedAgainLater) {
+            lacked.removeIf(shard -> layout.holds(node, shard));
+          }
+        });
+    if (!lacked.isEmpty()) {
+      throw PermacodeException.unavailable(
+          ("It may have the only copy of shard %d of '%s', whose holders lack version %d. If that"
+                  + " lasts, copy its files data/%s-* to one of them, and restart that one.")
+              .formatted(
+                  lacked.iterator().next(),
+                  shards.spec.name(),
+                  head.version(),
+                  shards.spec.identity()));
+    }
+  }
+}

@@ -23,7 +23,7 @@ final class Advice {
       return Optional.empty();
     } else if (survey.awaited().isEmpty()
         || (survey.provesHistory()
-            && survey.found().stream().noneMatch(it -> it.stage() == Gate.Stage.SHUT))) {
+            && survey.found().stream().allMatch(it -> it.stage() == Gate.Stage.PASSED))) {
       return Optional.of("The catalog voters " + survey.addresses() + " are electing a leader.");
     }
     return Optional.of(onSilence(survey));

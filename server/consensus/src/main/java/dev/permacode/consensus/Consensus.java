@@ -83,6 +83,11 @@ public interface Consensus {
     return false;
   }
 
+  /** Changes whenever this node learns of a leader. A word given before that is out of date. */
+  default long outage() {
+    return 0;
+  }
+
   /**
    * The operator's word to go on from the best log that survives. Once this completes, the command
    * is applied after all of that log, before any later command and before any leader serves. It

@@ -1,7 +1,12 @@
 package dev.permacode.consensus;
 
 import dev.permacode.core.env.Disk;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
 /** The first bytes of a file, in order. The disk's own failures pass through it. */
 final class FileStream extends InputStream {
@@ -16,6 +21,17 @@ final class FileStream extends InputStream {
     this.file = file;
     this.size = size;
     this.buffer = new byte[(int) Math.min(size, 1 << 18)];
+  }
+
+  /** The CRC32C of the file's first bytes, as they are on the disk. */
+  static int checksum(Disk disk, String name, long bytes) {
+    try (Disk.File file = disk.openUncached(name);
+        CheckedInputStream in = new CheckedInputStream(new FileStream(file, bytes), new CRC32C())) {
+      in.transferTo(OutputStream.nullOutputStream());
+      return (int) in.getChecksum().getValue();
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
   }
 
   long position() {

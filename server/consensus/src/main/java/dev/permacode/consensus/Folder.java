@@ -28,8 +28,8 @@ final class Folder {
   /** Keeps a check from reading a file that is half replaced. */
   private final Permits replacing;
 
-  /** How far the log's file is known to be on the disk, and the snapshot that it follows. */
-  private record Saved(long end, Snapshot snapshot) {}
+  /** What the log's file is known to start with, and the snapshot that it follows. */
+  private record Saved(LogFile.Written log, Snapshot snapshot) {}
 
   private volatile @Nullable Saved saved;
   private volatile boolean setsAsideNext;
@@ -85,7 +85,7 @@ final class Folder {
         replacing.run(() -> replace(state, current));
       } else {
         logFile.save(state);
-        saved = new Saved(logFile.end(), state.snapshot());
+        saved = new Saved(logFile.written(), state.snapshot());
       }
     } catch (PermacodeException e) {
       saved = null;
@@ -103,7 +103,7 @@ final class Folder {
     }
     setsAsideNext &= !keepsOld;
     logFile.save(state);
-    saved = new Saved(logFile.end(), state.snapshot());
+    saved = new Saved(logFile.written(), state.snapshot());
     List<String> unused = new ArrayList<>(snapshots.finished());
     unused.remove(SnapshotFiles.name(state.snapshot().file()));
     unused.remove(SnapshotFiles.name(current.get().file()));
@@ -125,6 +125,8 @@ final class Folder {
         original.read(at, buffer, 0, length);
         copy.write(at, buffer, 0, length);
       }
+      copy.sync();
+      disk.syncDirectory();
     } catch (PermacodeException e) {
       disk.delete(to);
       throw e;
@@ -137,7 +139,7 @@ final class Folder {
         () -> {
           Saved expected = saved;
           List<String> damaged = new ArrayList<>();
-          if (expected != null && !reads(() -> LogFile.read(disk).end() >= expected.end())) {
+          if (expected != null && !reads(() -> logFile.startsWith(expected.log()))) {
             damaged.add(LogFile.NAME);
           }
           if (expected != null && !reads(() -> snapshots.isIntact(expected.snapshot()))) {

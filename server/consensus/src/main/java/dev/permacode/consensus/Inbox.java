@@ -84,16 +84,10 @@ final class Inbox {
         yield enlisted;
       }
       case Request.Fence fence ->
-          onceSaved(
-              inBoot(
-                  fence.boot(),
-                  () -> {
-                    recovery.takeFence(fence);
-                    return voter.ack(true, 0);
-                  }));
+          onceSaved(inOutage(fence.boot(), fence.outage(), () -> recovery.takeFence(fence)));
       case Request.AcceptLoss word -> {
-        Reply.Ack ack = inBoot(word.boot(), () -> voter.ack(true, 0));
-        word.gone().forEach(recovery::declareGone);
+        Reply.Ack ack =
+            inOutage(word.boot(), word.outage(), () -> word.gone().forEach(recovery::declareGone));
         recovery.acceptLoss(word.command(), false);
         yield ack;
       }
@@ -114,6 +108,18 @@ final class Inbox {
       }
       return step.get();
     }
+  }
+
+  private Reply.Ack inOutage(long boot, long outage, Runnable step) {
+    return inBoot(
+        boot,
+        () -> {
+          if (outage != voter.outage()) {
+            throw PermacodeException.unavailable("has heard of a leader since it was asked");
+          }
+          step.run();
+          return voter.ack(true, 0);
+        });
   }
 
   private Reply.Ack onceSaved(Reply.Ack ack) {

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +35,14 @@ final class LogFile implements AutoCloseable {
    * What a restart would find.
    *
    * @param log as of the last good page; null if there is none
-   * @param end where that page ends
    */
-  record Found(@Nullable Log log, long end, boolean damaged) {}
+  record Found(@Nullable Log log, boolean damaged) {}
+
+  /** The length and the CRC32C of all that has gone into the file. */
+  record Written(long bytes, int checksum) {}
 
   private final Disk disk;
+  private final CRC32C checksum = new CRC32C();
   private Disk.@Nullable File file;
   private long end;
 
@@ -48,19 +52,22 @@ final class LogFile implements AutoCloseable {
 
   static Found read(Disk disk) {
     if (!disk.list().contains(NAME)) {
-      return new Found(null, 0, false);
+      return new Found(null, false);
     }
     try (Disk.File file = disk.openUncached(NAME)) {
       long size = file.size();
       FileStream in = new FileStream(file, size);
       Log log = null;
       long end = 0;
+      long commit = 0;
       for (LogPage page; (page = readPage(in, end, size)) != null; ) {
         log = log == null ? Pages.begin(page.head().orElseThrow()) : log;
         Pages.replay(page, log);
         end = in.position();
+        commit = page.commit();
       }
-      return new Found(log, end, log == null || hasPageAfter(file, end, size));
+      return new Found(
+          log, log == null || commit > log.lastIndex() || hasPageAfter(file, end, size));
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
@@ -85,11 +92,13 @@ final class LogFile implements AutoCloseable {
 
   private static boolean hasPageAfter(Disk.File file, long broken, long size) {
     byte[] window = new byte[PAGE_BYTES + HEADER];
-    for (long from = broken + 1; from + HEADER <= size; from += PAGE_BYTES) {
+    for (long from = broken; from + HEADER <= size; from += PAGE_BYTES) {
       int length = (int) Math.min(window.length, size - from);
       file.read(from, window, 0, length);
       for (int at = 0; at + HEADER <= length; at++) {
-        if (isHeader(window, at, from + at)) {
+        // The bad page's own header may show that the file goes on after it.
+        if (isHeader(window, at, from + at)
+            && (from + at > broken || broken + HEADER + Bytes.getInt(window, at) < size)) {
           return true;
         }
       }
@@ -122,6 +131,7 @@ final class LogFile implements AutoCloseable {
     Disk.File draft = disk.create(DRAFT);
     file = draft;
     end = 0;
+    checksum.reset();
     write(Pages.of(state, true, state.first(), List.of()));
     List<Entry> page;
     int done = 0;
@@ -143,11 +153,18 @@ final class LogFile implements AutoCloseable {
     Bytes.setInt(bytes, Integer.BYTES, check(frame.length, end));
     System.arraycopy(frame, 0, bytes, HEADER, frame.length);
     Objects.requireNonNull(file).write(end, bytes, 0, bytes.length);
+    checksum.update(bytes);
     end += bytes.length;
   }
 
-  long end() {
-    return end;
+  Written written() {
+    return new Written(end, (int) checksum.getValue());
+  }
+
+  /** Compares the bytes, since an old copy of the file has sound pages too. */
+  boolean startsWith(Written written) {
+    return disk.size(NAME).orElse(0) >= written.bytes()
+        && FileStream.checksum(disk, NAME, written.bytes()) == written.checksum();
   }
 
   /** Gives back the room that a failed save took. */

@@ -217,6 +217,11 @@ public final class RaftConsensus implements Consensus, Transport.Handler, AutoCl
   }
 
   @Override
+  public long outage() {
+    return voter.outage();
+  }
+
+  @Override
   public CompletableFuture<Boolean> acceptLoss(byte[] command) {
     return inBackground(() -> recovery.acceptLoss(command, true));
   }

@@ -85,7 +85,7 @@ final class Recovery {
         && survey.found().stream().anyMatch(node -> needsFence(node, survey))) {
       long term = leap(survey);
       for (Reply.Status node : survey.found()) {
-        Request.Fence fence = new Request.Fence(node.boot(), term, gone);
+        Request.Fence fence = new Request.Fence(node.boot(), term, gone, node.outage());
         post.ask(node.peer(), fence, Reply.Ack.class, FENCE_TIMEOUT);
       }
     }
@@ -132,7 +132,8 @@ final class Recovery {
           if (best.boot() == voter.boot()) {
             goOn(survey, command);
           } else if (mayPassOn) {
-            Request word = new Request.AcceptLoss(best.boot(), survey.silent(), command);
+            Request word =
+                new Request.AcceptLoss(best.boot(), survey.silent(), command, best.outage());
             post.ask(best.peer(), word, Reply.Ack.class, TIMEOUT);
           } else {
             throw PermacodeException.unavailable("It no longer has the best log.");

@@ -29,6 +29,7 @@ sealed interface Reply {
    * @param isNew it has never been in a cluster, as far as it can tell
    * @param fenced the voters that it does without, on the operator's word
    * @param callers nodes of the asker's cluster that have called it lately
+   * @param outage see {@link Voter#outage}
    */
   @Tag(3)
   record Status(
@@ -43,7 +44,8 @@ sealed interface Reply {
       @Tag(9) boolean isNew,
       @Tag(10) List<Address> seeds,
       @Tag(11) List<Address> fenced,
-      @Tag(12) List<Address> callers)
+      @Tag(12) List<Address> callers,
+      @Tag(13) long outage)
       implements Reply {
     long id() {
       return peer.id();

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * What one node's log asks of another's. Any of these may arrive twice, or minutes late. Raft's own
- * requests are fenced by their terms, and the rest by the receiver's {@link Reply.Status#boot}.
+ * requests are fenced by their terms, and the rest by the receiver's {@link Reply.Status#boot}. An
+ * operator's word holds only in the {@link Reply.Status#outage} for which it was given.
  */
 sealed interface Request {
   /** Any node answers this one, with its status. */
@@ -45,11 +46,13 @@ sealed interface Request {
 
   /** Passes on the operator's word that these voters are gone, with a term that shuts them out. */
   @Tag(8)
-  record Fence(@Tag(1) long boot, @Tag(2) long term, @Tag(3) List<Address> gone)
+  record Fence(
+      @Tag(1) long boot, @Tag(2) long term, @Tag(3) List<Address> gone, @Tag(4) long outage)
       implements Request {}
 
   /** Passes the operator's word on lost history to the node with the best log. */
   @Tag(9)
-  record AcceptLoss(@Tag(1) long boot, @Tag(2) List<Address> gone, @Tag(3) byte[] command)
+  record AcceptLoss(
+      @Tag(1) long boot, @Tag(2) List<Address> gone, @Tag(3) byte[] command, @Tag(4) long outage)
       implements Request {}
 }

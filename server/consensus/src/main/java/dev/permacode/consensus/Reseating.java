@@ -9,13 +9,12 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The leader's changes of voter. It carries out those that it is asked for, finishes those that an
@@ -98,6 +97,8 @@ final class Reseating {
               || !asked.equals(voter.read(log::roster))) {
             throw PermacodeException.unavailable("The catalog's voters are changing. Try again.");
           }
+          // Also before the copy, which each attempt would make and set aside again.
+          requireWitnesses(asked, seated -> wanted.contains(seated.address()));
           Survey survey = surveyor.take(wanted);
           change(asked, wanted, address -> peerAt(address, asked, survey));
         });
@@ -127,18 +128,35 @@ final class Reseating {
       if (after.equals(roster)) {
         return;
       }
-      Set<Long> present = new HashSet<>(Set.of(voter.id()));
-      leadership.followers().stream()
-          .filter(it -> !it.isAbsent())
-          .forEach(it -> present.add(it.id));
-      if (!after.isQuorum(present::contains)) {
+      if (!after.isQuorum(this::isPresent)) {
         throw refusal("most of the new voters are down");
       }
+      requireWitnesses(roster, seated -> after.names(seated.id()));
       leadership.append(roster.changingTo(after.voters()));
     } finally {
       leadership.dismissPupils();
     }
     finish();
+  }
+
+  /**
+   * The folder of a voter that has left may be emptied. So the voters that stay must be able to
+   * tell an old disk's {@link Gate} of the newcomer by themselves.
+   */
+  private void requireWitnesses(Roster roster, Predicate<Peer> stays) {
+    List<Peer> staying = leadership.post.locate(roster).stream().filter(stays).toList();
+    List<Address> absent =
+        staying.stream().filter(it -> !isPresent(it.id())).map(Peer::address).toList();
+    if (!absent.isEmpty()
+        && !roster.isQuorum(
+            id -> isPresent(id) && staying.stream().anyMatch(it -> it.id() == id))) {
+      throw refusal("the voters " + absent + " are down. Start or drain those first");
+    }
+  }
+
+  private boolean isPresent(long id) {
+    return id == voter.id()
+        || leadership.followers().stream().anyMatch(it -> it.id == id && !it.isAbsent());
   }
 
   /**

@@ -3,16 +3,13 @@ package dev.permacode.consensus;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
-import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 
 /**
  * The files {@code snapshot-NUMBER}. Each has only the state machine's bytes, and counts only while
@@ -44,19 +41,10 @@ final class SnapshotFiles {
 
   /** Reads it from the disk. A read that fails is thrown, since the bytes may well be right. */
   boolean isIntact(Snapshot snapshot) {
-    if (snapshot.equals(Snapshot.NONE)) {
-      return true;
-    } else if (!disk.size(name(snapshot.file())).equals(OptionalLong.of(snapshot.bytes()))) {
-      return false;
-    }
-    try (Disk.File file = disk.openUncached(name(snapshot.file()));
-        CheckedInputStream in =
-            new CheckedInputStream(new FileStream(file, snapshot.bytes()), new CRC32C())) {
-      in.transferTo(OutputStream.nullOutputStream());
-      return (int) in.getChecksum().getValue() == snapshot.checksum();
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
-    }
+    String name = name(snapshot.file());
+    return snapshot.equals(Snapshot.NONE)
+        || (disk.size(name).equals(OptionalLong.of(snapshot.bytes()))
+            && FileStream.checksum(disk, name, snapshot.bytes()) == snapshot.checksum());
   }
 
   /** The files that are not being written. Ask the log what it needs after this, not before. */

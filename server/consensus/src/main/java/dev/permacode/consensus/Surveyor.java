@@ -23,6 +23,8 @@ final class Surveyor {
   /** Guarded by the voter. */
   private Survey.Word word = Survey.Word.NONE;
 
+  private long outageOfWord;
+
   private volatile List<Address> heardOf = List.of();
 
   Surveyor(Voter voter, Post post) {
@@ -39,13 +41,15 @@ final class Surveyor {
     heardOf = voters;
   }
 
+  /** It lapses with the outage for which it was given. */
   Survey.Word word() {
-    return voter.read(() -> word);
+    return voter.read(() -> outageOfWord == voter.outage() ? word : Survey.Word.NONE);
   }
 
   void changeWord(UnaryOperator<Survey.Word> change) {
     synchronized (voter) {
-      word = change.apply(word);
+      word = change.apply(word());
+      outageOfWord = voter.outage();
     }
   }
 
@@ -63,8 +67,9 @@ final class Surveyor {
           voter.leadership().isPresent(),
           voter.setup.isNew() && !voter.folder.hasSetAside(),
           voter.setup.seeds(),
-          word.fence() > 0 ? word.gone() : List.of(),
-          callers);
+          word().fence() > 0 ? word().gone() : List.of(),
+          callers,
+          voter.outage());
     }
   }
 

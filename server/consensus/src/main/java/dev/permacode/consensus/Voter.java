@@ -33,6 +33,7 @@ final class Voter {
   final Log log;
   private final Signal changed;
   private long boot;
+  private long outage;
   private long cluster;
   private Gate gate;
   private @Nullable Leadership leadership;
@@ -109,6 +110,11 @@ final class Voter {
 
   synchronized long boot() {
     return boot;
+  }
+
+  /** Changes whenever it has a leader again, or sees one while it is no voter. */
+  synchronized long outage() {
+    return outage;
   }
 
   synchronized long cluster() {
@@ -218,6 +224,7 @@ final class Voter {
   synchronized void lead(Leadership won) {
     leadership = won;
     leader = setup.self();
+    outage++;
     changed.raise();
   }
 
@@ -230,6 +237,7 @@ final class Voter {
     heardAtNanos = scheduler.nanoTime();
     if (!from.address().equals(leader) || leftOut) {
       leader = from.address();
+      outage++;
       leftOut = false;
       change(this::settleHere);
     }
@@ -260,7 +268,8 @@ final class Voter {
     if (!follow(from, append.term()) || index > log.lastIndex()) {
       return ack(false, log.lastIndex());
     } else if (!log.holds(append.previous())) {
-      if (index >= log.start().index()) {
+      // Before its start it has no entries to compare, but terms never fall along a log.
+      if (index >= log.start().index() || append.previous().term() > log.start().term()) {
         requireUncommitted(index);
       }
       return ack(false, log.commit());
@@ -315,6 +324,9 @@ final class Voter {
       close();
       refusal.complete(new PermacodeException(PermacodeException.Kind.EXISTS, why));
       return;
+    }
+    if (survey.showsLeader() && survey.leavesOut(id())) {
+      outage++;
     }
     leftOut = leader == null && survey.leavesOut(id());
     if (!survey.opensGate()) {

@@ -40,7 +40,6 @@ final class Watch {
     while (!voter.isClosed()) {
       if (voter.read(this::isSettled)) {
         last = null;
-        surveyor.changeWord(_ -> Survey.Word.NONE);
         voter.await(() -> !isSettled(), Scheduler.FOREVER);
       } else if (isBystander()) {
         last = null;

@@ -85,4 +85,42 @@ class LogFileTest {
     assertThat(read.last()).isEqualTo(new Position(9, 2));
     assertThat(read.roster()).isEqualTo(log.roster());
   }
+
+  @Test
+  void damageThatRunsFromInsideAnEarlierPageToTheEndIsNoTornWrite() throws IOException {
+    byte[] damaged = sound.clone();
+    Arrays.fill(damaged, (int) lastPage - 10, damaged.length, (byte) 0);
+    Files.write(file, damaged);
+    assertThat(folder().open(BLANK).owner().id()).isEqualTo(BLANK.id());
+  }
+
+  @Test
+  void aLogThatEndsBeforeItsOwnCommittedEntriesIsDamaged() throws IOException {
+    Folder folder = folder();
+    Log log = folder.open(BLANK);
+    log.commitThrough(ENTRIES);
+    folder.save(log.takeUnsaved(), log::snapshot);
+    folder.close();
+    byte[] whole = Files.readAllBytes(file);
+    for (int length = 0; length < whole.length; length++) {
+      Files.write(file, Arrays.copyOf(whole, length));
+      Log read = folder().open(BLANK);
+      assertThat(read.owner().id())
+          .as("%d bytes", length)
+          .isEqualTo((read.lastIndex() == ENTRIES ? OWNER : BLANK).id());
+    }
+  }
+
+  @Test
+  void aCheckFindsAnOldCopyThatIsLongerThanTheLog() throws IOException {
+    Folder folder = folder();
+    Log log = folder.open(BLANK);
+    log.append(Entry.of(ENTRIES, new byte[] {9}));
+    folder.save(log.takeUnsaved(), log::snapshot);
+    assertThat(folder.check()).isEmpty();
+    assertThat(Files.size(file)).isLessThan(sound.length);
+    Files.write(file, sound);
+    assertThat(folder.check()).containsExactly(LogFile.NAME);
+    folder.close();
+  }
 }

@@ -140,7 +140,7 @@ final class CatalogService implements AutoCloseable {
 
   /** The leader that follows finds every dictionary closed, and is asked to resume this one. */
   private Reply acceptLoss(CatalogRequest.Resume resume) {
-    long token = lossToken.get();
+    long token = lossToken.get() + consensus.outage();
     if (resume.token() != token) {
       return Reply.Resumed.askAgainWith(token);
     }
@@ -148,7 +148,7 @@ final class CatalogService implements AutoCloseable {
         new Command.Halt(
             "The catalog went on without some of its voters' disks, on an operator's word.");
     if (scheduler.await(consensus.acceptLoss(Catalog.encode(halt)), LOSS_TIMEOUT)) {
-      lossToken.compareAndSet(token, scheduler.randomLong());
+      lossToken.set(scheduler.randomLong());
     }
     return elsewhere();
   }

@@ -58,6 +58,14 @@ final class LogPlants {
                   "long term = leap(survey);",
                   "long term = survey.highestTerm() + 1;")),
           new Plant(
+              "a word from an earlier outage is obeyed",
+              "log LostHistoryTest aWordFromAnEarlierOutageIsRefused",
+              new Edit("consensus.Inbox", "outage != voter.outage()", "false")),
+          new Plant(
+              "only the voter that leaves can tell of its successor",
+              "log ChangeOfVoterTest aDrainedVoterThatIsEmptiedDoesNotHideItsSuccessorFromAnOldDisk",
+              new Edit("consensus.Reseating", "if (!absent.isEmpty()", "if (false")),
+          new Plant(
               "a copy of a cluster dials the original",
               "log ChangeOfVoterTest aMovedClusterDialsNoOldAddressEvenIfNoVoterIsASeed",
               new Edit("consensus.Survey", "if (roster.cluster() == cluster)", "")),

@@ -74,10 +74,12 @@ final class Seats {
     }
     List<Address> voters = office.consensus.voters();
     List<Address> staying = new ArrayList<>(voters);
+    // One that is down goes first, since it holds up the change of any other.
+    List<Address> absent = office.consensus.absentVoters();
     Optional<Address> leaving =
         voters.stream()
             .filter(leaves)
-            .findFirst()
+            .min(Comparator.comparing(voter -> !absent.contains(voter)))
             .filter(_ -> voters.size() > 1 || wantedCount > 1);
     leaving.ifPresent(staying::remove);
     if (leaving.isEmpty() && voters.size() >= wantedCount) {

@@ -227,4 +227,101 @@ class ChangeOfVoterTest {
           Stories.endWithLateLetters(cluster, 5);
         });
   }
+
+  @Test
+  void aDrainedVoterThatIsEmptiedDoesNotHideItsSuccessorFromAnOldDisk() {
+    Stories.tell(
+        3,
+        1,
+        cluster -> {
+          LogNode forgetful = cluster.leader();
+          LogNode absent = Stories.followers(cluster).getFirst();
+          LogNode drained = Stories.followers(cluster).getLast();
+          LogNode successor = cluster.nodes.get(3);
+          Drive.Image old = forgetful.drive.durableImage();
+          absent.losePower();
+          cluster.world.runFor(Duration.ofSeconds(2));
+          List<Address> wanted =
+              List.of(forgetful.address(), absent.address(), successor.address());
+          boolean changed =
+              cluster.succeeds(cluster.leader(), log -> log.changeVoters(log.voters(), wanted));
+          cluster.commit(3);
+          if (changed) {
+            drained.wipe();
+          } else {
+            assertThat(successor.drive.names()).isEmpty();
+          }
+          cluster.harmed.add(forgetful);
+          forgetful.stopWith(old);
+          successor.losePower();
+          List.of(forgetful, absent, drained).forEach(LogNode::start);
+          cluster.tryToCommit(Stories.A_WHILE);
+          successor.start();
+          cluster.settle(3);
+          cluster.replace(drained, successor);
+          Stories.endWithLateLetters(cluster, 3);
+        });
+  }
+
+  @Test
+  void aVoterThatWaitsForTheLogOfOneThatHasDiedSaysSo() {
+    Stories.tell(
+        3,
+        1,
+        cluster -> {
+          cluster.withhold(0);
+          LogNode leader = cluster.leader();
+          List<LogNode> rest = Stories.followers(cluster);
+          Stories.detain(cluster, "Append");
+          var _ = cluster.offerToAll();
+          cluster.world.runFor(Duration.ofMillis(100));
+          rest.getFirst().losePower();
+          rest.getFirst().start();
+          Stories.awaitAdvice(cluster, rest.getFirst(), "is catching up");
+          leader.losePower();
+          cluster.network.setDetainer((_, _, _) -> false);
+          assertThat(cluster.tryToCommit(Stories.A_WHILE)).isFalse();
+          rest.forEach(node -> Stories.awaitAdvice(cluster, node, "drain it"));
+          rest.getLast().log().orElseThrow().declareGone(leader.address());
+          cluster.replace(leader, cluster.nodes.get(3));
+          Stories.endWithLateLetters(cluster, 3);
+        });
+  }
+
+  @Test
+  void aFenceFromAnEarlierOutageGivesNobodyUp() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          cluster.withhold(0);
+          List<LogNode> rest = Stories.followers(cluster);
+          LogNode missed = cluster.leader();
+          LogNode forgetful = rest.getFirst();
+          LogNode steady = rest.getLast();
+          List.of(missed, forgetful).forEach(LogNode::losePower);
+          forgetful.start();
+          Stories.awaitAdvice(cluster, steady, "drain it");
+          List<Runnable> fences = Stories.detain(cluster, "Fence");
+          steady.log().orElseThrow().declareGone(missed.address());
+          cluster.await("a fence", () -> !fences.isEmpty());
+          missed.start();
+          cluster.settle(3);
+          cluster.network.setDetainer((_, _, _) -> false);
+
+          Drive.Image old = forgetful.drive.durableImage();
+          cluster.cutOff(steady);
+          cluster.commit(3);
+          missed.losePower();
+          cluster.harmed.add(forgetful);
+          forgetful.stopWith(old);
+          cluster.network.mendAll();
+          forgetful.start();
+          cluster.world.runFor(Duration.ofSeconds(1));
+          fences.forEach(Runnable::run);
+          assertThat(cluster.tryToCommit(Stories.A_WHILE)).isFalse();
+          missed.start();
+          cluster.settle(3);
+        });
+  }
 }

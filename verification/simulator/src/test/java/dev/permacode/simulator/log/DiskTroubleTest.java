@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.consensus.Consensus;
 import dev.permacode.simulator.world.DiskError;
+import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.Violation;
 import dev.permacode.simulator.world.World;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -198,6 +201,23 @@ class DiskTroubleTest {
           follower.losePower();
           follower.start();
           cluster.settle(3);
+        });
+  }
+
+  @Test
+  void aLogThatIsSetAsideSurvivesAPowerLoss() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode node = Stories.followers(cluster).getFirst();
+          byte[] unreadable = new byte[100];
+          Arrays.fill(unreadable, (byte) 7);
+          cluster.harmed.add(node);
+          node.stopWith(new Drive.Image(new TreeMap<>(Map.of("log", unreadable))));
+          node.start();
+          cluster.settle(3);
+          assertThat(node.drive.durableImage().files().values()).contains(unreadable);
         });
   }
 }

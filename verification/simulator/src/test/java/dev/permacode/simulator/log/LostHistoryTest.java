@@ -139,4 +139,68 @@ class LostHistoryTest {
           assertThat(cluster.tryToCommit(Stories.A_WHILE)).isFalse();
         });
   }
+
+  @Test
+  void aWordFromAnEarlierOutageIsRefused() {
+    Stories.tell(
+        5,
+        0,
+        cluster -> {
+          cluster.withhold(0);
+          List<LogNode> pair = Stories.followers(cluster).subList(0, 2);
+          List<LogNode> most = cluster.nodes.stream().filter(it -> !pair.contains(it)).toList();
+          LogNode behind = pair.getLast();
+          cluster.cutOff(behind);
+          cluster.commit(1);
+          cluster.world.runFor(Duration.ofSeconds(1));
+          most.forEach(LogNode::losePower);
+          cluster.network.mendAll();
+          Stories.awaitAdvice(cluster, behind, "It needs 3 of its 5 voters");
+          cluster.world.runFor(Stories.A_WHILE);
+          most.forEach(it -> behind.log().orElseThrow().declareGone(it.address()));
+          cluster.await("the question", () -> behind.is(Consensus::awaitsWordOnLoss));
+          List<Runnable> words = Stories.detain(cluster, "AcceptLoss");
+          assertThat(giveTheWord(cluster, behind)).isFalse();
+          assertThat(words).isNotEmpty();
+          most.forEach(LogNode::start);
+          cluster.settle(5);
+
+          pair.forEach(cluster::cutOff);
+          cluster.network.mend(pair.getFirst().address().host(), behind.address().host());
+          cluster.commit(3);
+          cluster.world.runFor(Stories.A_WHILE);
+          words.forEach(Runnable::run);
+          cluster.world.runFor(Stories.A_WHILE);
+          cluster.network.mendAll();
+          cluster.settle(5);
+          assertThat(cluster.history()).doesNotContain(WORD);
+        });
+  }
+
+  @Test
+  void aVoterWhoseSnapshotIsBeyondTheLeadersLogSaysThatHistoryIsLost() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          List<LogNode> restored = Stories.followers(cluster);
+          LogNode newest = cluster.leader();
+          cluster.world.runFor(Duration.ofSeconds(1));
+          List<Drive.Image> old = restored.stream().map(it -> it.drive.durableImage()).toList();
+          int kept = cluster.history().size();
+          cluster.commit(100);
+          cluster.nodes.forEach(LogNode::losePower);
+          cluster.forgetAfter(kept, 3);
+          cluster.allowOtherHistoryAt(newest);
+          cluster.world.allowLoggedErrors(true);
+          restored.getFirst().stopWith(old.getFirst());
+          restored.getLast().stopWith(old.getLast());
+          restored.forEach(LogNode::start);
+          Stories.awaitAdvice(cluster, restored.getFirst(), "drain it");
+          restored.getFirst().log().orElseThrow().declareGone(newest.address());
+          cluster.commit(1);
+          newest.start();
+          Stories.awaitAdvice(cluster, newest, "holds committed changes that the leader lacks");
+        });
+  }
 }

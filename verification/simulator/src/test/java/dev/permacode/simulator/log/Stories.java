@@ -2,9 +2,11 @@ package dev.permacode.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.consensus.RaftConsensus;
 import dev.permacode.simulator.world.Violation;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -55,5 +57,14 @@ final class Stories {
     before.forEach(LogNode::losePower);
     before.forEach(LogNode::start);
     cluster.settle(voters);
+  }
+
+  /** Keeps every request of the kind from arriving, and gives their deliveries as they gather. */
+  static List<Runnable> detain(LogCluster cluster, String kind) {
+    List<Runnable> detained = new ArrayList<>();
+    cluster.network.setDetainer(
+        (request, isReply, delivery) ->
+            !isReply && RaftConsensus.kindOf(request).equals(kind) && detained.add(delivery));
+    return detained;
   }
 }

@@ -1,0 +1,108 @@
+package dev.permacode.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.consensus.Consensus;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.env.LocalDisk;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.Spool;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.server.catalog.Catalog;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogServiceTest {
+  private static final Address SELF = new Address("self", 1);
+
+  /** A log whose voters can't prove their history. */
+  private static final class InDoubt implements Consensus {
+    long outage;
+    int lossesAccepted;
+
+    @Override
+    public boolean awaitsWordOnLoss() {
+      return true;
+    }
+
+    @Override
+    public long outage() {
+      return outage;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> acceptLoss(byte[] command) {
+      lossesAccepted++;
+      return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> submit(byte[] command) {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> barrier() {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public long leadingTerm() {
+      return 0;
+    }
+
+    @Override
+    public boolean rejoined() {
+      return false;
+    }
+
+    @Override
+    public Optional<Address> leader() {
+      return Optional.empty();
+    }
+
+    @Override
+    public List<Address> voters() {
+      return List.of(SELF);
+    }
+
+    @Override
+    public Optional<String> waitingFor() {
+      return Optional.empty();
+    }
+  }
+
+  private static Reply resume(CatalogService service, long token) {
+    CatalogRequest.Resume request = new CatalogRequest.Resume("users", 9, token);
+    return service.answer(
+        new Envelope(Envelope.ANY_CLUSTER, Envelope.ANY_NODE, 0, request), request);
+  }
+
+  @Test
+  void aResumeFromAnEarlierOutageGivesNoHistoryUp(@TempDir Path root) {
+    Scheduler scheduler = new SystemScheduler();
+    InDoubt log = new InDoubt();
+    try (CatalogService service =
+        new CatalogService(
+            NodeOptions.defaults(SELF, List.of(SELF)),
+            scheduler,
+            (_, _) -> new CompletableFuture<>(),
+            new Catalog(() -> new Spool(scheduler, new LocalDisk(root), new AtomicLong())),
+            log)) {
+      long stale = ((Reply.Resumed) resume(service, 0)).token();
+      log.outage++;
+      Reply again = resume(service, stale);
+      assertThat(log.lossesAccepted).isZero();
+      resume(service, ((Reply.Resumed) again).token());
+      assertThat(log.lossesAccepted).isOne();
+    }
+  }
+}

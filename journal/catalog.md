@@ -137,6 +137,7 @@ snapshots on a small one.
 | Each disk operation in turn, in four ways | no violation |
 | Planted bugs | 14 of 14 caught |
 | The whole cluster's simulator | runs this log in every seed |
+| [An independent review](catalog-review.md) | three ways to lose a commit that none of these had found |
 
 `CatalogBenchmark`, 0.1.0 and this log in turns, three times each, on a 32-core machine with a load of 70 to 180. The load makes every figure worse than
 0.1.0's own of 1.5 ms a commit, so they show only that nothing was given up. Ranges are over all runs.

@@ -8,6 +8,7 @@ import dev.permacode.core.strings.Strings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,6 +69,28 @@ class VoterDrainTest {
       client.drain(nodes.address(0));
       assertThat(votersOnceWell(client)).contains(nodes.address(3).toString()).hasSize(3);
       assertThat(load(client.dictionary("users"), "b")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aVoterThatIsDownGivesUpItsVoteBeforeOneThatRuns() {
+    try (LocalNodes nodes = new LocalNodes(folder, 4)) {
+      Permacode client = nodes.client();
+      Dictionary users = client.create("users");
+      nodes.add();
+      LocalNodes.await(() -> client.status().nodes().size() == 5);
+      nodes.stop(2);
+      LocalNodes.await(() -> client.status().nodes().stream().anyMatch(node -> !node.up()));
+      CompletableFuture<Void> first =
+          CompletableFuture.runAsync(() -> client.drain(nodes.address(0)));
+      LocalNodes.await(() -> client.status().nodes().stream().anyMatch(node -> node.draining()));
+      client.drain(nodes.address(2));
+      first.join();
+      assertThat(client.status().nodes())
+          .filteredOn(node -> node.voter())
+          .hasSize(3)
+          .noneMatch(node -> node.draining());
+      assertThat(load(users, "a")).isEqualTo(1);
     }
   }
 

@@ -48,6 +48,15 @@ final class CodeColumnsTest extends Workbench {
   }
 
   @Test
+  void aColumnThatIsOnlyNamedAsCodesAreIsDoubted() throws Exception {
+    write("shops.csv", "page,zip_code\n/home,1\n");
+    run("encode", "shops.csv", "--column", "page", "--out", "shops").succeeded();
+    decode(pages, "shops", "zip_code").failed(1, "not known to hold", "page_code", "--exact");
+    cli.run("bitmap", "shops", "--column", "zip_code", "--out", "b").failed(1, "not known to hold");
+    cli.run("bitmap", "shops", "--column", "zip_code", "--exact", "--out", "b").succeeded();
+  }
+
+  @Test
   void bitmapsTakeTheirColumnsDictionary() throws Exception {
     cli.run("bitmap", "once", "--column", "user_code", "--out", "early").succeeded();
     cli.run("bitmap", "twice", "--column", "user_code", "--out", "late").succeeded();

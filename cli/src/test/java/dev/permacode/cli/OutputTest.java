@@ -250,7 +250,10 @@ final class OutputTest extends Workbench {
     limited
         .run("load", dictionary, "in", "--id", "hour", "--out", "out")
         .failed(3, "version 1", "--id hour");
-    assertWroteNothing("out");
+    assertThat(filesIn("out")).singleElement().asString().endsWith(".claim");
+    // Its rows are missed even among those of other jobs.
+    run("encode", write("later.txt", "a\n"), "--out", "out").succeeded();
+    run("decode", "out", "--out", "values").failed(1, "load hour", "has not finished");
     cli.inShell("exec \"$@\" >/dev/full")
         .run("load", dictionary, "in/a.txt", "--id", "hour", "--out", "-")
         .failed(3, "No space left", "--id hour");

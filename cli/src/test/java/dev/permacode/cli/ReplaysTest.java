@@ -105,6 +105,28 @@ final class ReplaysTest extends Workbench {
   }
 
   @Test
+  void aRotatedInputIsKnownAgainByEitherCommand() throws Exception {
+    run("load", "in/a.csv", "--column", "user", "--out", "out").succeeded();
+    rename("in/a.csv", "in/a.1.csv");
+    write("in/a.csv", "user,n\n");
+    run("load", "in/a.1.csv", "--column", "user", "--out", "out").succeeded();
+    assertThat(dataFilesIn("out")).containsExactly("a.1.csv");
+
+    rename("in/a.1.csv", "in/a.2.csv");
+    run("encode", "in/a.2.csv", "--column", "user", "--out", "out").succeeded();
+    assertThat(dataFilesIn("out")).containsExactly("a.2.csv");
+  }
+
+  @Test
+  void aReplayRemovesNoFileThatSomeoneHasEdited() throws Exception {
+    code("load").succeeded();
+    write("out/a.csv", "user,n,user_code,note\nann,1,1,checked by hand\n");
+    rename("in/a.csv", "in/c.csv");
+    code("load").failed(1, "a.csv was changed", "--overwrite");
+    assertThat(lines("out/a.csv")).last().asString().endsWith("by hand");
+  }
+
+  @Test
   void parquetIsKnownAgainWhicheverLayoutIsWritten() throws Exception {
     loadAndCheck(users(20_000, 0, 20_000));
     run("export", "--out", "export").succeeded();

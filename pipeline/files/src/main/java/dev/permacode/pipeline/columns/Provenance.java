@@ -3,6 +3,8 @@ package dev.permacode.pipeline.columns;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Doubt;
+import dev.permacode.core.values.Doubts;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.NewColumn;
@@ -12,7 +14,6 @@ import dev.permacode.pipeline.input.Listed;
 import dev.permacode.pipeline.manifest.Origin;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +27,12 @@ public record Provenance(@Nullable Origin origin, String holder) {
   private static final Provenance UNKNOWN = new Provenance(null, "");
 
   /** Refuses codes of two dictionaries or histories, and a column that is known not to be codes. */
-  public static Provenance ofColumns(List<Column> columns) {
+  public static Provenance ofColumns(List<Column> columns, Doubts doubts) {
     Provenance all = UNKNOWN;
     for (Column column : columns) {
       Origin origin = originOf(column);
       if (origin == null) {
-        checkMayHoldCodes(column);
+        checkMayHoldCodes(column, doubts);
       }
       all = all.and(origin, column.source());
     }
@@ -121,24 +122,28 @@ public record Provenance(@Nullable Origin origin, String holder) {
 
   /**
    * Of a column that nothing calls codes. In a table whose codes are known, it is far more likely
-   * to be raw ids, unless it is named as a column of codes is.
+   * to be raw ids. One that is named as codes are may be another program's, or {@code zip_code}.
    */
-  private static void checkMayHoldCodes(Column column) {
-    Set<String> known = codeColumnsOf(column).keySet();
+  private static void checkMayHoldCodes(Column column, Doubts doubts) {
+    List<String> known = List.copyOf(codeColumnsOf(column).keySet());
     String name = column.input().columnName();
-    if (name == null
-        ? column.file().listed() == null || Formats.hasColumns(column.fileName())
-        : (column.file().listed() == null && known.isEmpty())
-            || name.endsWith(NewColumn.CODE.nameFor(""))) {
+    boolean namedAsCodes = name != null && name.endsWith(NewColumn.CODE.nameFor(""));
+    if (name == null || known.isEmpty()) {
+      boolean nothingTells =
+          column.file().listed() == null || (name == null && Formats.hasColumns(column.fileName()));
+      if (!nothingTells && !namedAsCodes) {
+        throw column.source().invalid("decode wrote it, and it holds values, not codes.");
+      }
       return;
     }
-    throw column
-        .source()
-        .invalid(
-            known.isEmpty() || name == null
-                ? "decode wrote it, and it holds values, not codes."
-                : "the column %s does not hold codes. Those are in %s: check --column."
-                    .formatted(Columns.show(name), Columns.list(List.copyOf(known))));
+    String cause =
+        "the column %s %s codes."
+            .formatted(Columns.show(name), namedAsCodes ? "is not known to hold" : "does not hold");
+    String remedy = "Those are in %s: check --column.".formatted(Columns.list(known));
+    if (!namedAsCodes) {
+      throw column.source().invalid(cause + " " + remedy);
+    }
+    doubts.raise(new Doubt(column.source().name(), "", cause, remedy));
   }
 
   /** Refuses a column of codes, whose digits would get codes of their own for ever. */

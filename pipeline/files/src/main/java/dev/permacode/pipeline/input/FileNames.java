@@ -7,26 +7,38 @@ import java.util.regex.Pattern;
 
 /** What a name says about whether a file or folder is data. */
 public final class FileNames {
-  /** What programs are known to leave beside data. */
+  /** The files that programs are known to leave beside data. */
+  private static final Pattern LEFTOVER_FILE =
+      anyOf(
+          // Hadoop, Hive and Spark
+          "_SUCCESS.*|_FAILURE|_FAILED|_(common_)?metadata|.*(\\.crc|_\\$folder\\$)",
+          // Desktops and editors
+          "\\.DS_Store|\\._.*|Thumbs\\.db|desktop\\.ini|.*~|\\.#.*|\\.~lock\\..*");
+
+  /** The same, where they may be folders too. */
   private static final Pattern LEFTOVER =
-      Pattern.compile(
-          String.join(
-              "|",
-              // Hadoop, Hive, Impala, Spark and Flink
-              "_SUCCESS.*|_FAILURE|_FAILED|_temporary|_logs|_(common_)?metadata|__magic.*|_tmp\\..*",
-              "_task_tmp\\..*|\\.hive-staging.*|\\.spark-staging.*|[._]impala_insert_staging",
-              ".*(\\.crc|\\._COPYING_|_\\$folder\\$)|\\..*\\.(inprogress|pending)\\b.*",
-              // Copies under way, and file systems
-              "\\..*\\.(tmp|temp|part|partial)|\\.~tmp~|\\.nfs\\p{XDigit}+|\\.fuse_hidden.*",
-              "\\.snapshots?|\\.zfs|\\.Trash.*|\\.fseventsd|\\.Spotlight-V100",
-              // Desktops, editors and version control
-              "\\.DS_Store|\\._.*|__MACOSX|Thumbs\\.db|desktop\\.ini|.*~|\\.#.*|\\.~lock\\..*",
-              "\\.ipynb_checkpoints|__pycache__|\\.idea|\\.vscode|\\.git|\\.hg|\\.svn|\\.dvc"),
-          Pattern.DOTALL);
+      anyOf(
+          // Hadoop, Hive, Impala, Spark and Flink
+          "_temporary|__magic.*|_tmp\\..*|_task_tmp\\..*|\\.hive-staging.*|\\.spark-staging.*",
+          "[._]impala_insert_staging|.*\\._COPYING_|\\..*\\.(inprogress|pending)\\b.*",
+          // Copies under way, and file systems
+          "\\..*\\.(tmp|temp|part|partial)|\\.~tmp~|\\.nfs\\p{XDigit}+|\\.fuse_hidden.*",
+          "\\.snapshots?|\\.zfs|\\.Trash.*|\\.fseventsd|\\.Spotlight-V100",
+          // Desktops, editors and version control
+          "__MACOSX|\\.ipynb_checkpoints|__pycache__|\\.idea|\\.vscode|\\.git|\\.hg|\\.svn|\\.dvc");
 
   private FileNames() {}
 
+  private static Pattern anyOf(String... patterns) {
+    return Pattern.compile(String.join("|", patterns), Pattern.DOTALL);
+  }
+
   static boolean isLeftover(String name) {
+    return isLeftoverFolder(name) || LEFTOVER_FILE.matcher(name).matches();
+  }
+
+  /** A partition's name ends in a value, which may look like anything: {@code page=/~}. */
+  static boolean isLeftoverFolder(String name) {
     return Ledger.isBookkeeping(name) || LEFTOVER.matcher(name).matches();
   }
 

@@ -37,11 +37,11 @@ final class Search {
     Tables.refuseIfMarker(path);
     Location.Status status = path.status();
     if (status != null && status.kind() == Location.Kind.FOLDER) {
-      if (!FileNames.isLeftover(path.name())) {
+      if (!FileNames.isLeftoverFolder(path.name())) {
         Tables.refuseAbove(path.real());
         search(path, "", false);
       }
-    } else if (isWanted(path.name())) {
+    } else if (isWanted(path.name()) || (status == null && !FileNames.isLeftover(path.name()))) {
       files.add(new Found(path.name(), path, false));
     }
   }
@@ -65,10 +65,12 @@ final class Search {
     for (var entry : entries.entrySet()) {
       String name = entry.getKey();
       boolean hides = hidden || FileNames.isHidden(name);
-      if (FileNames.isLeftover(name) || (hides && selection.hidden() == Hidden.SKIP)) {
+      boolean isFolder = entry.getValue().kind() == Location.Kind.FOLDER;
+      boolean leftover = isFolder ? FileNames.isLeftoverFolder(name) : FileNames.isLeftover(name);
+      if (leftover || (hides && selection.hidden() == Hidden.SKIP)) {
         continue;
       }
-      if (entry.getValue().kind() == Location.Kind.FOLDER) {
+      if (isFolder) {
         search(folder.resolve(name), prefix + name + "/", hides);
       } else if (!hides || mayBeData(name, entry.getValue())) {
         files.add(new Found(prefix + name, folder.resolve(name), hides));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record Job(
     String command, String dictionary, String dictionaryIdentity, String id, int part, int parts) {
   private static final String LOAD = "load";
+  private static final String ENCODE = "encode";
   private static final String DECODE = "decode";
   private static final String BITMAP = "bitmap";
 
@@ -25,6 +26,10 @@ public record Job(
   /** Of a command that only reads the dictionary. Asking the same again is a rerun. */
   public static Job read(String command, Dictionary dictionary, List<String> request) {
     return new Job(command, dictionary.name(), dictionary.identity(), digest(request), 0, 1);
+  }
+
+  public static Job encode(Dictionary dictionary, List<String> request) {
+    return read(ENCODE, dictionary, request);
   }
 
   public static Job decode(Dictionary dictionary, List<String> request) {
@@ -43,6 +48,15 @@ public record Job(
    */
   public boolean sumsUp() {
     return command.equals(BITMAP);
+  }
+
+  public boolean isLoad() {
+    return command.equals(LOAD);
+  }
+
+  /** Whether its files are its inputs' rows with their codes. */
+  public boolean codesRows() {
+    return isLoad() || command.equals(ENCODE);
   }
 
   /** Whether its files without columns hold values, and not codes. */
@@ -85,7 +99,7 @@ public record Job(
     if (sumsUp()) {
       return "another bitmap command";
     }
-    String whole = command.equals(LOAD) ? "load " + id + " into " : "another " + command + " from ";
+    String whole = isLoad() ? "load " + id + " into " : "another " + command + " from ";
     return (parts == 1 ? "" : "part " + part + "/" + parts + " of ") + whole + dictionary;
   }
 }

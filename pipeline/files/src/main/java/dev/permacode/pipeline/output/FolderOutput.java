@@ -61,6 +61,9 @@ final class FolderOutput implements Output {
    */
   private List<String> draftsOfClaims = List.of();
 
+  /** Whether it is a committed load that is writing rows which the folder has never had. */
+  private boolean owesRows;
+
   private boolean halfPublished;
   private boolean finished;
 
@@ -110,8 +113,8 @@ final class FolderOutput implements Output {
 
   private void judge() throws IOException, InterruptedException {
     Ledger.View view = ledger.read();
-    succession.judgeManifests(view.manifests());
     succession.judgeClaims(view.claims());
+    succession.judgeManifests(view.manifests());
     draftsOfClaims = view.draftsOfClaims();
   }
 
@@ -174,6 +177,7 @@ final class FolderOutput implements Output {
   @Override
   public void write(@Nullable Mark mark, Contents contents) throws InterruptedException {
     try {
+      owesRows = plan.job().isLoad() && succession.manifests.isEmpty();
       List<Written> files =
           Parallel.map(
               IntStream.range(0, plan.files().size()).boxed().toList(),
@@ -351,8 +355,9 @@ final class FolderOutput implements Output {
   }
 
   /**
-   * A run that fails leaves the folder as it was, unless it had begun to publish. But a folder with
-   * nothing in it would pass for a day with no rows, so there it leaves word that it failed.
+   * A run that fails leaves the folder as it was, unless it had begun to publish or still owes
+   * rows. But a folder with nothing in it would pass for a day with no rows, so there it leaves
+   * word that it failed.
    */
   @Override
   public void close() throws IOException {
@@ -364,7 +369,7 @@ final class FolderOutput implements Output {
       claim.discardDrafts(folder);
       if (halfPublished) {
         restake();
-      } else {
+      } else if (!owesRows) {
         leaveWordOrWithdraw();
       }
     } finally {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,8 @@ final class Succession {
   }
 
   private boolean isSameKind(Job other) {
-    return other.command().equals(own.job().command())
+    return (other.command().equals(own.job().command())
+            || (other.codesRows() && own.job().codesRows()))
         && other.dictionaryIdentity().equals(own.job().dictionaryIdentity());
   }
 
@@ -182,10 +184,15 @@ final class Succession {
             && (own.inputs().contains(input.path()) || isGone(input)));
   }
 
+  /** Another file may have its name now, as when a log is rotated. */
   private boolean isGone(Manifest.Input input) throws IOException {
     Location anyInput = fingerprintsBySize.values().iterator().next().getFirst().file().real();
     try {
-      return anyInput != null && anyInput.at(input.path()).status() == null;
+      if (anyInput == null) {
+        return false;
+      }
+      Location.Status status = anyInput.at(input.path()).status();
+      return status == null || status.sizeBytes() != input.bytes();
     } catch (AccessDeniedException anotherUsers) {
       return false;
     }
@@ -212,6 +219,8 @@ final class Succession {
     }
     if (present.isEmpty() || (rerun && job.sumsUp())) {
       return true;
+    } else if (!overwrite) {
+      checkUnedited(manifest, present);
     }
     String lost = firstLost(manifest, present, rerun);
     // Without an id, the same rows are all that tells a load's rerun.
@@ -226,6 +235,20 @@ final class Succession {
         : clash != null
             ? refusal(clash, "belongs to " + job, present)
             : refusal(twin, "has the same rows as this run's input, from " + job, present);
+  }
+
+  /** Of the files that would be removed and not written again, unless a killed run changed them. */
+  private void checkUnedited(Manifest manifest, List<String> present) throws IOException {
+    Set<String> removed = new TreeSet<>(present);
+    removed.removeAll(names);
+    claims.forEach(claim -> claim.names().forEach(removed::remove));
+    for (String name : removed) {
+      Location.Status status = folder.resolve(name).status();
+      long bytes = Objects.requireNonNull(manifest.files().get(name)).bytes();
+      if (status != null && status.sizeBytes() != bytes) {
+        throw refusal(name, "was changed after an earlier run wrote it", present);
+      }
+    }
   }
 
   private static boolean hasRows(Manifest.Entry entry) {

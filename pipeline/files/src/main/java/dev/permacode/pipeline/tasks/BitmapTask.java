@@ -38,7 +38,7 @@ public record BitmapTask(
     Inputs inputs = Inputs.ofCodes(selection).requireFiles();
     outlet.checkOutside(inputs);
     List<Column> codes = Column.open(inputs.checked(), column, options);
-    Origin origin = Provenance.ofColumns(codes).origin();
+    Origin origin = Provenance.ofColumns(codes, options.doubts()).origin();
     try (Grouping grouping = new Grouping(means.memoryBytes(), means.spillFolder())) {
       means.progress().show("Reading", () -> Column.bytesRead(codes), Column.totalBytes(codes));
       grouping.read(

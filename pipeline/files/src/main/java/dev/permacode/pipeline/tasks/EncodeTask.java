@@ -15,6 +15,7 @@ import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.output.Plan;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 
 /**
@@ -39,9 +40,9 @@ public record EncodeTask(
     // Only misses depend on the version. Without them, a run after later loads is a rerun.
     Long missesAt = missesAreNull ? snapshot.version() : null;
     Job job =
-        Job.read(
-            "encode", dictionary, coding.selection().request(coding.target().column(), missesAt));
-    Plan plan = new Plan(job, coding.outputsOf(columns, dictionary, String.valueOf(missesAt)));
+        Job.encode(dictionary, coding.selection().request(coding.target().column(), missesAt));
+    Plan plan =
+        new Plan(job, coding.outputsOf(columns, dictionary, Objects.toString(missesAt, "")));
     try (Output out = outlet.open(plan, means.cores());
         BulkEncoder encoder = snapshot.bulkEncoder()) {
       Encoding encoding =

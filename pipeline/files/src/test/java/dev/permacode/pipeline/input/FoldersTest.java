@@ -128,6 +128,22 @@ final class FoldersTest {
   }
 
   @Test
+  void aFolderIsNotPassedOverForHavingALeftoverFilesName() throws Exception {
+    List<String> names = List.of("file=a.crc/a.csv", "page=~/a.csv");
+    for (String name : names) {
+      write("in/" + name, "x");
+    }
+    write("in/_logs/history/job_conf.xml", "x");
+    assertThat(find(Hidden.REFUSE, null, "in")).isEqualTo(names);
+    assertThat(find(Hidden.REFUSE, null, "in/page=~")).containsExactly("a.csv");
+
+    write("in/_logs/b.csv", "x");
+    assertThatThrownBy(() -> find(Hidden.REFUSE, null, "in")).hasMessageContaining("_logs/b.csv");
+    assertThatThrownBy(() -> find(Hidden.REFUSE, null, "in/page=~", "_mistyped"))
+        .hasMessageContainingAll("_mistyped", "no such file");
+  }
+
+  @Test
   void aFormatServesEveryFileWithNoKnownEnding() throws Exception {
     write("in/data.0.parq", "x");
     write("in/more.csv", "x");

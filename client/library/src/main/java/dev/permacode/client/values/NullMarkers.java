@@ -11,16 +11,31 @@ import java.util.stream.Stream;
 
 /** Texts that tools write for a null, and that would make all of the null rows one user. */
 final class NullMarkers {
-  /** From databases, Hive, Java, pandas and spreadsheets. */
+  /** From databases, Hive, programs, pandas and spreadsheets. */
   private static final Set<String> SIGNS =
       Set.of(
-          "\\N", "\\\\N", "NULL", "null", "(null)", "<null>", "[NULL]", "NaN", "<NA>", "#N/A",
-          "\"\"");
+          "\\N",
+          "\\\\N",
+          "NULL",
+          "null",
+          "(null)",
+          "<null>",
+          "[NULL]",
+          "NaN",
+          "<NA>",
+          "#N/A",
+          "\"\"",
+          "<nil>",
+          "[object Object]",
+          "#NULL!",
+          "#VALUE!",
+          "#REF!",
+          "#NAME?");
 
   /** From Python, R and JavaScript. In a column of words they are words, as NA is Namibia. */
-  private static final Set<String> WORDS = Set.of("None", "nan", "NA", "N/A", "undefined");
+  private static final Set<String> WORDS = Set.of("None", "nan", "NA", "N/A", "n/a", "undefined");
 
-  private static final Pattern WORD = Pattern.compile("\\D+");
+  private static final Pattern WORD = Pattern.compile("[^0-9@]+");
   private static final Pattern SHORT_CODE = Pattern.compile("[0-9A-Za-z_-]{1,5}");
 
   /** More than the letters alone, or the digits of hex. */

@@ -12,8 +12,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.Uuids;
 import dev.permacode.core.values.ValueKind;
+import java.math.BigInteger;
 import java.nio.charset.Charset;
 import java.text.Normalizer;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -28,8 +30,9 @@ import java.util.stream.Stream;
  *
  * @param how completes "the dictionary holds them ..."
  * @param change is given a value in that form, and may return it as it is
+ * @param certain whether no two ids would differ only by it, so that one that is held is proof
  */
-record Respelling(String how, Form form, UnaryOperator<String> change) {
+record Respelling(String how, Form form, UnaryOperator<String> change, boolean certain) {
   /** What several respellings start from. Most values have few forms, which spares most work. */
   enum Form {
     ANY,
@@ -43,7 +46,11 @@ record Respelling(String how, Form form, UnaryOperator<String> change) {
     INTEGER;
 
     Respelling to(String how, UnaryOperator<String> change) {
-      return new Respelling(how, this, change);
+      return new Respelling(how, this, change, false);
+    }
+
+    Respelling surelyTo(String how, UnaryOperator<String> change) {
+      return new Respelling(how, this, change, true);
     }
 
     Optional<String> of(String value) {
@@ -62,6 +69,12 @@ record Respelling(String how, Form form, UnaryOperator<String> change) {
 
   private static final Charset WINDOWS = Charset.forName("windows-1252");
   private static final Pattern PERCENT = Pattern.compile("%(\\p{XDigit}{2})");
+  private static final Pattern BASE64_UUID = Pattern.compile("[\\w+/-]{21}[AQgw](==)?");
+
+  /** Spaces that don't break or have no width, and byte order marks, at either end. */
+  private static final Pattern UNSEEN =
+      Pattern.compile("^[\\p{Z}\\p{Cf}]++|[\\p{Z}\\p{Cf}]{1,64}+$");
+
   private static final int MOST_DIGITS = 24;
 
   /** Where .NET and SQL Server put each of a UUID's bytes. */
@@ -77,6 +90,8 @@ record Respelling(String how, Form form, UnaryOperator<String> change) {
                   ANY.to("in quotes", value -> '"' + value + '"'),
                   INTEGER.to("as plain integers", integer -> integer),
                   INTEGER.to("as floats", integer -> integer + ".0"),
+                  INTEGER.to("with the other sign, as 64 bits", Respelling::otherSign),
+                  ANY.to("as plain integers", Respelling::withoutDecimalComma),
                   ANY.to("without separators", value -> value.replace(",", "")),
                   UUID.to("as canonical UUIDs", uuid -> uuid),
                   UUID.to("in upper case", Respelling::upper),
@@ -87,10 +102,16 @@ record Respelling(String how, Form form, UnaryOperator<String> change) {
                   NOT_ASCII.to("as UUIDs in another byte order", Respelling::fromGuid),
                   ANY.to("as raw bytes", Respelling::fromHex),
                   NOT_ASCII.to("in hex", value -> HexFormat.of().formatHex(Cells.bytes(value))),
-                  ANY.to("without a prefix", Respelling::withoutHexPrefix),
+                  ANY.to("as canonical UUIDs", Respelling::fromBase64),
+                  ANY.to("without a prefix", Respelling::withoutPrefix),
                   ANY.to("without percent signs", Respelling::percentDecoded),
-                  ACCENTED.to("with composed accents", text -> normal(text, Normalizer.Form.NFC)),
-                  ACCENTED.to("with separate accents", text -> normal(text, Normalizer.Form.NFD)),
+                  ACCENTED.surelyTo(
+                      "with composed accents", text -> normal(text, Normalizer.Form.NFC)),
+                  ACCENTED.surelyTo(
+                      "with separate accents", text -> normal(text, Normalizer.Form.NFD)),
+                  ACCENTED.to(
+                      "without unseen padding",
+                      text -> Cells.ofText(UNSEEN.matcher(text).replaceAll(""))),
                   NOT_ASCII.to("in UTF-8", Respelling::fromWindows),
                   ACCENTED.to("in another encoding", Respelling::toWindows)),
               IntStream.rangeClosed(2, MOST_DIGITS).mapToObj(Respelling::withZerosTo))
@@ -128,7 +149,35 @@ record Respelling(String how, Form form, UnaryOperator<String> change) {
     return isHex ? Cells.of(HexFormat.of().parseHex(hex)) : value;
   }
 
-  private static String withoutHexPrefix(String value) {
+  private static String fromBase64(String value) {
+    if (!BASE64_UUID.matcher(value).matches()) {
+      return value;
+    }
+    byte[] bytes = Base64.getDecoder().decode(value.replace('-', '+').replace('_', '/'));
+    return ValueKind.UUID.canonical(Cells.of(bytes)).orElse(value);
+  }
+
+  /** Java and SQL have no unsigned 64 bits, so half of a column of hashes turns negative there. */
+  private static String otherSign(String integer) {
+    if (integer.length() > MOST_DIGITS) {
+      return integer;
+    }
+    BigInteger number = new BigInteger(integer);
+    if (number.signum() < 0 && number.bitLength() < Long.SIZE) {
+      return Long.toUnsignedString(number.longValue());
+    }
+    return number.bitLength() == Long.SIZE ? Long.toString(number.longValue()) : integer;
+  }
+
+  private static String withoutDecimalComma(String value) {
+    return value.endsWith(",0") ? value.substring(0, value.length() - 2) : value;
+  }
+
+  /** Of hex, or the apostrophe that makes a spreadsheet keep digits as text. */
+  private static String withoutPrefix(String value) {
+    if (value.startsWith("'")) {
+      return value.substring(1);
+    }
     return value.startsWith("0x") || value.startsWith("\\x") ? value.substring(2) : value;
   }
 

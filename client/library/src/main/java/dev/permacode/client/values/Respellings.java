@@ -49,7 +49,9 @@ final class Respellings {
                 .toList());
     for (Trial trial : trials) {
       List<Pair> hits = trial.pairs().stream().filter(p -> known.contains(p.respelled())).toList();
-      if (!hits.isEmpty() && isNoChance(trial.pairs(), hits, fresh.size(), evidence)) {
+      if (!hits.isEmpty()
+          && (trial.respelling().certain()
+              || isNoChance(trial.pairs(), hits, fresh.size(), evidence))) {
         return Optional.of(finding(trial.respelling(), hits, fresh.size(), evidence, wording));
       }
     }

@@ -12,6 +12,7 @@ import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.values.Wording;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -124,7 +125,11 @@ final class InspectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\\N", "NULL", "null", "", "\"\"", "NaN", "nan", "None", "NA", "<NA>"})
+  @ValueSource(
+      strings = {
+        "\\N", "NULL", "null", "", "\"\"", "NaN", "nan", "None", "NA", "<NA>", "<nil>", "#VALUE!",
+        "n/a"
+      })
   void oneNullMarkerIsFoundInAnyRow(String marker) {
     List<String> column = new ArrayList<>(ids(0, 30_000, InspectionTest::number));
     column.set(28_765, marker);
@@ -136,6 +141,7 @@ final class InspectionTest {
   @Test
   void aColumnShowsWhetherAMarkerIsOneOfItsValues() {
     assertThat(verdict(List.of("Smith", "Null", "Nan", "None"))).isEmpty();
+    assertThat(verdict(List.of("ann@x.org", "bob@x.org", "None"))).contains("--null 'None'");
     assertThat(verdict(List.of("US", "NA", "DE"))).isEmpty();
     assertThat(verdict(List.of("Smith", "NULL", "John"))).contains("--null 'NULL'");
     assertThat(verdict(List.of("a", ""), Reading.DEFAULT, false)).isEmpty();
@@ -205,6 +211,25 @@ final class InspectionTest {
             n -> Cells.ofText("jos\u00e9" + n),
             id -> id.replace(Cells.ofText("\u00e9"), Cells.ofText("e\u0301")),
             "accents"),
+        respelled(
+            "base 64",
+            uuid,
+            id -> Base64.getEncoder().encodeToString(Cells.bytes(raw(id.replace("-", "")))),
+            "UUIDs"),
+        respelled(
+            "signed",
+            n -> Long.toUnsignedString(-Long.parseLong(number(n))),
+            id -> "" + Long.parseUnsignedLong(id),
+            "sign"),
+        respelled(
+            "unsigned",
+            n -> "-" + number(n),
+            id -> Long.toUnsignedString(Long.parseLong(id)),
+            "sign"),
+        respelled("a decimal comma", InspectionTest::number, id -> id + ",0", "integers"),
+        respelled("an apostrophe", InspectionTest::number, id -> "'" + id, "prefix"),
+        respelled(
+            "an unbreakable space", n -> "u" + n, id -> id + Cells.ofText("\u00a0"), "padding"),
         respelled("encoded twice", n -> Cells.ofText("jos\u00e9" + n), Cells::ofText, "encoding"));
   }
 
@@ -226,6 +251,13 @@ final class InspectionTest {
     assertThat(verdict(ids(0, 100, n -> upper(uuid(n))))).contains("row 2", uuid(1));
     assertThat(verdict(List.of("Ann.Lee@example.com"))).contains("lower case");
     assertThat(verdict(List.of("Bob"))).isEmpty();
+  }
+
+  @Test
+  void oneIdThatUnicodeCallsTheSameIsEnough() {
+    dictionary.add(Cells.ofText("zo\u00eb"));
+    assertThat(verdict(ids(0, 50, n -> n == 9 ? Cells.ofText("zoe\u0308") : "u" + n)))
+        .contains("row 10", "composed accents");
   }
 
   static Stream<Arguments> real() {

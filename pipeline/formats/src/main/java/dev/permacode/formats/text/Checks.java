@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.permacode.formats.Utf8;
 import java.nio.charset.Charset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -38,6 +39,7 @@ final class Checks {
           Checks::byteOrderMark,
           Checks::otherStyle,
           Checks::secondHeader,
+          Checks::twoValues,
           Checks::decoration,
           Checks::cutShort);
 
@@ -50,6 +52,8 @@ final class Checks {
               + "|[A-Za-z]*[a-z](Id|ID|Key)|_c0|column0|f0_)\"?");
   private static final Pattern WORD = Pattern.compile("[\\p{L}_][\\p{L}_ .-]*");
   private static final Pattern NO_WORD = Pattern.compile("[0-9@]");
+  private static final Pattern TWO_UUIDS =
+      Pattern.compile("(\\p{XDigit}{8}(-\\p{XDigit}{4}){4}\\p{XDigit}{8}){2}");
   private static final Pattern ROW_COUNT = Pattern.compile("\\(\\d+ rows?( affected)?\\)");
   private static final Pattern RULE_OR_COMMENT = Pattern.compile("# .*|[+|]?--[-+|,;\\t ]*+");
 
@@ -150,6 +154,7 @@ final class Checks {
     }
     String first = sample.getFirst();
     if (!USUAL_NAME.matcher(first).matches()
+        && !isAboveIdsOfOneWidth(first, sample.subList(1, sample.size()))
         && !(table.isLines() && first.equals(table.column()))) {
       return null;
     }
@@ -159,6 +164,16 @@ final class Checks {
         table.isLines()
             ? "If it is a header, use --delimiter tab. If it is a value, use --no-header."
             : "If it is a header, remove it, or read this file without --no-header.");
+  }
+
+  /** pandas calls a column 0 if it has no name. */
+  private static boolean isAboveIdsOfOneWidth(String first, List<String> rest) {
+    int width = rest.getFirst().length();
+    return (WORD.matcher(first).matches() || first.equals("0"))
+        && rest.size() >= ENOUGH_VALUES
+        && width >= LONG_VALUE_BYTES
+        && width != first.length()
+        && rest.stream().allMatch(id -> id.length() == width && NO_WORD.matcher(id).find());
   }
 
   private static @Nullable Suspicion binary(Watch seen, Rows row) {
@@ -249,8 +264,10 @@ final class Checks {
       return null;
     }
     String value = row.valueText();
-    // A later file's header may have other quotes, or its columns in another order.
-    boolean repeats = table.names().contains(value) && row.text().contains(table.name());
+    // A later file's header may have other quotes or letter case, or its columns in another order.
+    boolean repeats =
+        (table.names().contains(value) && row.text().contains(table.name()))
+            || (value.equalsIgnoreCase(table.name()) && hasAllInAnyCase(row.text(), table.names()));
     // Or it follows a last row that had no line break. A name like "id" ends many a value.
     int before = row.valueLength - table.name().getBytes(UTF_8).length;
     boolean follows =
@@ -263,6 +280,24 @@ final class Checks {
     }
     return new Suspicion(
         row.rowOffset(), "it repeats the header, as when files are joined.", JOINED);
+  }
+
+  private static boolean hasAllInAnyCase(String row, List<String> names) {
+    String lower = row.toLowerCase(Locale.ROOT);
+    return names.stream().allMatch(name -> lower.contains(name.toLowerCase(Locale.ROOT)));
+  }
+
+  /**
+   * Only ids with hyphens in fixed places show it: one digest is as long as two of another kind.
+   */
+  private static @Nullable Suspicion twoValues(Watch seen, Rows row) {
+    if (!seen.isTwiceAsLong(row) || !TWO_UUIDS.matcher(row.valueText()).matches()) {
+      return null;
+    }
+    return new Suspicion(
+        row.rowOffset(),
+        "it looks like two ids, as when a file with no last line break is joined to another.",
+        JOINED);
   }
 
   /** What a database's client prints around its rows, or a script above them. */

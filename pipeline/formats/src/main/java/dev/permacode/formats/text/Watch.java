@@ -11,6 +11,7 @@ import java.util.function.Consumer;
  */
 final class Watch implements Consumer<Rows> {
   private static final int TOP_BYTES = 1024;
+  private static final int CASE_BIT = 'a' ^ 'A';
 
   final Table table;
   final Rivals rivals;
@@ -24,7 +25,7 @@ final class Watch implements Consumer<Rows> {
   int shortest = Integer.MAX_VALUE;
   int longest;
 
-  /** For each last byte of a column's name, a bit for the name's length. */
+  /** For each last byte of a column's name, in either case, a bit for the name's length. */
   private final long[] nameLengths = new long[256];
 
   private final byte[] onlyName;
@@ -37,7 +38,9 @@ final class Watch implements Consumer<Rows> {
     for (String name : table.names()) {
       byte[] bytes = name.getBytes(UTF_8);
       if (bytes.length > 0) {
-        nameLengths[bytes[bytes.length - 1] & 0xff] |= 1L << bytes.length;
+        int last = bytes[bytes.length - 1] & 0xff;
+        nameLengths[last] |= 1L << bytes.length;
+        nameLengths[last ^ CASE_BIT] |= 1L << bytes.length;
       }
     }
     onlyName = table.names().size() == 1 ? table.name().getBytes(UTF_8) : OutputStyle.NOTHING;
@@ -49,7 +52,11 @@ final class Watch implements Consumer<Rows> {
     boolean unusual =
         (row.rivals & ~rivalsTried) != 0
             || (length > 0
-                && (isAtTop(row) || row.lacksLineBreak() || !isPlain(row) || mayBeHeader(row)));
+                && (isAtTop(row)
+                    || row.lacksLineBreak()
+                    || !isPlain(row)
+                    || mayBeHeader(row)
+                    || isTwiceAsLong(row)));
     if (unusual && table.file().doubts().areHeard()) {
       Checks.ofRow(this, row);
     }
@@ -63,6 +70,11 @@ final class Watch implements Consumer<Rows> {
   /** Whether the row has one of the file's first two values. */
   boolean isAtTop(Rows row) {
     return count < 2 && row.rowOffset() - table.start() < TOP_BYTES;
+  }
+
+  /** As each of the values before it. */
+  boolean isTwiceAsLong(Rows row) {
+    return row.valueLength == 2 * longest && shortest == longest;
   }
 
   /** Whether the value is text with no quote, backslash, control character or mark. */

@@ -117,6 +117,15 @@ class FramingTest extends TextTestBase {
         arguments(".txt", plus(mails, "alonglocalpart@exam"), "line 31", "cut short"),
         arguments(".txt", block, "line 3", "cut short"),
         arguments(".csv", list("a", "id", "b"), "line 3", "repeats the header"),
+        arguments(".csv", list("a", "ID", "b"), "line 3", "repeats the header"),
+        arguments(".txt", plus(uuids, uuids.get(0) + uuids.get(1)), "line 31", "two ids"),
+        arguments(
+            ".txt",
+            Stream.concat(Stream.of("account"), uuids.stream()).toList(),
+            "line 1",
+            "a header"),
+        arguments(
+            ".txt", Stream.concat(Stream.of("0"), uuids.stream()).toList(), "line 1", "a header"),
         arguments(".csv", list("u1", "u2", "u3id", "u4"), "line 4", "repeats the header"),
         arguments(".csv", list("a", "(1 row)"), "line 3", "count of the rows"),
         arguments(".csv", list("--", "a"), "line 2", "a rule or a comment"),
@@ -147,6 +156,8 @@ class FramingTest extends TextTestBase {
         thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i)),
         plus(thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i)), "guest"),
         thirty(i -> Integer.toString(30 - i)),
+        thirty(i -> Integer.toString(i)),
+        thirty(i -> ("d41d8cd98f00b204e9800998ecf842" + (10 + i)).repeat(1 + i / 25)),
         thirty(i -> "x".repeat(1 + i % 7) + "@example.com"),
         thirty(i -> "1234567890.17000000" + (10 + i)));
   }

@@ -44,6 +44,19 @@ final class InputTest extends Workbench {
         new GZIPOutputStream(Files.newOutputStream(folder.resolve("in/é.txt.gz")))) {
       out.write("7\n".getBytes(UTF_8));
     }
+    run("load", "in", "--column", "id").failed(1, "b.csv", "the empty string");
+    run(
+            "encode",
+            "in/a.txt",
+            "in/c.tsv",
+            "in/deep",
+            "--column",
+            "id",
+            "--missing",
+            "null",
+            "--out",
+            "none")
+        .succeeded();
     // The locale of a cron job.
     JsonNode result =
         cli.with("LC_ALL", "C")

@@ -31,15 +31,9 @@ class ReadingTest extends TextTestBase {
 
   static Stream<Arguments> goodFiles() {
     return Stream.of(
-        arguments(".txt", "a\n\n 007 \n\"b\"", "ignored", list("a", null, " 007 ", "\"b\"")),
         arguments(".txt", BOM + "a\r\n\r\nb\rc\r\n", null, list("a", null, "b\rc")),
-        arguments(".txt", "\377\376\n\376\n", null, list("\377\376", "\376")),
-        arguments(".txt", "a\0b\n\0\n", null, list("a\0b", "\0")),
         arguments(".txt", LONGEST + "\r\n", null, list(LONGEST)),
-        arguments(".txt", "a\n" + BOM + "b\n", null, list("a", BOM + "b")),
         arguments(".txt", "BZh9\n", null, list("BZh9")),
-        arguments(".csv", "id\nid\n", "id", list("id")),
-        arguments(".csv", "id,n\n\"id\",n\nabcid,n\n", "id", list("id", "abcid")),
         arguments(".txt", "", null, list()),
         arguments(".txt", BOM, null, list()),
         arguments(".csv", "", "id", list()),
@@ -51,7 +45,6 @@ class ReadingTest extends TextTestBase {
         arguments(".csv", "a, b, c;id\n1;x\n", "id", list("x")),
         arguments(".csv", BOM + "sep=|\r\nn|id\r\n1|a,b\r\n", "id", list("a,b")),
         arguments(".csv", "\n\nid,n\ra,1\rb,2\r", "id", list("a", "b")),
-        arguments(".csv", "id\tn\n\377\t1\n\376\t2\n", "id", list("\377", "\376")),
         arguments(".csv", utf8("clé,n,n\na,1,2\n"), "clé", list("a")),
         arguments(".tsv", "n\tid\n1\ta,b\n2\t\"c\td\"\n", "id", list("a,b", "c\td")),
         arguments(".jsonl", "{\"n\":NaN,\"id\":1}", "id", list("1")),
@@ -71,12 +64,32 @@ class ReadingTest extends TextTestBase {
   @MethodSource
   void goodFiles(String ending, String content, String column, List<String> expected)
       throws IOException {
-    options = "--exact";
     for (String compression : List.of("", ".gz", ".zst")) {
       Input input = open(ending + compression, content, column, 4);
       assertThat(values(input)).isEqualTo(expected);
       assertThat(input.bytesRead()).isEqualTo(Files.size(file(ending + compression)));
     }
+  }
+
+  static Stream<Arguments> doubtedFiles() {
+    return Stream.of(
+        arguments(".txt", "a\n\n 007 \n\"b\"", "ignored", list("a", null, " 007 ", "\"b\"")),
+        arguments(".txt", "\377\376\n\376\n", null, list("\377\376", "\376")),
+        arguments(".txt", "a\0b\n\0\n", null, list("a\0b", "\0")),
+        arguments(".txt", "a\n" + BOM + "b\n", null, list("a", BOM + "b")),
+        arguments(".csv", "id\nid\n", "id", list("id")),
+        arguments(".csv", "id,n\n\"id\",n\nabcid,n\n", "id", list("id", "abcid")),
+        arguments(".csv", "id\tn\n\377\t1\n\376\t2\n", "id", list("\377", "\376")));
+  }
+
+  @ParameterizedTest(name = "{index} {0}")
+  @MethodSource
+  void doubtedFiles(String ending, String content, String column, List<String> expected)
+      throws IOException {
+    assertThatThrownBy(() -> values(open(ending, content, column, 4)))
+        .hasMessageContaining("--exact");
+    options = "--exact";
+    goodFiles(ending, content, column, expected);
   }
 
   static Stream<Arguments> badFiles() {

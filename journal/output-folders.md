@@ -117,3 +117,20 @@ Without `--sync` no folder is flushed, so this relies on a folder's renames reac
 
 An `--out` inside an input folder is refused rather than skipped. Skipping would protect that run, but a later one with another `--out`
 would load the codes as strings, for ever.
+
+## An independent review
+
+It ran the command on outputs and bitmaps of 0.1.0, on a cluster restored from a copy, and through some 25 series of renames, reruns and failures.
+The old outputs opened, merged and reran, and no command mixed two histories whose marks it could see. These ended with exit 0:
+
+| Found | Cure |
+|---|---|
+| A load committed, and failed to write into a folder that other hours shared. The folder then read as whole. | It keeps its claim, as a killed run does. Before the commit a failure still leaves none, since it may be a mistyped command. |
+| The partitions `c=sale~` and `c=f.crc`, a folder `_logs`, and a mistyped PATH that starts with `_` were passed over: 1 row of 5 was loaded. | The names of leftover files don't apply to folders, and a PATH must exist. |
+| Rows doubled after a log was rotated, since the old name was still there, and when `encode` followed `load`. | An input has gone if its name has another size, and the two commands replace each other's files. |
+| A replay after a rename deleted an output that someone had edited. | It is refused if the size has changed. |
+| `zip_code` passed for codes, in a table whose codes were known. | It is a doubt. |
+| pyarrow showed no mark on a Parquet output, and the command did not see the one on a saved Flight table. | Marks are written to Arrow's schema, and read from it. |
+
+Left as they are: a load with no id doubles the rows of an input that was compressed under another name, as the fingerprint is of its bytes. A part
+that is refused its `--out` does not end the load for the others, since it may be a second writer of a part that is running well.

@@ -93,3 +93,17 @@ forgets it, which costs only time.
 `alter --as uuid` on a dictionary that holds `6513270E-...` would give that user a second code at the next load, and make encode and decode disagree. So `alter`
 reads every string first, and applies only at the head that it checked. It aborts the open attempts, and a writer that read its rows under another kind joins no
 later one. The kind is applied in `RowStream` and `Snapshot`, through which every interface passes.
+
+## An independent review
+
+It wrote 88 more files: 59 odd ones, and 29 real columns. Of the odd ones 37 loaded with exit 0, many of them far-fetched. These are now doubted:
+
+- one id with separate accents, of which the dictionary has the composed form. Unicode calls the two the same, so one hit needs no controls;
+- known ids in Base64, with the other sign of 64 bits, a decimal comma, a leading apostrophe or an unbreakable space;
+- `<nil>`, `n/a`, `[object Object]` and a spreadsheet's errors, and `None` among e-mail addresses, which had counted as words;
+- a second header in another case, a word or pandas' `0` above ids of one width, and two UUIDs that `cat` ran together.
+
+`nil`, `none` and `NaT` still pass, since each may be a user's name. So do a few odd rows that the sample misses, and an empty string in Parquet.
+
+Five of the real columns need an option. Two are lists in which every id holds a `|` or a comma, two are CSV files of one column of words under an
+unusual header, and one has a user called `user` in the column `user`. Each looks just like a file that must be refused.

@@ -178,6 +178,23 @@ class Doubts(GatewayTest):
         with self.assertRaisesRegex(pa.ArrowInvalid, "holds codes already"):
             send("load", self.dictionary)
 
+    def test_a_mark_passes_between_flight_and_the_command_through_parquet(self) -> None:
+        other = new_dictionary()
+        with tempfile.TemporaryDirectory() as name:
+            folder = Path(name)
+            pq.write_table(self.call("load", ["marked"]), folder / "flight.parquet")
+            with self.assertRaises(subprocess.CalledProcessError):
+                permacode("load", other, folder / "flight.parquet")
+
+            pq.write_table(pa.table({"id": ["marked"]}), folder / "in.parquet")
+            permacode("load", self.dictionary, folder / "in.parquet", "--out", folder / "out")
+            codes = pq.read_table(folder / "out/in.parquet").select(["id_code"])
+        writer, reader = begin(self.client, op="decode", dictionary=other)
+        with self.assertRaisesRegex(pa.ArrowInvalid, "different dictionaries"):
+            writer.begin(codes.schema)
+            writer.write_table(codes)
+            finish(writer, reader)
+
 
 class Versions(GatewayTest):
     def test_a_pinned_read_sees_nothing_later(self) -> None:

@@ -175,7 +175,11 @@ public final class ColumnReader {
       throw PermacodeException.invalid("The table is big-endian. Send it little-endian.");
     }
     Field field = schema.fields(0);
-    ColumnType.metadata(field, Mark.KEY).map(Mark::parse).ifPresent(marks);
+    // A table that was read from Parquet has its marks among its own metadata.
+    ColumnType.metadata(schema.customMetadataVector(), Mark.KEY + "." + field.name())
+        .or(() -> ColumnType.metadata(field, Mark.KEY))
+        .map(Mark::parse)
+        .ifPresent(marks);
     entries.clear();
     if (field.dictionary() == null) {
       type = ColumnType.of(field);

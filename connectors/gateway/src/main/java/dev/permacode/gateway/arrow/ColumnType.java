@@ -11,6 +11,7 @@ import org.apache.arrow.flatbuf.FixedSizeBinary;
 import org.apache.arrow.flatbuf.Int;
 import org.apache.arrow.flatbuf.KeyValue;
 import org.apache.arrow.flatbuf.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An Arrow type that can be read as values.
@@ -63,8 +64,15 @@ record ColumnType(Form form, int width) {
   }
 
   static Optional<String> metadata(Field field, String key) {
-    return IntStream.range(0, field.customMetadataLength())
-        .mapToObj(field::customMetadata)
+    return metadata(field.customMetadataVector(), key);
+  }
+
+  static Optional<String> metadata(KeyValue.@Nullable Vector pairs, String key) {
+    if (pairs == null) {
+      return Optional.empty();
+    }
+    return IntStream.range(0, pairs.length())
+        .mapToObj(pairs::get)
         .filter(pair -> key.equals(pair.key()))
         .findFirst()
         .map(KeyValue::value);

@@ -4,7 +4,10 @@ import com.google.flatbuffers.FlatBufferBuilder;
 import com.google.flatbuffers.Table;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.arrow.flatbuf.Binary;
 import org.apache.arrow.flatbuf.Field;
@@ -19,11 +22,13 @@ import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds a field to Arrow's stored schema, which alone has the other columns' time zones, durations
- * and categories. The new message holds the old one whole and points at its fields, so types that
- * this code has never heard of survive.
+ * Adds a field or a note to Arrow's stored schema, which alone has the other columns' time zones,
+ * durations and categories. The new message holds the old one whole and points at its fields, so
+ * types that this code has never heard of survive.
  */
 final class ArrowSchema {
+  static final String KEY = "ARROW:schema";
+
   /** A message follows this marker and its length, and is padded to a multiple of 8 bytes. */
   private static final int CONTINUATION = -1;
 
@@ -37,12 +42,63 @@ final class ArrowSchema {
 
   /** The new schema in Base64, or null if the old one can't be understood. */
   static @Nullable String extend(String base64, SchemaElement added) {
+    return rewrite(
+        base64,
+        added,
+        PandasLabels.KEY,
+        old -> old == null ? null : PandasLabels.extend(old, added.name));
+  }
+
+  /** Arrow's readers show these notes in place of the footer's. */
+  static String withNote(String base64, String key, String value) {
+    return Objects.requireNonNullElse(rewrite(base64, null, key, _ -> value), base64);
+  }
+
+  /** The values that fields have for a key, by their names. */
+  static Map<String, String> notesOfFields(String base64, String key) {
+    Map<String, String> notes = new HashMap<>();
     try {
-      ByteBuffer framed = littleEndian(Base64.getDecoder().decode(base64));
-      if (framed.getInt(0) != CONTINUATION) {
-        return null;
+      Schema schema = schemaIn(unframed(base64));
+      for (int i = 0; i < schema.fieldsLength(); i++) {
+        Field field = schema.fields(i);
+        for (int note = 0; note < field.customMetadataLength(); note++) {
+          if (key.equals(field.customMetadata(note).key())) {
+            notes.put(field.name(), field.customMetadata(note).value());
+          }
+        }
       }
-      byte[] message = extend(framed.slice(PREFIX_BYTES, framed.getInt(Integer.BYTES)), added);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException notUnderstood) {
+      // So it tells nothing more.
+    }
+    return notes;
+  }
+
+  /** Gives a note's new value, or null to leave it as it is. It is given null if there is none. */
+  private interface Note {
+    @Nullable String change(@Nullable String old);
+  }
+
+  private static ByteBuffer unframed(String base64) {
+    ByteBuffer framed = littleEndian(Base64.getDecoder().decode(base64));
+    if (framed.getInt(0) != CONTINUATION) {
+      throw new IllegalArgumentException("Not a message.");
+    }
+    return framed.slice(PREFIX_BYTES, framed.getInt(Integer.BYTES));
+  }
+
+  private static Schema schemaIn(ByteBuffer bytes) {
+    Message message = Message.getRootAsMessage(bytes);
+    Schema schema = new Schema();
+    if (message.headerType() != MessageHeader.Schema || message.header(schema) == null) {
+      throw new IllegalArgumentException("Not a schema.");
+    }
+    return schema;
+  }
+
+  private static @Nullable String rewrite(
+      String base64, @Nullable SchemaElement added, String key, Note note) {
+    try {
+      byte[] message = rewrite(unframed(base64), added, key, note);
       int padded = Math.ceilDiv(message.length, Long.BYTES) * Long.BYTES;
       byte[] result = new byte[PREFIX_BYTES + padded];
       littleEndian(result).putInt(CONTINUATION).putInt(padded).put(message);
@@ -56,12 +112,11 @@ final class ArrowSchema {
     return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private static byte[] extend(ByteBuffer old, SchemaElement added) {
+  private static byte[] rewrite(
+      ByteBuffer old, @Nullable SchemaElement added, String key, Note note) {
+    Schema parsed = schemaIn(old);
     Message message = Message.getRootAsMessage(old);
-    OldSchema schema = new OldSchema();
-    if (message.headerType() != MessageHeader.Schema || message.header(schema) == null) {
-      throw new IllegalArgumentException("Not a schema.");
-    }
+    OldSchema schema = (OldSchema) message.header(new OldSchema());
     FlatBufferBuilder builder = new FlatBufferBuilder();
     builder.prep(Long.BYTES, old.limit());
     for (int i = old.limit() - 1; i >= 0; i--) {
@@ -69,17 +124,21 @@ final class ArrowSchema {
     }
     // The builder counts its offsets back from the end.
     int oldStart = builder.offset();
-    int[] fields = schema.elements(FIELDS, oldStart, 1);
-    fields[fields.length - 1] = field(builder, added);
+    int[] fields = schema.elements(FIELDS, oldStart, added == null ? 0 : 1);
+    if (added != null) {
+      fields[fields.length - 1] = field(builder, added);
+    }
     int fieldVector = Schema.createFieldsVector(builder, fields);
     int[] notes = schema.elements(CUSTOM_METADATA, oldStart, 0);
-    Schema parsed = (Schema) message.header(new Schema());
-    for (int i = 0; i < notes.length; i++) {
-      KeyValue note = parsed.customMetadata(i);
-      if (PandasLabels.KEY.equals(note.key()) && note.value() != null) {
-        int value = builder.createString(PandasLabels.extend(note.value(), added.name));
-        notes[i] = KeyValue.createKeyValue(builder, builder.createString(note.key()), value);
-      }
+    int at = 0;
+    while (at < notes.length && !key.equals(parsed.customMetadata(at).key())) {
+      at++;
+    }
+    String value = note.change(at < notes.length ? parsed.customMetadata(at).value() : null);
+    if (value != null) {
+      notes = Arrays.copyOf(notes, Math.max(notes.length, at + 1));
+      notes[at] =
+          KeyValue.createKeyValue(builder, builder.createString(key), builder.createString(value));
     }
     int metadataVector = Schema.createCustomMetadataVector(builder, notes);
     Schema.startSchema(builder);

@@ -8,7 +8,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * The marks that say whose codes a file's columns hold. Each is in the footer under a key of its
- * own, and in Spark's schema, which is the only place where Spark can write or show one.
+ * own, and in Spark's and Arrow's schemas, which are all that their programs write or show.
  */
 final class FooterMarks {
   private static final String KEY = "permacode.mark";
@@ -24,12 +24,19 @@ final class FooterMarks {
     String sparkText = stored.getOrDefault(SparkSchema.KEY, "");
     SparkSchema spark = sparkText.contains("permacode.") ? SparkSchema.parse(sparkText) : null;
     Set<String> knownToSpark = spark == null ? Set.of() : Set.copyOf(spark.names());
+    Map<String, String> knownToArrow =
+        stored.containsKey(ArrowSchema.KEY)
+            ? ArrowSchema.notesOfFields(stored.get(ArrowSchema.KEY), KEY)
+            : Map.of();
     Map<String, String> marks = new HashMap<>();
     for (String column : footer.names()) {
       String mark = stored.get(KEY + "." + column);
       if (mark == null && spark != null && knownToSpark.contains(column)) {
         JsonNode metadata = spark.metadataOf(column);
         mark = metadata.path(metadata.has(KEY) ? KEY : IDENTITY_KEY).stringValue(null);
+      }
+      if (mark == null) {
+        mark = knownToArrow.get(column);
       }
       if (mark != null) {
         marks.put(column, mark);
@@ -42,6 +49,8 @@ final class FooterMarks {
   static void write(FileMetaData metadata, String column, String mark) {
     Map<String, String> stored = StoredSchemas.asMap(metadata.key_value_metadata);
     stored.put(KEY + "." + column, mark);
+    stored.computeIfPresent(
+        ArrowSchema.KEY, (_, text) -> ArrowSchema.withNote(text, KEY + "." + column, mark));
     SparkSchema spark = SparkSchema.parse(stored.remove(SparkSchema.KEY));
     if (spark == null || !spark.names().equals(Footer.namesOf(metadata))) {
       spark = SparkSchema.of(metadata.schema);

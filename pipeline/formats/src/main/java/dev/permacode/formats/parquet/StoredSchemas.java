@@ -17,7 +17,6 @@ import tools.jackson.databind.json.JsonMapper;
  * Each is given the new column, or else dropped, which sends readers back to Parquet's.
  */
 final class StoredSchemas {
-  private static final String ARROW = "ARROW:schema";
   private static final Set<String> DROPPED =
       Set.of(
           "avro.schema",
@@ -34,7 +33,7 @@ final class StoredSchemas {
   static List<KeyValue> extend(List<KeyValue> metadata, SchemaElement added) {
     Map<String, String> stored = asMap(metadata);
     stored.keySet().removeAll(DROPPED);
-    stored.computeIfPresent(ARROW, (_, text) -> ArrowSchema.extend(text, added));
+    stored.computeIfPresent(ArrowSchema.KEY, (_, text) -> ArrowSchema.extend(text, added));
     stored.computeIfPresent(PandasLabels.KEY, (_, text) -> PandasLabels.extend(text, added.name));
     stored.computeIfPresent(SparkSchema.KEY, (_, text) -> extendSpark(text, added));
     return asList(stored);

@@ -9,11 +9,15 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Codec;
@@ -25,6 +29,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,9 +77,7 @@ class WitnessTest {
   @Test
   void aReplicaThatLacksTheVersionDoesNotAcknowledgeAnotherInItsPlace() throws IOException {
     client.dictionary("users").load(Strings.of(List.of("first")));
-    String pack =
-        disk.list().stream().filter(name -> name.endsWith(PackFile.SUFFIX)).findAny().orElseThrow();
-    Files.write(folder.resolve(pack), new byte[0]);
+    emptyThePack();
     LocalNodes.await(() -> client.status().nodes().getFirst().replicasBehind() == 1);
 
     // What a leader and a writer would send if the catalog were back at version 0.
@@ -96,6 +99,38 @@ class WitnessTest {
         .isInstanceOfSatisfying(
             Reply.Failure.class,
             refusal -> assertThat(refusal.message()).contains("has seen version 1"));
+  }
+
+  @Test
+  void aLatePulseFromALostHistoryDoesNotHoldUpRepairs() throws IOException {
+    client.dictionary("users").load(Strings.of(List.of("first")));
+    long dictionary = ((NodeRequest.Rebase) firstRebase.join().request()).dictionary();
+    Progress lost = new Progress(dictionary, new Head(9, 99, 7), 0, new long[0], false);
+    CompletableFuture<Void> heeded = new CompletableFuture<>();
+    node.listener =
+        message -> {
+          if (Envelope.decode(message).request() instanceof CatalogRequest.History asked
+              && LongStream.of(asked.versions()).anyMatch(version -> version == 9)) {
+            heeded.complete(null);
+          }
+        };
+    Tree flat = new Tree(Tree.FAN_OUT, new int[0]);
+    LocalNodes.await(
+        () -> {
+          send(new NodeRequest.Pulse(List.of(SoloNode.ADDRESS), List.of(lost), flat, List.of()));
+          return heeded.isDone();
+        });
+
+    emptyThePack();
+
+    // The repair gets as far as asking for the strings, of which there is no other copy.
+    LocalNodes.await(() -> client.status().toString().contains("no running node has code 1"));
+  }
+
+  private void emptyThePack() throws IOException {
+    String pack =
+        disk.list().stream().filter(name -> name.endsWith(PackFile.SUFFIX)).findAny().orElseThrow();
+    Files.write(folder.resolve(pack), new byte[0]);
   }
 
   private Reply send(NodeRequest<?> request) {

@@ -53,8 +53,11 @@ final class Shards {
   private long revision;
   private volatile Layout layout;
 
-  /** The newest version that is known to be committed. */
-  private volatile long target;
+  /** The newest version whose record this node has read. */
+  private volatile long confirmed;
+
+  /** The last pulse's version. A late pulse may be from a lost history, so this can fall. */
+  private volatile long announced;
 
   Shards(Machine machine, long dictionary) {
     Topology topology = machine.membership().topology();
@@ -97,7 +100,7 @@ final class Shards {
     List<Head> seen = new ArrayList<>(machine.witness().newest(spec.id()).stream().toList());
     holdings.unconfirmed().forEach(header -> seen.add(merged(header).last()));
     Map<Head, Change> changes = history.recall(seen, placed);
-    changes.keySet().forEach(head -> aimAt(head.version()));
+    changes.keySet().forEach(head -> noteConfirmed(head.version()));
     holdings.confirm(
         header -> changes.containsKey(merged(header).last()),
         header ->
@@ -146,12 +149,16 @@ final class Shards {
   }
 
   /** Notes a version that the leader says is committed, for shards that are behind to aim at. */
-  synchronized void aimAt(long version) {
-    target = Math.max(target, version);
+  void aimAt(long version) {
+    announced = version;
+  }
+
+  private synchronized void noteConfirmed(long version) {
+    confirmed = Math.max(confirmed, version);
   }
 
   long target() {
-    return target;
+    return Math.max(confirmed, announced);
   }
 
   /** Brings every shard that needs nothing from other nodes up to the version. */
@@ -207,7 +214,7 @@ final class Shards {
 
   /** Looks again at the shards that are behind, since the disk has gained something. */
   void retryBehind() {
-    following.run(() -> follow(ShardHolding::isBehind, target));
+    following.run(() -> follow(ShardHolding::isBehind, target()));
     advanced.raise();
   }
 
@@ -219,7 +226,7 @@ final class Shards {
           from.version() < version
               ? history.after(from, version, shards)
               : new History.Window(from, from, Map.of());
-      aimAt(window.to().version());
+      noteConfirmed(window.to().version());
       List<ShardHolding> walking = shards;
       boolean[] followed = new boolean[walking.size()];
       // Only a replica that missed its rebase has real work here, but then it is heavy.

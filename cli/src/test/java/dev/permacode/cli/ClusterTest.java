@@ -137,6 +137,9 @@ final class ClusterTest extends Workbench {
       cli.run("create", "d", "--replicas", 1, "--cluster", address, "--timeout", 300).succeeded();
       JsonNode status = cli.run("status", "--cluster", address, "--json").json();
       assertThat(status.get("nodes").findValuesAsString("rack")).containsExactly("r7");
+      String other = "127.0.0.1:" + TestCluster.ports();
+      cli.run("node", "--data", "data", "--listen", other, "--seeds", other, "--memory", "512m")
+          .failed(1, "Another node is using");
       assertThat(node.signal(signal).await().succeeded().err()).doesNotContain("permacode: ");
     }
   }

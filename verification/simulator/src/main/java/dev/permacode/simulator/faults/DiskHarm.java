@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,23 +40,43 @@ final class DiskHarm {
       return () -> {};
     }
     cluster.noteHarm(host);
+    List<String> names = host.drive().names().stream().filter(name -> !isLastCopy(name)).toList();
     int kind = chance.below(7);
     if (kind < 2) {
       cluster.world.log("FAULT", () -> host.name() + " is wiped");
       cluster.coverage.reach(Case.R10_WIPED_NODE_AT_ITS_OLD_ADDRESS);
-      host.stopWith(Drive.Image.EMPTY);
+      host.stopWith(withLastCopies(host, Drive.Image.EMPTY));
     } else if (kind < 4) {
       cluster.world.log("FAULT", () -> host.name() + " gets an old copy of its disk");
       cluster.coverage.reach(Case.R10_OLD_DISK);
-      host.stopWith(chance.pick(backupsOf(host)));
-    } else if (kind == 4 && !host.drive().names().isEmpty()) {
-      String name = chance.pick(host.drive().names());
+      host.stopWith(withLastCopies(host, chance.pick(backupsOf(host))));
+    } else if (kind == 4 && !names.isEmpty()) {
+      String name = chance.pick(names);
       cluster.world.log("FAULT", () -> name + " vanishes from " + host.name());
       host.drive().loseFile(name);
     } else {
-      rot(host, host.drive().names());
+      rot(host, names);
     }
     return host::startIfDown;
+  }
+
+  /** A sole voter's log has no other copy. */
+  private boolean isLastCopy(String file) {
+    return cluster.voters() == 1 && file.startsWith(Host.CATALOG);
+  }
+
+  private Drive.Image withLastCopies(Host host, Drive.Image image) {
+    SortedMap<String, byte[]> files = new TreeMap<>(host.drive().currentImage().files());
+    files.keySet().removeIf(name -> !isLastCopy(name));
+    image
+        .files()
+        .forEach(
+            (name, bytes) -> {
+              if (!isLastCopy(name)) {
+                files.put(name, bytes);
+              }
+            });
+    return new Drive.Image(files);
   }
 
   /**

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine that runs only the catalog's log, under a state machine that lists its commands. */
 final class LogNode {
+  static final int SNAPSHOT_EVERY_BYTES = 1 << 20;
+
   final Drive drive;
   private final LogCluster cluster;
   private Address address;
@@ -75,7 +77,8 @@ final class LogNode {
     process = launched;
     log = null;
     machine = new Machine();
-    Setup setup = new Setup(address, seeds, isNew, cluster.snapshotEvery, 1 << 20, 256);
+    Setup setup =
+        new Setup(address, seeds, isNew, cluster.snapshotEvery, SNAPSHOT_EVERY_BYTES, 256);
     launched.execute(
         () -> {
           try {
@@ -127,6 +130,10 @@ final class LogNode {
 
   void damageState() {
     machine.damaged = true;
+  }
+
+  boolean hasDamagedState() {
+    return machine.damaged;
   }
 
   void failToApply(String command) {

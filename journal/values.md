@@ -77,9 +77,38 @@ All on 32 cores that other work kept oversubscribed four to six times, so wall t
 
     bin/bench hourly --scale 0.1 --dictionary 20000000 --hours 3 --node-memory 1g --dir D --keep [--load-arg=--exact]
 
-The verdicts don't grow with the rows, so the sum is 0.5 to 1 core-second of the standard hour's 73. The full hour was not run. A load of 1,000 rows pays 25 to 35 ms.
+The verdicts don't grow with the rows, so the sum promised 0.5 to 1 core-second of the standard hour's 73. The full hour, below, costs more. A load of 1,000 rows pays 25 to 35 ms.
 A wrong guess: that the respellings were most of a verdict. Working out each form of a value once changed nothing that could be measured. Half is the first
 use of the read path, and the rest is spread thin over cold code.
+
+### The full hour misses the 2%
+
+On an idle 32-core machine, in turns. Each figure is the median of one run's five hours, and each block is one sitting.
+
+    bin/bench hourly --dictionary 30000000 --hours 5 [--load-arg=--exact]
+
+| | Wall, s | Writer, core-s | Nodes, core-s | Read phase, s |
+|---|---|---|---|---|
+| **The checks as they are (4aa092b)** | 2.68, 2.99, 2.96 | 40.5, 42.3, 45.1 | 18.7, 20.0, 20.1 | 0.77, 0.81, 0.84 |
+| With `--exact` | 2.70, 2.84, 2.74 | 38.3, 42.3, 40.3 | 17.1, 18.1, 18.6 | 0.68, 0.75, 0.71 |
+| 0.1.0 | 2.90, 2.70, 2.56 | 46.0, 40.4, 37.8 | 18.3, 17.5, 16.9 | 0.71, 0.73, 0.68 |
+| **Verdicts while sending (not kept)** | 2.73, 2.86, 2.67 | 40.6, 42.3, 40.1 | 16.9, 16.9, 16.0 | 0.72, 0.75, 0.68 |
+| With `--exact`, run after it | 2.59, 2.89, 2.69 | 38.1, 42.7, 40.2 | 16.8, 18.0, 16.7 | 0.69, 0.73, 0.72 |
+| 0.1.0 | 3.16, 2.60, 2.58 | 46.2, 39.1, 40.0 | 18.6, 19.1, 17.8 | 0.70, 0.71, 0.68 |
+| **The same, generating fewer classes (not kept)** | 2.79, 2.95, 2.94 | 40.8, 43.3, 41.5 | 17.6, 18.0, 18.4 | 0.72, 0.79, 0.73 |
+| With `--exact`, run before it | 2.80, 2.72, 2.69 | 40.9, 39.4, 40.2 | 17.2, 17.3, 17.0 | 0.74, 0.70, 0.72 |
+| 0.1.0 | 3.38, 2.60, 2.67 | 49.1, 38.1, 40.7 | 19.7, 18.6, 19.4 | 0.80, 0.67, 0.69 |
+
+So the checks cost about 4% of the wall time and 6% of the core-seconds, though runs of one build differ by more than that. All 32 files end together, and each
+core then waits for two lookups in cold code. The nodes also recompile their search loops when scattered lookups first come between a load's dense ones.
+
+**Verdicts while sending.** One thread judged up to 64 files with two lookups in all, while the last wave was sent, and the writer waited for it before it
+reported its pieces delivered. Over all 15 hours it cost 0.3% of the wall time in one sitting, and 5% in the next. **It was also wrong: refused loads were
+committed**, which `ValuesTest` caught. A part can be committed from when it says that it is *sending*, as soon as its last pieces are staged. "Delivered" is
+no gate. A sound version must hold back the word "sending" until the verdict. That delays staging, and was neither built nor measured.
+
+**Fewer generated classes.** The prepare phase takes 0.28 to 0.34 s, against 0.23 to 0.26 s in 0.1.0. The training run never meets Parquet's encoding statistics, so all threads
+generate the classes of the same lambdas there. A plain loop in their place, and a made-up claim written early on a spare core, changed nothing that could be measured.
 
 ## One part refuses
 

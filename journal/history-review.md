@@ -55,18 +55,23 @@ have refused the new history until a restart.
 The simulator's drill lost only one commit, by old catalogs. It now also loses twelve, so that merged files span the fork, or the disks of all
 nodes but one. It reads a lost version afterwards, and tries a `resume` that is too low. No plant covered any of those. Now four do:
 
-| Plant | First seed that caught it |
+| Plant | First seed that caught it then |
 |---|---|
-| The word on one dictionary opens all after lost disks | 100 |
-| A read of a lost version is answered from another history | 16 |
-| A `resume` below a witnessed code is taken | 16 |
-| A merged file that spans the fork is let go | 16 |
+| The word on one dictionary opens all after lost disks | 188 |
+| A read of a lost version is answered from another history | 6 |
+| A `resume` below a witnessed code is taken | 6 |
+| A merged file that spans the fork is let go | 6 |
+
+With the seeds shifted, one of 4,000 failed on the sound code. A copy of a voter's folder passed the gate while the original was down, and was
+refused at its Join once that was back. The original then gave way to it, on an answer that was a second old, so both exited. A voter now gives
+way only to a twin that two surveys in a row have found. That seed passes. The log and the leader still judge twins apart, so the window is
+smaller and not gone. It costs a restart, and no data.
 
 ## Tests that had been replaced
 
 - The gateway's highest test code went from 2^53 + 1 to 2^47 - 1. For Flight that is as strict as the limit allows. A double holds it exactly, so
   the JSON test could no longer catch one. It now also sends 2^53 + 1, and expects that very number in the refusal.
-- R9's plant still removes the whole of the proof's condition, and is caught at seed 7.
+- R9's plant still removes the whole of the proof's condition, and is caught at seed 4.
 
 ## Left
 

@@ -33,6 +33,7 @@ final class Voter {
   final Log log;
   private final Signal changed;
   private long boot;
+  private Optional<Address> lastTwin = Optional.empty();
   private long outage;
   private long cluster;
   private Gate gate;
@@ -315,7 +316,10 @@ final class Voter {
     if (survey.own().boot() != boot) {
       return;
     }
-    if (survey.twin().isPresent() && gate.stage() == Gate.Stage.SHUT) {
+    // An answer can be a second old, and the leader may have refused that twin's Join since.
+    boolean twinStays = survey.twin().isPresent() && survey.twin().equals(lastTwin);
+    lastTwin = survey.twin();
+    if (twinStays && gate.stage() == Gate.Stage.SHUT) {
       String why =
           ("The node at %s runs on a copy of this node's folder, and has its vote in the catalog."
                   + " To use this folder, stop that node and restart this one.")

@@ -62,10 +62,13 @@ nodes but one. It reads a lost version afterwards, and tries a `resume` that is 
 | A `resume` below a witnessed code is taken | 6 |
 | A merged file that spans the fork is let go | 6 |
 
-With the seeds shifted, one of 4,000 failed on the sound code. A copy of a voter's folder passed the gate while the original was down, and was
-refused at its Join once that was back. The original then gave way to it, on an answer that was a second old, so both exited. A voter now gives
-way only to a twin that two surveys in a row have found. That seed passes. The log and the leader still judge twins apart, so the window is
-smaller and not gone. It costs a restart, and no data.
+The wider drill, and the seeds that it shifted, found two more faults:
+
+- **A late pulse from a lost history** (3 seeds in 4,000). A replica only ever raised the version that it aimed at, so after `resume` its repair
+  asked for ever for versions that no longer existed. A pulse's version now counts only until the next pulse.
+- **Both copies of a voter's folder exited** (1 in 4,000, twice). The copy got the vote while the original was down, and was refused at its Join once
+  that was back. The original gave way to it all the same. Giving way only after two surveys cured the first seed and not the second. So the leader
+  also does not send away a node that has the vote.
 
 ## Tests that had been replaced
 
@@ -79,3 +82,5 @@ smaller and not gone. It costs a restart, and no data.
   Waiting for every member would delay it by 5 s at each failover. Loads are safe meanwhile, since a witness acknowledges none.
 - A request to `alter` that arrives after a later `alter`, with no commit in between, takes effect.
 - An `alter` that an old catalog has lost closes nothing. docs/history.md says to run it again.
+- One seed in 4,000 runs a copy of a voter's folder beside the original, restarts every node, and loses a tenth of the messages. Both copies seem to
+  pass the gate, and a voter then stops because its leader overrules a committed entry. docs/catalog.md forbids starting such a copy.

@@ -2,6 +2,7 @@ package dev.permacode.server.leader;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.protocol.CatalogRequest.Join;
 import dev.permacode.core.protocol.Envelope;
@@ -12,6 +13,7 @@ import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -54,6 +56,7 @@ final class Admissions {
     }
     Optional<Member> former = formerSelf(join, before);
     if (former.filter(member -> isUnchanged(member, join)).isEmpty()) {
+      former.ifPresent(member -> awaitTwinsExit(member, join));
       former
           .filter(member -> !member.address().equals(join.address()))
           .ifPresent(this::refuseIfRunning);
@@ -123,6 +126,18 @@ final class Admissions {
     return member.address().equals(join.address())
         && member.rack().equals(join.rack())
         && !endsADrain;
+  }
+
+  /** If the vote has gone with the asker, a twin at the old address gives way. Both must not. */
+  private void awaitTwinsExit(Member member, Join join) {
+    List<Address> voters = office.consensus.voters();
+    if (voters.contains(join.address()) && !voters.contains(member.address())) {
+      try {
+        refuseIfRunning(member);
+      } catch (PermacodeException notYet) {
+        throw PermacodeException.unavailable(notYet.getMessage());
+      }
+    }
   }
 
   /** A folder that has moved and a copy of one look alike, but for what is at the old address. */

@@ -68,7 +68,8 @@ The wider drill, and the seeds that it shifted, found two more faults:
   asked for ever for versions that no longer existed. A pulse's version now counts only until the next pulse.
 - **Both copies of a voter's folder exited** (1 in 4,000, twice). The copy got the vote while the original was down, and was refused at its Join once
   that was back. The original gave way to it all the same. Giving way only after two surveys cured the first seed and not the second. So the leader
-  also does not send away a node that has the vote.
+  also does not send away a node that has the vote while its twin is still starting. Without that last condition, one seed left the vote with
+  one copy and the replicas with the other, and neither exited.
 
 ## Tests that had been replaced
 

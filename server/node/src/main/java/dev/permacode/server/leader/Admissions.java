@@ -128,10 +128,12 @@ final class Admissions {
         && !endsADrain;
   }
 
-  /** If the vote has gone with the asker, a twin at the old address gives way. Both must not. */
+  /** A twin that is still starting gives way to an asker that has the vote. Both must not. */
   private void awaitTwinsExit(Member member, Join join) {
     List<Address> voters = office.consensus.voters();
-    if (voters.contains(join.address()) && !voters.contains(member.address())) {
+    if (voters.contains(join.address())
+        && !voters.contains(member.address())
+        && !pulses.isUp(member.id())) {
       try {
         refuseIfRunning(member);
       } catch (PermacodeException notYet) {

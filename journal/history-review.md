@@ -83,5 +83,3 @@ The wider drill, and the seeds that it shifted, found two more faults:
   Waiting for every member would delay it by 5 s at each failover. Loads are safe meanwhile, since a witness acknowledges none.
 - A request to `alter` that arrives after a later `alter`, with no commit in between, takes effect.
 - An `alter` that an old catalog has lost closes nothing. docs/history.md says to run it again.
-- One seed in 4,000 runs a copy of a voter's folder beside the original, restarts every node, and loses a tenth of the messages. Both copies seem to
-  pass the gate, and a voter then stops because its leader overrules a committed entry. docs/catalog.md forbids starting such a copy.

@@ -42,6 +42,13 @@ final class Post {
     found.put(peer.id(), peer.address());
   }
 
+  /** Whichever other voter was last found at the node's address has left it. */
+  synchronized void noteAnswerOf(Peer node) {
+    found
+        .entrySet()
+        .removeIf(it -> it.getValue().equals(node.address()) && it.getKey() != node.id());
+  }
+
   synchronized Optional<Address> lastFound(long id) {
     return Optional.ofNullable(found.get(id));
   }

@@ -202,12 +202,22 @@ final class Survey {
    * Another node that runs on a copy of this one's folder, and has the better claim to its vote.
    */
   Optional<Address> twin() {
-    boolean atHome = own.peer().equals(voters.get(own.id()));
     return twins()
         .filter(it -> voters.containsKey(it.id()))
-        .filter(it -> !atHome || it.stage() != Gate.Stage.SHUT)
+        .filter(this::givesWayTo)
         .map(Reply.Status::address)
         .findFirst();
+  }
+
+  /** Never true both ways. A copy's gate can open while the original's answers are being lost. */
+  private boolean givesWayTo(Reply.Status twin) {
+    Peer home = voters.get(own.id());
+    boolean takesPart = twin.stage() != Gate.Stage.SHUT;
+    return switch (own.stage()) {
+      case SHUT -> takesPart || !own.peer().equals(home);
+      case OPEN -> takesPart && twin.peer().equals(home);
+      case PASSED -> false;
+    };
   }
 
   /** Whether no further answer could change anything. Any caller might be a {@link #twin}. */

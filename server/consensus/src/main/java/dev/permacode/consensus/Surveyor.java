@@ -103,6 +103,7 @@ final class Surveyor {
       }
       if (enough || asking.isEmpty()) {
         asking.values().forEach(sent -> sent.future().cancel(false));
+        survey.answers().forEach(status -> post.noteAnswerOf(status.peer()));
         survey.found().forEach(status -> post.noteFound(status.peer()));
         return survey;
       }

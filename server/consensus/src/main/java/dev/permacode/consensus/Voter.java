@@ -316,10 +316,11 @@ final class Voter {
     if (survey.own().boot() != boot) {
       return;
     }
-    // An answer can be a second old, and the leader may have refused that twin's Join since.
-    boolean twinStays = survey.twin().isPresent() && survey.twin().equals(lastTwin);
+    // An answer can be a second old, and the leader may have refused that twin's Join since. But
+    // with an open gate it can't wait for another: it would vote as though it were alone.
+    boolean isSure = gate.stage() == Gate.Stage.OPEN || survey.twin().equals(lastTwin);
     lastTwin = survey.twin();
-    if (twinStays && gate.stage() == Gate.Stage.SHUT) {
+    if (survey.twin().isPresent() && isSure && gate.stage() == survey.own().stage()) {
       String why =
           ("The node at %s runs on a copy of this node's folder, and has its vote in the catalog."
                   + " To use this folder, stop that node and restart this one.")

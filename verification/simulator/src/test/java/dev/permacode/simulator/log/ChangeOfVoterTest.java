@@ -140,6 +140,52 @@ class ChangeOfVoterTest {
   }
 
   @Test
+  void aCopyThatMissedTheOriginalAtFirstGivesWayOnceItIsHeard() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode original = cluster.nodes.getFirst();
+          LogNode copy = cluster.add(new Address("copy", 7000));
+          copy.stopWith(original.drive.imageAfterPowerLoss());
+          cluster.withhold(0);
+          cluster.commit(1);
+          cluster.network.cut("copy", original.address().host());
+          copy.start();
+          cluster.world.runFor(Stories.A_WHILE);
+          assertThat(copy.waitingFor()).doesNotContain("runs on a copy");
+          cluster.network.mendAll();
+          Stories.awaitAdvice(cluster, copy, "runs on a copy of this node's folder");
+          Stories.endWithLateLetters(cluster, 3);
+        });
+  }
+
+  @Test
+  void aNewLeaderDoesNotTakeTheNodeAtAVotersOldAddressForThatVoter() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode leader = cluster.leader();
+          List<LogNode> followers = Stories.followers(cluster);
+          LogNode moved = followers.getFirst();
+          Address old = moved.address();
+          moved.moveTo(new Address("elsewhere", 7000), LogCluster.addresses("n", 3));
+          moved.start();
+          cluster.settle(3);
+          cluster.add(old).start();
+          moved.losePower();
+          cluster.await(
+              "the handover",
+              () -> {
+                cluster.succeeds(leader, RaftConsensus::handOverLead);
+                return cluster.leader().equals(followers.getLast());
+              });
+          cluster.await("the voter's last address", () -> cluster.voters().contains(moved));
+        });
+  }
+
+  @Test
   void aMovedClusterDialsNoOldAddressEvenIfNoVoterIsASeed() {
     Stories.tell(
         3,

@@ -91,6 +91,9 @@ The first job can mix two dealings too, when Spark retries its stage, and there 
 pass, and two passes that agree are accepted. That also covers a block that a losing task left in the cache. The loaded frame checks the same
 sums when it has to read a partition again.
 
+Spark 4.3's own abort starts a new pass too. At first it failed the load, and the test of a busy executor was changed to accept that. The test of
+an idle executor then met the same abort on a loaded machine, so the connector was mended, and both tests demand success.
+
 At first a new pass used the same plan. That is wrong behind two shuffles: what survives of the second holds the first one's old dealing, and
 what is made again holds the new. So a new pass plans the query anew. It can't renew a cached frame or an RDD beneath the plan, so its total must
 also equal the last pass's, or the load fails. A source that really changes then fails too, which seemed better than a guess.

@@ -9,6 +9,7 @@ import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -104,7 +105,11 @@ final class Passes {
     while (true) {
       free();
       query = ++pass == 0 ? query : query.anew();
-      List<Outcome<R>> outcomes = run(() -> read(openAnew(inspection), task, false));
+      List<Outcome<R>> outcomes =
+          unlessRedealt(() -> read(openAnew(inspection), task, false)).orElse(null);
+      if (outcomes == null) {
+        continue;
+      }
       List<Tally> before = tallies;
       tallies = outcomes.stream().map(outcome -> outcome.result().tally()).toList();
       // Passes agree only if the shuffle deals alike each time, and then a retry did no harm.
@@ -116,12 +121,15 @@ final class Passes {
 
   /** Gives new results for these partitions, or for all if these are not what they were. */
   <R extends Result> Map<Integer, R> readAgain(int[] partitions, Task<R> task) {
-    Map<Integer, R> results = byPartition(partitions, run(() -> read(partitions, task, true)));
-    boolean same =
-        IntStream.of(partitions)
-            .allMatch(p -> tallies.get(p).equals(Objects.requireNonNull(results.get(p)).tally()));
-    if (same) {
-      return results;
+    Optional<Map<Integer, R>> same =
+        unlessRedealt(() -> byPartition(partitions, read(partitions, task, true)))
+            .filter(
+                results ->
+                    results.entrySet().stream()
+                        .allMatch(
+                            each -> tallies.get(each.getKey()).equals(each.getValue().tally())));
+    if (same.isPresent()) {
+      return same.get();
     }
     Tally before = total();
     Map<Integer, R> all = readAll(task);
@@ -167,6 +175,18 @@ final class Passes {
       results.put(partitions[i], outcomes.get(i).result());
     }
     return results;
+  }
+
+  /** Empty if Spark saw for itself that a shuffle was dealt anew. Only its message says so. */
+  private <R> Optional<R> unlessRedealt(Supplier<R> job) {
+    try {
+      return Optional.of(run(job));
+    } catch (PermacodeException failure) {
+      if (failure.getMessage().contains("stage with indeterminate output")) {
+        return Optional.empty();
+      }
+      throw failure;
+    }
   }
 
   /** Runs one of the load's jobs. */

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.permacode.client.LoadResult;
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
 import java.io.File;
 import java.io.Serializable;
@@ -262,15 +261,7 @@ class FaultChecks extends Checks {
     assumeExecutorsAreProcesses();
 
     Dataset<Row> ids = losingAnExecutor(usersDealtAtRandom(), true);
-    LoadResult result;
-    try {
-      result = users().loadValues(ids, "id", "backfill");
-    } catch (PermacodeException failure) {
-      // Spark 4 may notice this by itself, and then fails any job, a plain one too.
-      assertThat(failure).hasMessageContaining("indeterminate output");
-      assertThat(plain.versions()).isEmpty();
-      result = users().loadValues(ids, "id", "backfill");
-    }
+    LoadResult result = users().loadValues(ids, "id", "backfill");
 
     assertThat(Path.of(marker)).exists();
     assertThat(List.of(result.rows(), result.size())).containsOnly((long) DISTINCT);

@@ -113,6 +113,7 @@ final class Simulation {
     if (chance.oneIn(8) && cluster.ledger.latest() > 0) {
       AmnesiaDrill.run(workload, nemesis::echo);
     }
+    nemesis.echoMinutesLater();
   }
 
   void heal() {

@@ -68,6 +68,15 @@ public final class Nemesis {
     cluster.world.after(span, latecomers::endStorm);
   }
 
+  /** Now and then does that once more, minutes later. Some messages are sent only in the drills. */
+  public void echoMinutesLater() {
+    if (hasLatecomers && chance.oneIn(8)) {
+      latecomers.age();
+      echo();
+      cluster.world.runFor(Duration.ofSeconds(5));
+    }
+  }
+
   /** The cluster must be whole. Faults at random times fall within the span. */
   public void startStorm(Duration span) {
     latecomers.startStorm(span);

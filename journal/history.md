@@ -64,6 +64,10 @@ A catalog that lost one dictionary's version lost the end of its log, so others 
 node testifies about. A majority of each shard holds each version, and a node that has seen a version acknowledges no other in its place, so the
 others are guarded by their own witnesses. When the voters themselves can't prove their log, all are closed.
 
+Closing them one command at a time was a mistake that the fault check found at once. With every voter rolled back, `status` showed the loss in
+one dictionary, and "latest" of the other gave version 1 after version 8. One command now closes all that a node tells of, a new leader hears the
+nodes before it says what is latest, and a client refuses a "latest" that is older than its own.
+
 A writer's memory refuses only that writer. Closing the dictionary on its word would let any credential that may load stop everyone, and a
 rehearsal behind the same address would do it by accident.
 

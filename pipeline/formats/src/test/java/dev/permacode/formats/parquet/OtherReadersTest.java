@@ -156,9 +156,10 @@ class OtherReadersTest {
   }
 
   private String python(String script) throws Exception {
+    // pyarrow's threads now and then abort the interpreter while it shuts down, so it doesn't.
+    String program = "import os, pandas as pd; " + script + "; os._exit(0)";
     Process process =
-        new ProcessBuilder(
-                System.getenv(PYTHON), "-Wignore", "-c", "import pandas as pd; " + script)
+        new ProcessBuilder(System.getenv(PYTHON), "-Wignore", "-uc", program)
             .directory(folder.toFile())
             .redirectErrorStream(true)
             .start();

@@ -41,6 +41,7 @@ ran only after the newcomer had copied the log, so every retry would have set an
 | Schedule | Why it is left |
 |---|---|
 | The third row, if C dies within about a second of the change. The same with a voter that has moved, and an empty node at its old address. **Both were run, and lose a commit.** | B and C can't tell this from a cold start with one disk wiped, which must need no operator. It takes an emptied address and a restored disk while `status` shows a problem, against "take one disk at a time", and the manual now says so. A leader could instead wait until the voters that stay hold the first entry, and give the change up if they don't. That is a new step in the protocol, and should be modelled first. |
+| A copy of a voter's folder runs beside the original, and gets none of its answers, while both reach the other voters. Its gate opens, and it votes as though the original had moved. The open gate was run; the loss was seen only before a copy learnt to give way late. | It looks just like a voter that has moved. The others would have to bind each id to one run of it. The manual forbids the copy, and says what it risks. |
 | A client's `drain` arrives minutes late, in a later outage of the same voter, while another has an old disk. Not run. | It has no token, as `resume` has. It would need a second round trip and a reply of its own. |
 | A voter whose disk is full holds the best log, and another restarts. Not run. | The two sound voters wait for that disk, and say that they are electing. Nothing is lost, and the full one names the cause. |
 | Whole pages are missing from the end of an only voter's log. | That is an old disk. Only the nodes' witnesses and the marks can tell. |

@@ -365,3 +365,70 @@ A cold start ends when the wiped node has been refilled and verified, so its tim
 3,000 versions, with a load average of about 170 on 32 cores. When the load average passed 400, it and `gateway-tls` each broke the 90 s limit twice. The
 files showed the refill still going on, at about 4 MB in 45 s, and `verify` named no other node. `replace-nodes` broke it then too, with 123 of 142
 replicas moved. The limit was left as it is.
+
+## The check of the second log
+
+The catalog's log, node identity, the checks of disks, lost history, outputs and the codec were all replaced after the release. A model that had
+written none of that made this check. **No run on real processes gave a wrong code, lost a commit or ended with a false status.** **But neither full run was clean**, and one
+fault is still open. Every violation below follows from a wait of over 90 s.
+
+| Commit | Run | Faults | Confirmed loads | Reads | Violations |
+|---|---|---|---|---|---|
+| fd8da37 | `run --seed 58213`, ten trials at once on a share of about 4 cores. Stopped after 11 minutes, with 2 trials ended. | 340 | 79 in those two | 167 | 6, from three waits |
+| c9a3230 | The same seed, all 28 trials, three or four at once on each of eight 8-core machines | 2,795 | 74,282 | 330,034 | 2, from one wait in `replace-nodes` |
+| c9a3230 | That trial and seed, alone on one of them, to find the cause | 106 | 2,105 | 7,920 | 0 |
+| 5103d11, without f762959 | Seed 58217, all 28 trials, two at once on each | 2,560 | 66,899 | 282,305 | 7, from [one node that never healed](#a-node-that-falls-behind-can-fill-its-heap) in `gateway-tls` |
+
+**The waits of seed 58213 ran out on crowded processors.** In each a wiped or rolled-back node was still copying, its files were growing, and `verify` named no
+other node. In the first run a node of a cold start had run for 3.7 s, while its threads had queued for 154 s. In the second the load average was 51 on 8 cores, the
+node needed 84 s for its first file, and the cluster was whole 31 s after the limit. Alone, the trial's longest healing took 9 s. One trial keeps about 8 cores
+busy, now that it starts copies. A node repairs its shards one round trip after another on half of its cores, so a slow scheduler multiplies.
+The wait in `replace-nodes` was for a rolled-back node under load, so the fault below may have had a part in it.
+
+The new log had never lost power. `bin/faults record` ran on a sixth machine against five of 2 cores. The rows with 3 voters were a second cluster on three of the same
+machines, at the same time. Disks were held to 600 or 1,000 operations a second for most of each run, so that a sync took time.
+
+| Commit | Voters, seed | Power losses (of all machines) | Other faults of machines | Faults of writers | Confirmed loads | Reads | Violations |
+|---|---|---|---|---|---|---|---|
+| fd8da37 | 5, 58214 | 13 (9) | 4 partitions, 2 pauses, 2 slow disks, a lossy link, a wipe | 32 | 4,910 | 25,737 | 0 |
+| fd8da37 | 5, 58215 | 10 (7) | 2 partitions, a pause, a slow disk, a drain | 28 | 1,252 | 7,227 | 1, below |
+| fd8da37 | 3, 58216 | 10 (7) | The same, with a wipe for the drain | 27 | 1,821 | 9,898 | 0 |
+| 17664a2 | 5, 58215 | 10 (7) | As for this seed above | 25 | 2,225 | 13,359 | 0 |
+| 17664a2 | 3, 58216 | 10 (7) | As for this seed above | 32 | 2,100 | 11,626 | 0 |
+| 5103d11, without f762959 | 5, 58218 | 9 (7) | 2 partitions, a pause, a slow disk, a drain, a wipe | 19 | 1,902 | 10,349 | 0 |
+| The same | 3, 58219 | 9 (7) | The same, without the drain | 26 | 1,799 | 9,266 | 0 |
+
+Power failed on every machine straight after each drain, and again some 5 s after each wiped voter had started. The one violation was the script's: it took
+two killed nodes for running and never started them. The cluster named both, waited, and was whole once they ran.
+
+### A node that falls behind can fill its heap
+
+**This is not fixed.** In `gateway-tls` a node of 256 MB was rolled back, under about 13 loads a second into 256 shards. Its first repair took 9 s, and the next file came 98 s later.
+Meanwhile it staged every new load, and a shard that is behind lets go of no committed segment. After 1,800 files its heap held 434,604 `StagedSegment`s, and it
+spent most of its time collecting garbage. It neither answered nor exited, and six minutes after the loads had stopped it still had 1,687 files. It was then killed so
+that the record could be judged, which accounts for five of the seven violations. Loads went on through the other two nodes, and every code was right.
+
+The machine was busy at first, but idle in those six minutes, so this is not only a want of processors. Nothing bounds what a node stages while it is behind. Two
+things were read but not measured: a repair's gap ends at each load that is staged here, so it needs many passes; and `Shards.sweep` walks every staged segment at each pulse. The likely
+cure is for a node that is far behind to stage nothing until it has caught up. Whether the first release does the same was not tried.
+
+### What the simulator found
+
+Seeds 1 to 6,000 found three faults in the product. Each now has a test that fails without its cure, and seeds 1 to 7,000 then passed,
+as did 1 to 4,000 at f336e58.
+
+| Seed | Fault | Cure |
+|---|---|---|
+| 687 | A late pulse from a lost history stopped a replica's repairs for good. | f9234a1: a pulse's version counts only until the next pulse. |
+| 1706 | **A committed entry was overruled.** A voter's copy missed the original's answers twice and opened its gate. It heard the original later, but only a shut gate gave way, so it voted with a stale floor. | 5103d11: an open gate gives way too. [A copy that never hears the original](catalog-review.md#what-is-left) still votes. |
+| 4758 | A new leader remembered a moved voter at its first address, and took the node there for it. When that voter was lost, `drain` reported success and the vote never moved. | 5103d11: an address is forgotten once another node answers there. |
+
+### The tests that had been replaced
+
+The checker in `bin/faults` is unchanged, and so are the 20 older trials' faults, seeds and limits. The log's storms are stricter than the tests on Ratis were, but
+about a dozen of those had no successor: among them another cluster's folder, damage to every voter, a cold start behind the one voter that is ahead, a refill with no
+commits, other seeds, and a folder in use. `ReturningDisksTest`, `LeadershipTest` and `ClusterTest` have them again, and the code passed them all. The simulator had stopped
+harming a sole voter's disk; it now spares only that voter's log. It still does not empty the only seed after the log has moved away, which would found a second cluster.
+
+The record does not hold `resume`, retired codes, marks, output manifests or `--split` against their promises. Those rest on the simulator's drills and the
+commands' own tests. `bin/faults` never starts a copy of a running node, nor loses a voter while there is no leader.

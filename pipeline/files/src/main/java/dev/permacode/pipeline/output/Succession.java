@@ -223,8 +223,10 @@ final class Succession {
       checkUnedited(manifest, present);
     }
     String lost = firstLost(manifest, present, rerun);
+    boolean takesAnotherCommandsName = clash != null && !job.command().equals(own.job().command());
     // Without an id, the same rows are all that tells a load's rerun.
-    if (lost == null && (rerun || (!plan.named() && job.parts() == 1))) {
+    if (lost == null
+        && (rerun || (!plan.named() && job.parts() == 1 && !takesAnotherCommandsName))) {
       replay |= twin != null;
       return true;
     } else if (overwrite) {

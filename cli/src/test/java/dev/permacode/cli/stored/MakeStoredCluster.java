@@ -65,9 +65,12 @@ final class MakeStoredCluster extends Workbench {
         Dictionary pages = client.dictionary("pages");
         loadAndMerge(cluster, users);
         race(pages);
+        // One comes before the snapshot, and one is in the log's tail.
+        alterAndResume("devices");
         takeSnapshot(cluster, users);
         load(users, "uuids", IntStream.range(0, 200).mapToObj(i -> user(5 * i + 1003)).toList());
         writeOutputs();
+        alterAndResume("tablets");
         answers = List.of(answers(users, Long.SIZE), answers(pages, 6));
         for (Dictionary each : List.of(users, pages)) {
           assertThat(each.verify(each.latest().version()).problems()).isEmpty();
@@ -149,6 +152,25 @@ final class MakeStoredCluster extends Workbench {
   private static void giveUp(Dictionary users, int loads) {
     for (int i = 0; i < loads; i++) {
       users.begin(LoadOptions.defaults().withId("given-up")).close();
+    }
+  }
+
+  /** Two hours of UUIDs, with an {@code alter} and 100 retired codes between them. */
+  private void alterAndResume(String name) throws Exception {
+    cli.run("create", name, "--shards", 2).succeeded();
+    for (int hour = 0; hour < 2; hour++) {
+      String file = "%s-%d.csv".formatted(name, hour);
+      write(
+          file,
+          IntStream.range(20 * hour, 20 * hour + 40)
+              .mapToObj(i -> user(5 * i + 3))
+              .collect(joining("\n", "id\n", "\n")));
+      cli.run("load", name, file, "--column", "id", "--id", file, "--out", "outputs/" + name)
+          .succeeded();
+      if (hour == 0) {
+        cli.run("alter", name, "--as", "uuid").succeeded();
+        cli.run("resume", name, "--after", 140).succeeded();
+      }
     }
   }
 

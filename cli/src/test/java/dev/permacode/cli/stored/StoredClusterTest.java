@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -83,6 +85,30 @@ final class StoredClusterTest {
       // Repair must not have hidden a file that could not be read.
       for (Path log : filesNamed(cluster.folder(), ".*\\.log")) {
         assertThat(log).content().doesNotContain("damaged", "checksum");
+      }
+    }
+  }
+
+  @Test
+  void kindsAndRetiredCodesOfFormatTwoStillHold() throws Exception {
+    StoredCluster stored = StoredCluster.ofFormat("2");
+    try (TestCluster cluster = new TestCluster()) {
+      copyToFreePorts(stored, cluster);
+      StoredCluster.copy(stored.outputs(), folder, ".*");
+      cluster.start().succeeded();
+      Cli cli = cluster.cli(folder);
+      for (String name : List.of("devices", "tablets")) {
+        List<String> rows = Files.readAllLines(folder.resolve(name + "/" + name + "-1.csv"));
+        List<String[]> cells = rows.stream().skip(1).map(row -> row.split(",", -1)).toList();
+        List<String> capitals = cells.stream().map(row -> row[0].toUpperCase(Locale.ROOT)).toList();
+        Files.write(folder.resolve("capitals.txt"), capitals);
+        assertThat(cli.run("load", name, "capitals.txt", "--out", "-").succeeded().out().lines())
+            .isEqualTo(cells.stream().map(row -> row[1]).toList());
+        assertThat(cli.run("versions", name, "--json").json().findValues("retired"))
+            .map(JsonNode::asLong)
+            .containsExactly(0L, 100L, 0L, 0L);
+        cli.run("bitmap", name, "--column", "id_code", "--out", name + "-seen").succeeded();
+        assertThat(cli.run("count", name + "-seen").succeeded().out()).isEqualTo("60\n");
       }
     }
   }

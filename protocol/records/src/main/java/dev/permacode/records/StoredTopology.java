@@ -13,7 +13,7 @@ public record StoredTopology(
     @Tag(4) List<StoredLayout> layouts,
     @Tag(5) int level) {
 
-  /** Format 1 has no level. */
+  /** A cluster of an earlier format runs at the oldest level that is written. */
   public StoredTopology {
     level = Math.max(level, FormatLevel.OLDEST);
   }

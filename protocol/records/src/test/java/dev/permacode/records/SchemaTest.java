@@ -46,11 +46,11 @@ class SchemaTest {
         @Tag(2) int retyped,
         @Tag(3) int moved,
         @Tag(4) int added,
-        @Tag(value = 5, since = 3) StoredAddress heldBack,
+        @Tag(value = 5, since = 4) StoredAddress heldBack,
         @Tag(Tag.SKIPPABLE) int hint) {}
     List<String> released =
         List.of(
-            "format level 2",
+            "format level 3",
             "SchemaTest.Sample 1 kept long",
             "SchemaTest.Sample 2 retyped long",
             "SchemaTest.Sample 9 moved int");
@@ -94,6 +94,12 @@ class SchemaTest {
     Format1.PREDECESSORS.forEach(
         (current, frozen) ->
             assertThat(shapes(current)).as(current.getSimpleName()).containsAll(shapes(frozen)));
+  }
+
+  @Test
+  void soHasEveryPartOfFormatTwo() throws IOException {
+    assertThat(STORED.breaks(Files.readAllLines(Path.of("src/test/resources/format-2.schema"))))
+        .isEmpty();
   }
 
   private static List<String> shapes(Class<?> root) {

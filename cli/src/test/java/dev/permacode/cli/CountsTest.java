@@ -224,7 +224,7 @@ final class CountsTest extends Workbench {
 
     cli.run("bitmap", write("plain.txt", "3\n4\n"), "--out", "plain").succeeded();
     assertThat(count("plain", "second-bitmap")).isEqualTo(4);
-    run("decode", "plain", "--out", "-").failed(1, "code 4 is not in version 1");
+    run("decode", "plain", "--out", "-").failed(1, "Code 4, in plain", "is not in version 1");
 
     Files.delete(folder.resolve("first/b.txt"));
     cli.run("bitmap", "first", "--out", "x").failed(1, "incomplete", "b.txt");

@@ -83,7 +83,7 @@ final class VersionsTest extends Workbench {
         .isEqualTo("\n\n\n");
 
     run("decode", "codes.txt", "--version", 1, "--out", "values")
-        .failed(1, "codes.txt, row 3", "code 3");
+        .failed(1, "Code 3, at row 3 of codes.txt");
     assertWroteNothing("values");
     assertThat(run("decode", "codes.txt", "--out", "-").succeeded().out()).endsWith("\n\nc\n");
     run("decode", write("zero.txt", "0\n"), "--out", "-").failed(1, "zero.txt");

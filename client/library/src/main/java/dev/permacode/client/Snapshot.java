@@ -8,7 +8,6 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 
@@ -92,29 +91,21 @@ public final class Snapshot {
     return code >= firstCode() && code <= size() && !lineage.isRetired(code);
   }
 
-  /** The first row whose code is not in use here. */
-  public OptionalInt firstUnused(Codes codes) {
+  /** Fails with {@code MISSING} at the place of the first code that is not in use here. */
+  public void checkCodes(Codes codes, IntFunction<String> place) {
     long[] all = codes.array();
     for (int row = 0; row < all.length; row++) {
       if (all[row] != Codes.NONE && !holds(all[row])) {
-        return OptionalInt.of(row);
+        throw unused(all[row], "at " + place.apply(row));
       }
     }
-    return OptionalInt.empty();
   }
 
-  /** Fails with {@code MISSING} at the place of the {@link #firstUnused} code. */
-  public void checkCodes(Codes codes, IntFunction<String> place) {
-    OptionalInt row = firstUnused(codes);
-    if (row.isPresent()) {
-      throw new PermacodeException(
-          PermacodeException.Kind.MISSING,
-          "Code %d, at %s, %s"
-              .formatted(
-                  codes.get(row.getAsInt()),
-                  place.apply(row.getAsInt()),
-                  whyUnused(codes.get(row.getAsInt()))));
-    }
+  /** The failure for a code that is not in use here, found somewhere such as "at index 7". */
+  public PermacodeException unused(long code, String where) {
+    return new PermacodeException(
+        PermacodeException.Kind.MISSING,
+        "Code %s, %s, %s".formatted(Long.toUnsignedString(code), where, whyUnused(code)));
   }
 
   private static String atIndex(int row) {
@@ -130,7 +121,13 @@ public final class Snapshot {
    * Each row's string, or null if it has no code. Fails with {@code MISSING} for an unused code.
    */
   public Strings decode(Codes codes) {
-    return decodeWithin(codes, Long.MAX_VALUE).orElseThrow();
+    return decode(codes, Snapshot::atIndex);
+  }
+
+  /** Like {@link #decode(Codes)}, with the caller's words for a row's place. */
+  public Strings decode(Codes codes, IntFunction<String> place) {
+    checkCodes(codes, place);
+    return lookups.decode(lineage, codes.array(), Long.MAX_VALUE).orElseThrow();
   }
 
   /** Like {@link #decode}, but gives up as soon as the strings exceed {@code maxBytes} in all. */

@@ -41,9 +41,7 @@ record Decoding(Target target, Mark mark) implements Addition {
     Snapshot snapshot = target.snapshotForTask(mark);
     return window -> {
       window.advance(WINDOW_ROWS);
-      Codes codes = codes(window);
-      snapshot.checkCodes(codes, row -> Encoding.place(partition));
-      Strings values = snapshot.decode(codes);
+      Strings values = snapshot.decode(codes(window), row -> Encoding.place(partition));
       return (row, into) -> {
         if (values.isNull(row)) {
           into.setNullAt(0);

@@ -1,7 +1,6 @@
 package dev.permacode.pipeline.columns;
 
 import dev.permacode.client.Snapshot;
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
@@ -9,7 +8,6 @@ import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -37,16 +35,13 @@ public final class Decoding implements Batches<Strings> {
     if (codes == null) {
       return null;
     }
-    OptionalInt unused = snapshot.firstUnused(codes);
-    if (unused.isPresent()) {
-      throw outside(codes.get(unused.getAsInt()), rowsBefore + unused.getAsInt());
-    }
+    Strings values = snapshot.decode(codes, row -> placeOf(rowsBefore + row));
     rowsBefore += codes.count();
     rowsDecoded.add(codes.count());
-    return snapshot.decode(codes);
+    return values;
   }
 
-  private PermacodeException outside(long code, long rowInSection) {
+  private String placeOf(long rowInSection) {
     long row = rowInSection + 1;
     for (int earlier = 0; earlier < section; earlier++) {
       try (Batches<Codes> skipped = column.input().readCodes(earlier)) {
@@ -55,7 +50,7 @@ public final class Decoding implements Batches<Strings> {
         }
       }
     }
-    return column.source().invalid("row " + row, outside(code, snapshot));
+    return "row " + row + " of " + column.source().name();
   }
 
   /** A bitmap's codes, in order. It refuses one that reaches outside the version. */
@@ -64,16 +59,11 @@ public final class Decoding implements Batches<Strings> {
     if (bitmap.count() > 0) {
       for (long code : List.of(bitmap.first(), bitmap.last())) {
         if (!snapshot.holds(code)) {
-          throw source.invalid(outside(code, snapshot));
+          throw snapshot.unused(code, "in " + source.name());
         }
       }
     }
     return bitmap.members();
-  }
-
-  private static String outside(long code, Snapshot snapshot) {
-    return "code %s is not in version %d, whose highest is %d. Check the dictionary and --version."
-        .formatted(Long.toUnsignedString(code), snapshot.version(), snapshot.size());
   }
 
   @Override

@@ -100,7 +100,10 @@ public record Provenance(@Nullable Origin origin, String holder) {
                   columns.merge(
                       name,
                       origin,
-                      (inside, _) -> inside.mark().equals(origin.mark()) ? origin : inside));
+                      (inside, _) ->
+                          inside.mark().abridged().equals(origin.mark().abridged())
+                              ? origin
+                              : inside));
     }
     return columns;
   }

@@ -80,7 +80,7 @@ final class RacesTest {
     List<String> names = files.keySet().stream().sorted().toList();
     Plan plan =
         new Plan(
-            Job.bitmap(null, List.of()),
+            Job.bitmap(null, List.of(), List.of()),
             names.stream().map(n -> new Plan.File(n, List.of(), Plan.NewColumns.NONE)).toList());
     try (Output out = new FolderOutlet(store.at("/out", hook), false, false).open(plan, CORES)) {
       out.write(

@@ -141,7 +141,7 @@ final class InputTest extends Workbench {
   void markersArePassedOverAndHiddenDataNeedsAWord() throws Exception {
     write("in/day=1/a.txt", "a\n");
     for (String name :
-        List.of("_SUCCESS", ".a.txt.crc", ".hidden/b.txt", "_temporary/c.txt", "a.txt~")) {
+        List.of("_SUCCESS", ".a.txt.crc", ".hidden/b.txt", "lost+found/c.txt", "a.txt~")) {
       write("in/" + name, "not data\n");
     }
     run("load", "in").failed(1, ".hidden/b.txt", "--hidden");

@@ -200,7 +200,6 @@ final class OutputTest extends Workbench {
     write("hive/more.tsv", "id\tn\ny\t2\n");
 
     run("load", "hive", "--column", "id").failed(1, "000000_0");
-    run("load", "in", "--format", "csv").failed(2, "no known ending");
     run("load", "hive", "--column", "id", "--format", "csv", "--out", "out", "--codes-only")
         .succeeded();
 

@@ -31,7 +31,7 @@ final class PathOptions {
   static final String STANDARD_STREAM = "-";
   static final String PATH_HELP = "A file, a folder, or - for standard input.";
   static final String FORMAT_HELP =
-      "Such as csv, jsonl.gz or parquet, for standard input (default: txt) and for files with no known ending.";
+      "Such as csv, jsonl.gz or parquet, for standard input (default: txt) and files with no known ending. With neither, it overrules the names.";
 
   private static final Pattern STRUCTURED = Pattern.compile("[^\\n]*[,;{\\x00-\\x1f&&[^\\r\\n]]");
 
@@ -43,7 +43,8 @@ final class PathOptions {
 
   @Option(
       names = "--allow-incomplete",
-      description = "Take what there is of an output that is not as its manifests say.")
+      description =
+          "Take what there is of data that is still arriving, or of an output that is not whole.")
   boolean allowIncomplete;
 
   /** A command's PATHs, with the copy of standard input if that is one of them. */

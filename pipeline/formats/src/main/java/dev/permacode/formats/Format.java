@@ -10,6 +10,11 @@ public interface Format {
   /** Opens the named column, or with null the only one. */
   Input open(Source source, @Nullable String column, ReadOptions options);
 
+  /** Whether even a file with no rows has some bytes. */
+  default boolean needsBytes() {
+    return true;
+  }
+
   /** False for one value a line, which is opened whatever column is asked for. */
   default boolean hasColumns() {
     return true;

@@ -34,7 +34,17 @@ public final class Formats {
 
   /** Whether the name ends as that of a file that can be read. */
   public static boolean knows(String fileName) {
-    return find(fileName) != null;
+    return !endingOf(fileName).isEmpty();
+  }
+
+  /** The name without the ending that gives its format, if it has one. */
+  public static String stem(String fileName) {
+    return fileName.substring(0, fileName.length() - endingOf(fileName).length());
+  }
+
+  /** Whether the name is of a format in which even a file with no rows has some bytes. */
+  public static boolean needsBytes(String fileName) {
+    return knows(fileName) && of(fileName).needsBytes();
   }
 
   /** Opens the named column, or with null the only one. A text file has no column names. */
@@ -62,23 +72,20 @@ public final class Formats {
   }
 
   private static Format of(String fileName) {
-    Format format = find(fileName);
+    Format format = BY_ENDING.get(endingOf(fileName));
     if (format == null) {
       throw PermacodeException.invalid(
           "The format of "
               + fileName
               + " is unknown. Its name must end in .parquet, .csv, .tsv, .jsonl or .txt;"
-              + " the last four may be followed by .gz, .zst, .bz2, .xz, .deflate, .lz4 or .snappy.");
+              + " the last four may be followed by .gz, .zst, .bz2, .xz, .deflate, .lz4 or .snappy."
+              + " Or give it with --format.");
     }
     return format;
   }
 
-  private static @Nullable Format find(String fileName) {
+  private static String endingOf(String fileName) {
     String name = fileName.toLowerCase(Locale.ROOT);
-    return BY_ENDING.entrySet().stream()
-        .filter(entry -> name.endsWith(entry.getKey()))
-        .map(Map.Entry::getValue)
-        .findAny()
-        .orElse(null);
+    return BY_ENDING.keySet().stream().filter(name::endsWith).findAny().orElse("");
   }
 }

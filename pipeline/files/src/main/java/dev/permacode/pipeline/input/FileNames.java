@@ -3,6 +3,7 @@ package dev.permacode.pipeline.input;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.manifest.Ledger;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What a name says about whether a file or folder is data. */
@@ -11,21 +12,31 @@ public final class FileNames {
   private static final Pattern LEFTOVER_FILE =
       anyOf(
           // Hadoop, Hive and Spark
-          "_SUCCESS.*|_FAILURE|_FAILED|_(common_)?metadata|.*(\\.crc|_\\$folder\\$)",
+          "_SUCCESS.*|_(common_)?metadata|.*(\\.crc|_\\$folder\\$)",
           // Desktops and editors
           "\\.DS_Store|\\._.*|Thumbs\\.db|desktop\\.ini|.*~|\\.#.*|\\.~lock\\..*");
 
   /** The same, where they may be folders too. */
   private static final Pattern LEFTOVER =
       anyOf(
-          // Hadoop, Hive, Impala, Spark and Flink
-          "_temporary|__magic.*|_tmp\\..*|_task_tmp\\..*|\\.hive-staging.*|\\.spark-staging.*",
-          "[._]impala_insert_staging|.*\\._COPYING_|\\..*\\.(inprogress|pending)\\b.*",
-          // Copies under way, and file systems
-          "\\..*\\.(tmp|temp|part|partial)|\\.~tmp~|\\.nfs\\p{XDigit}+|\\.fuse_hidden.*",
+          // File systems
+          "lost\\+found|\\.nfs\\p{XDigit}+|\\.fuse_hidden.*",
           "\\.snapshots?|\\.zfs|\\.Trash.*|\\.fseventsd|\\.Spotlight-V100",
           // Desktops, editors and version control
           "__MACOSX|\\.ipynb_checkpoints|__pycache__|\\.idea|\\.vscode|\\.git|\\.hg|\\.svn|\\.dvc");
+
+  /** Where programs keep data until it is whole, and how they say that it never will be. */
+  private static final Pattern UNFINISHED =
+      anyOf(
+          // Hadoop, Hive, Impala, Spark and Flink
+          "_temporary|__magic.*|_tmp\\..*|_task_tmp\\..*|\\.hive-staging.*|\\.spark-staging.*",
+          "[._]impala_insert_staging|.*\\._COPYING_|\\..*\\.(inprogress|pending)\\b.*",
+          "_FAILURE|_FAILED",
+          // Copies and downloads. A name with = in it is a partition's.
+          "[^=]*\\.[^=]*\\.(tmp|temp|part|partial|filepart|crdownload)|\\.~tmp~");
+
+  /** What rsync calls a file while it copies it. */
+  private static final Pattern RSYNC = Pattern.compile("\\.(.+)\\.\\p{Alnum}{6}");
 
   private FileNames() {}
 
@@ -42,6 +53,13 @@ public final class FileNames {
     return Ledger.isBookkeeping(name) || LEFTOVER.matcher(name).matches();
   }
 
+  static boolean isUnfinished(String name) {
+    Matcher copy = RSYNC.matcher(name);
+    return !Ledger.isBookkeeping(name)
+        && (UNFINISHED.matcher(name).matches()
+            || (copy.matches() && hasKnownEnding(copy.group(1))));
+  }
+
   /** Whether Spark and pyarrow pass over it. {@code _day=1} is a partition. */
   static boolean isHidden(String name) {
     return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
@@ -49,7 +67,7 @@ public final class FileNames {
 
   /** Whether a reader of its folder would take a file of this name, with no option. */
   public static boolean isPlain(String name) {
-    return !isHidden(name) && !isLeftover(name);
+    return !isHidden(name) && !isLeftover(name) && !isUnfinished(name);
   }
 
   static boolean hasKnownEnding(String name) {

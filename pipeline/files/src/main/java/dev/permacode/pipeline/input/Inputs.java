@@ -2,16 +2,17 @@ package dev.permacode.pipeline.input;
 
 import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.Formats;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.support.Parallel;
-import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -52,9 +53,15 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
               .map(search -> search.path)
               .toList());
     }
+    // With nothing else to apply to, a format can only be meant to overrule the names.
+    boolean overrules =
+        selection.piped() == null
+            && searches.stream()
+                .flatMap(search -> search.files.stream())
+                .allMatch(file -> FileNames.hasKnownEnding(file.name()));
     Inputs inputs = new Inputs(selection, new ArrayList<>(), new HashSet<>());
     for (Search search : searches) {
-      List<InputFile> found = inputs.filesOf(search, outputs);
+      List<InputFile> found = inputs.filesOf(search, outputs, overrules);
       boolean empty =
           found.isEmpty() && !search.folders.isEmpty() && !outputs.hasManifestIn(search);
       if (codes && empty && !selection.allowIncomplete()) {
@@ -69,7 +76,8 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     return inputs.folders.isEmpty() ? inputs.requireFiles() : inputs;
   }
 
-  private List<InputFile> filesOf(Search search, Outputs outputs) throws IOException {
+  private List<InputFile> filesOf(Search search, Outputs outputs, boolean overrules)
+      throws IOException {
     SortedMap<String, Location> byName = new TreeMap<>();
     for (String name : outputs.namesBelow(search)) {
       Location file = search.path.resolve(name);
@@ -85,7 +93,10 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     }
     List<InputFile> found = new ArrayList<>();
     for (var file : byName.entrySet()) {
-      found.add(inputFile(file.getKey(), file.getValue(), outputs));
+      InputFile input = inputFile(file.getKey(), file.getValue(), outputs, overrules);
+      if (!isPlaceholder(input)) {
+        found.add(input);
+      }
     }
     return found;
   }
@@ -103,14 +114,38 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
   }
 
   /** A name that gains an ending keeps it in the output, so that later commands can read that. */
-  private InputFile inputFile(String name, Location file, Outputs outputs) throws IOException {
-    boolean gainsEnding = selection.format() != null && !FileNames.hasKnownEnding(name);
-    String ending = gainsEnding ? "." + selection.format() : "";
-    Source source = new Source(file, file + (gainsEnding ? " as " + ending : ""));
-    return new InputFile(name + ending, source, outputs.realOf(file), outputs.listingOf(file));
+  private InputFile inputFile(String name, Location file, Outputs outputs, boolean overrules)
+      throws IOException {
+    String ending = "." + selection.format();
+    boolean renamed =
+        selection.format() != null
+            && (overrules || !FileNames.hasKnownEnding(name))
+            && !name.toLowerCase(Locale.ROOT).endsWith(ending.toLowerCase(Locale.ROOT));
+    return new InputFile(
+        renamed ? Formats.stem(name) + ending : name,
+        new Source(file, file + (renamed ? " as " + ending : "")),
+        outputs.realOf(file),
+        outputs.listingOf(file));
   }
 
-  /** Refuses a selection that has no files, or a format that applies to none. */
+  /**
+   * Whether the file has no bytes, which no file of its format can. Hive leaves one with no ending
+   * for an empty bucket. One with an ending is what a crash or a copy under way leaves.
+   */
+  private boolean isPlaceholder(InputFile file) {
+    Source source = file.source();
+    if (source.sizeBytes() > 0 || !Formats.needsBytes(file.name())) {
+      return false;
+    }
+    if (FileNames.hasKnownEnding(source.location().name()) && !selection.allowIncomplete()) {
+      throw source.invalid(
+          "it is empty, so it was cut short or is still being written. Copy or write it again, or"
+              + " pass over it with --allow-incomplete.");
+    }
+    return true;
+  }
+
+  /** Refuses a selection that has no files. */
   public Inputs requireFiles() {
     if (files.isEmpty()) {
       throw PermacodeException.invalid(
@@ -120,13 +155,6 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
                       .map(String::valueOf)
                       .collect(Collectors.joining(", "))));
     }
-    UsageException.check(
-        selection.format() == null
-            || selection.piped() != null
-            || files.stream()
-                .anyMatch(f -> !FileNames.hasKnownEnding(f.source().location().name())),
-        "A format can be given only for standard input, and for files with no known ending."
-            + " Another file's name gives its format.");
     return this;
   }
 

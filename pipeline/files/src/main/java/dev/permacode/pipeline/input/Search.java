@@ -1,14 +1,17 @@
 package dev.permacode.pipeline.input;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Ledger;
 import java.io.IOException;
 import java.nio.file.FileSystemLoopException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 
@@ -21,6 +24,9 @@ final class Search {
    * @param hidden whether it was found under a hidden name
    */
   record Found(String name, Location location, boolean hidden) {}
+
+  /** What a listing puts in the place of a byte that is not UTF-8. */
+  private static final String UNDECODED = "\uFFFD";
 
   final Location path;
   final List<Found> files = new ArrayList<>();
@@ -36,7 +42,9 @@ final class Search {
     this.selection = selection;
     Tables.refuseIfMarker(path);
     Location.Status status = path.status();
-    if (status != null && status.kind() == Location.Kind.FOLDER) {
+    if (status != null && FileNames.isUnfinished(path.name())) {
+      refuseUnfinished(path, status);
+    } else if (status != null && status.kind() == Location.Kind.FOLDER) {
       if (!FileNames.isLeftoverFolder(path.name())) {
         Tables.refuseAbove(path.real());
         search(path, "", false);
@@ -61,22 +69,54 @@ final class Search {
     }
     folders.putIfAbsent(real, prefix);
     SortedMap<String, Location.Status> entries = folder.list("");
+    if (entries.isEmpty() && folder.status() == null) {
+      throw new NoSuchFileException(folder.toString());
+    }
     Tables.refuse(folder, entries.keySet());
     for (var entry : entries.entrySet()) {
       String name = entry.getKey();
       boolean hides = hidden || FileNames.isHidden(name);
       boolean isFolder = entry.getValue().kind() == Location.Kind.FOLDER;
       boolean leftover = isFolder ? FileNames.isLeftoverFolder(name) : FileNames.isLeftover(name);
-      if (leftover || (hides && selection.hidden() == Hidden.SKIP)) {
+      if (leftover
+          || (hides && selection.hidden() == Hidden.SKIP && !FileNames.isUnfinished(name))) {
         continue;
       }
-      if (isFolder) {
+      if (name.contains(UNDECODED) && folder.resolve(name).status() == null) {
+        throw PermacodeException.invalid(
+            folder.resolve(name) + " has a name that is not UTF-8. Rename it, as convmv does.");
+      }
+      if (FileNames.isUnfinished(name)) {
+        refuseUnfinished(folder.resolve(name), entry.getValue());
+      } else if (isFolder) {
         search(folder.resolve(name), prefix + name + "/", hides);
       } else if (!hides || mayBeData(name, entry.getValue())) {
         files.add(new Found(prefix + name, folder.resolve(name), hides));
       }
     }
     entered.remove(real);
+  }
+
+  /** Some jobs leave their staging folders behind, with nothing but folders in them. */
+  private void refuseUnfinished(Location location, Location.Status status) throws IOException {
+    if (selection.allowIncomplete()) {
+      return;
+    }
+    // Hadoop's is empty between two tasks.
+    boolean running =
+        location.name().equals("_temporary")
+            && Objects.requireNonNull(location.parent()).resolve("_SUCCESS").status() == null;
+    if (running || status.kind() != Location.Kind.FOLDER) {
+      throw PermacodeException.invalid(
+          location
+              + " shows that data is still arriving, or that its writer failed. Try again once it"
+              + " is whole, remove it if it is stale, or pass over it with --allow-incomplete.");
+    }
+    for (var entry : location.list("").entrySet()) {
+      if (!FileNames.isLeftover(entry.getKey())) {
+        refuseUnfinished(location.resolve(entry.getKey()), entry.getValue());
+      }
+    }
   }
 
   /** Of a file whose own name, or whose folder's, is hidden. */

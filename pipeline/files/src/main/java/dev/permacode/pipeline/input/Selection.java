@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param paths files and folders
  * @param piped a copy of standard input, if that is read too
- * @param format the ending for files that have no known one, as Hive's have none
- * @param allowIncomplete whether to take what there is of an output that is not whole
+ * @param format the ending for files that have no known one, as Hive's have none. If all have one,
+ *     it overrules theirs.
+ * @param allowIncomplete whether to take what there is of an output or an input that is not whole
  */
 public record Selection(
     List<Location> paths,

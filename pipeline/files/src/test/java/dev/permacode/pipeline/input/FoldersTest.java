@@ -46,6 +46,11 @@ final class FoldersTest {
     return Inputs.ofValues(selection, Part.WHOLE).files().stream().map(InputFile::name).toList();
   }
 
+  private List<String> findWhatThereIs(String path) throws IOException {
+    Selection selection = new Selection(List.of(at(path)), null, null, Hidden.REFUSE, true);
+    return Inputs.ofValues(selection, Part.WHOLE).files().stream().map(InputFile::name).toList();
+  }
+
   private void bitmap(String text, String out, boolean overwrite) throws Exception {
     Selection rows = Selection.of(new LocalFile(write(out.replace('/', '-') + ".csv", text)));
     Outlet outlet = new FolderOutlet(at(out), false, overwrite);
@@ -109,14 +114,14 @@ final class FoldersTest {
             "_SUCCESS",
             "._a.csv",
             ".a.csv.crc",
-            "_temporary/0/a.csv",
+            "lost+found/a.csv",
             ".git/a.txt",
             ".gitignore",
             ".ipynb_checkpoints/a.csv")) {
       write("in/" + name, "x");
     }
     assertThat(find(Hidden.REFUSE, null, "in")).containsExactly("_day=1/a.csv");
-    assertThat(find(Hidden.REFUSE, null, "in/_day=1", "in/_temporary")).containsExactly("a.csv");
+    assertThat(find(Hidden.REFUSE, null, "in/_day=1", "in/lost+found")).containsExactly("a.csv");
 
     write("in/.net/a.csv", "x");
     write("in/_b.csv", "x");
@@ -125,6 +130,56 @@ final class FoldersTest {
     assertThat(find(Hidden.SKIP, null, "in")).containsExactly("_day=1/a.csv");
     assertThat(find(Hidden.READ, null, "in"))
         .containsExactly(".net/a.csv", "_b.csv", "_day=1/a.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_temporary/0/task_1/b.csv",
+    ".hive-staging_1/-ext-1/000000_0",
+    "b.csv._COPYING_",
+    ".part-1.inprogress.7",
+    ".b.csv.Xy12Zq",
+    "b.csv.part",
+    "_FAILURE"
+  })
+  void dataThatIsStillArrivingIsRefused(String name) throws Exception {
+    write("in/a.csv", "x");
+    Path pending = write("in/" + name, "x");
+    String asAGlobHasIt = "in/" + Path.of(name).getName(0);
+    assertThatThrownBy(() -> find(Hidden.SKIP, "csv", "in"))
+        .hasMessageContainingAll(asAGlobHasIt, "still arriving", "--allow-incomplete");
+    assertThatThrownBy(() -> find(Hidden.REFUSE, null, "in/a.csv", asAGlobHasIt))
+        .hasMessageContaining("still arriving");
+    assertThat(findWhatThereIs("in")).containsExactly("a.csv");
+
+    Files.delete(pending);
+    write("in/_SUCCESS", "");
+    assertThat(find(Hidden.REFUSE, null, "in")).containsExactly("a.csv");
+  }
+
+  @Test
+  void aNameThatIsNotUtf8IsRefused() throws Exception {
+    write("in/city=Bern/a.csv", "x");
+    Process mkdir =
+        new ProcessBuilder("bash", "-c", "mkdir $'in/city=Z\\xfcrich'")
+            .directory(folder.toFile())
+            .start();
+    assertThat(mkdir.waitFor()).isZero();
+    assertThatThrownBy(() -> find(Hidden.REFUSE, null, "in"))
+        .hasMessageContainingAll("city=Z", "not UTF-8");
+  }
+
+  @Test
+  void aFileOfNoBytesIsPassedOverOnlyAsHiveLeavesIt() throws Exception {
+    write("in/000000_0", "x");
+    write("in/000001_0", "");
+    assertThat(find(Hidden.REFUSE, "parquet", "in")).containsExactly("000000_0.parquet");
+
+    write("cut/a.csv", "");
+    write("cut/b.parquet", "");
+    assertThatThrownBy(() -> find(Hidden.REFUSE, null, "cut"))
+        .hasMessageContainingAll("b.parquet", "--allow-incomplete");
+    assertThat(findWhatThereIs("cut")).containsExactly("a.csv");
   }
 
   @Test
@@ -144,11 +199,12 @@ final class FoldersTest {
   }
 
   @Test
-  void aFormatServesEveryFileWithNoKnownEnding() throws Exception {
+  void aFormatServesFilesWithNoKnownEndingOrElseOverrulesTheNames() throws Exception {
     write("in/data.0.parq", "x");
     write("in/more.csv", "x");
     assertThat(find(Hidden.REFUSE, "parquet", "in"))
         .containsExactly("data.0.parq.parquet", "more.csv");
+    assertThat(find(Hidden.REFUSE, "csv.gz", "in/more.csv")).containsExactly("more.csv.gz");
   }
 
   @Test

@@ -79,6 +79,11 @@ public final class TextFormat implements Format {
   }
 
   @Override
+  public boolean needsBytes() {
+    return compression != Compression.NONE;
+  }
+
+  @Override
   public boolean hasColumns() {
     return syntax != Syntax.PLAIN;
   }

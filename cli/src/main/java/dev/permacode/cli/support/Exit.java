@@ -1,5 +1,7 @@
 package dev.permacode.cli.support;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.SystemScheduler;
@@ -25,6 +27,9 @@ public final class Exit {
   /** How long an interrupted command gets to clean up. */
   private static final Duration TO_CLEAN_UP = Duration.ofSeconds(30);
 
+  private static final String OUT_OF_MEMORY = "Out of memory. Allow more with --memory.";
+
+  private final byte[] outOfMemoryLine = ("permacode: " + OUT_OF_MEMORY + "\n").getBytes(UTF_8);
   private final CompletableFuture<Boolean> toldToStop = new CompletableFuture<>();
   private volatile boolean interruptible;
   private @Nullable String unsettled;
@@ -33,6 +38,7 @@ public final class Exit {
   public void after(IntSupplier command) {
     Thread main = Thread.currentThread();
     interruptible = true;
+    Thread.setDefaultUncaughtExceptionHandler(this::threadDied);
     run(command, main::interrupt, () -> report(new InterruptedException()));
   }
 
@@ -57,6 +63,21 @@ public final class Exit {
       System.exit(report(e));
     } finally {
       // Only if even the report failed. The JVM's own status would be 1, whatever has committed.
+      Runtime.getRuntime().halt(failedStatus());
+    }
+  }
+
+  /** Others may be waiting for that thread, and with a full heap nothing can be cleaned up. */
+  private synchronized void threadDied(Thread thread, Throwable failure) {
+    if (!(failure instanceof Error)) {
+      failure.printStackTrace();
+      return;
+    }
+    try {
+      report(failure);
+    } catch (OutOfMemoryError again) {
+      System.err.write(outOfMemoryLine, 0, outOfMemoryLine.length);
+    } finally {
       Runtime.getRuntime().halt(failedStatus());
     }
   }
@@ -113,7 +134,7 @@ public final class Exit {
       case UsageException _, StandardOutputException _ -> String.valueOf(failure.getMessage());
       case IOException e -> FileErrors.reason(e) + ".";
       case UncheckedIOException e -> describe(Objects.requireNonNull(e.getCause()));
-      case OutOfMemoryError _ -> "Out of memory. Allow more with --memory.";
+      case OutOfMemoryError _ -> OUT_OF_MEMORY;
       default -> {
         failure.printStackTrace();
         yield "This is a bug in Permacode. Please report it, with the trace above.";

@@ -1,5 +1,6 @@
 package dev.permacode.client;
 
+import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Lineage;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
 public record Mark(String dictionary, long version, long size, List<Era> eras)
     implements Serializable {
   /** The name under which files and columns keep a mark's {@linkplain #toString text}. */
-  public static final String KEY = "permacode.mark";
+  public static final String KEY = MarkKeys.OF_COLUMN;
 
   private static final int ABRIDGED_ERAS = 12;
 

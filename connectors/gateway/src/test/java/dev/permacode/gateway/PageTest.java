@@ -14,6 +14,19 @@ import org.junit.jupiter.api.io.TempDir;
 @NeedsPython
 @ExtendWith(SharedCluster.class)
 final class PageTest {
+  private static final String DECODED_ELSEWHERE =
+      """
+
+      ```python
+      import unittest
+
+      call(["phone", "tablet"], op="load", dictionary="device_id")
+      for column in (codes, events.code, events[events.user == "bob"].code):
+          with unittest.TestCase().assertRaisesRegex(pa.ArrowInvalid, "different dictionaries"):
+              call(column, op="decode", dictionary="device_id")
+      ```
+      """;
+
   @Test
   void theExamplesRun(TestCluster cluster, @TempDir Path folder) throws Exception {
     Cli cli = cluster.cli(folder);
@@ -24,7 +37,9 @@ final class PageTest {
               .replacing("grpc://127.0.0.1:8815", gateway.flightUrl())
               .replacing("http://127.0.0.1:8816", gateway.httpUrl())
               .replacing("5c1f0e6a9b2d7c43", identity);
-      page.section("From pandas").run("python", gateway.python());
+      cli.run("create", "device_id").succeeded();
+      new Page(page.section("From pandas").text() + DECODED_ELSEWHERE)
+          .run("python", gateway.python());
       Page curl = page.section("From curl");
       // The eras in a mark are random.
       assertThat(curl.runShell(cli).out().replaceAll(",[0-9a-f]{16}@[0-9]+", ""))

@@ -25,15 +25,13 @@ record Decoding(Target target, Mark mark) implements Addition {
 
   @Override
   public void inspect(Provenance column) {
-    Mark latest = mark;
-    String holder = "version %d of '%s'".formatted(mark.version(), target.name());
-    for (Map.Entry<Mark, String> next : Marks.along(column).entrySet()) {
-      // Two histories may each go on from this version, and still not mix with each other.
-      if (!latest.merge(holder, next.getKey(), next.getValue()).equals(latest)) {
-        latest = next.getKey();
-        holder = next.getValue();
-      }
-    }
+    Map<Mark, String> holders = Marks.along(column);
+    holders.put(mark, "version %d of '%s'".formatted(mark.version(), target.name()));
+    Mark.mergeAll(
+        holders,
+        gap -> {
+          throw PermacodeException.invalid(gap);
+        });
   }
 
   @Override

@@ -3,10 +3,14 @@ package dev.permacode.spark;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.permacode.client.Mark;
+import dev.permacode.core.MarkKeys;
 import dev.permacode.spark.plan.Provenance;
+import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.Serializable;
+import java.nio.channels.Channels;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -16,6 +20,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.arrow.vector.ipc.ReadChannel;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.HadoopReadOptions;
@@ -32,11 +38,13 @@ import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.util.SerializableConfiguration;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a column's mark from each Parquet file of a scan, since Spark looks at one at most. */
 record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCorruptFiles)
     implements Serializable {
   private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
+  private static final String ARROW_SCHEMA_KEY = "ARROW:schema";
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** Each mark, with a file that has it. Runs a job, if the column could hold codes. */
@@ -81,19 +89,36 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
     return marks;
   }
 
-  /** The command writes a key for the column, and Spark writes its whole schema. */
   private Optional<Mark> markIn(Map<String, String> footer) throws IOException {
-    String own = footer.get(Mark.KEY + "." + column);
-    if (own != null) {
-      return Optional.of(Mark.parse(own));
-    }
+    Map<String, String> own = arrowsMetadata(footer.get(ARROW_SCHEMA_KEY));
     for (JsonNode field :
         JSON.readTree(footer.getOrDefault(SPARK_SCHEMA_KEY, "{}")).path("fields")) {
       if (field.path("name").asText().equalsIgnoreCase(column)) {
-        return Marks.in(key -> Optional.ofNullable(field.path("metadata").path(key).textValue()));
+        JsonNode metadata = field.path("metadata");
+        metadata.fieldNames().forEachRemaining(key -> own.put(key, metadata.get(key).asText()));
       }
     }
-    return Optional.empty();
+    return MarkKeys.find(
+            column,
+            key -> Optional.ofNullable(footer.get(key)),
+            key -> Optional.ofNullable(own.get(key)))
+        .map(Mark::parse);
+  }
+
+  private Map<String, String> arrowsMetadata(@Nullable String base64) {
+    Map<String, String> own = new HashMap<>();
+    if (base64 != null) {
+      try (ReadChannel in =
+          new ReadChannel(
+              Channels.newChannel(new ByteArrayInputStream(Base64.getDecoder().decode(base64))))) {
+        MessageSerializer.deserializeSchema(in).getFields().stream()
+            .filter(field -> field.getName().equalsIgnoreCase(column))
+            .forEach(field -> own.putAll(field.getMetadata()));
+      } catch (IOException | RuntimeException notUnderstood) {
+        // Spark reads the file without that schema, which may be of a newer Arrow than its own.
+      }
+    }
+    return own;
   }
 
   /** Its keys are in any letter case, as Spark's columns are. */

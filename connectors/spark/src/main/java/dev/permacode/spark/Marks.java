@@ -1,20 +1,17 @@
 package dev.permacode.spark;
 
 import dev.permacode.client.Mark;
+import dev.permacode.core.MarkKeys;
 import dev.permacode.spark.plan.Provenance;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
 
 /** A column of codes has their {@link Mark} as its metadata, which Spark keeps in Parquet files. */
 final class Marks {
-  /** Release 0.1.0 kept only the dictionary's identity. */
-  private static final String FIRST_KEY = "permacode.dictionary";
-
   private Marks() {}
 
   static Metadata asMetadata(Mark mark) {
@@ -26,19 +23,16 @@ final class Marks {
     Map<Mark, String> marks = new LinkedHashMap<>();
     for (Attribute column : provenance.columns()) {
       Metadata metadata = column.metadata();
-      in(key -> metadata.contains(key) ? Optional.of(metadata.getString(key)) : Optional.empty())
+      MarkKeys.find(
+              column.name(),
+              key -> Optional.empty(),
+              key -> Optional.of(key).filter(metadata::contains).map(metadata::getString))
+          .map(Mark::parse)
           .ifPresent(mark -> marks.putIfAbsent(mark, "column '" + column.name() + "'"));
     }
     for (Provenance.Scan scan : provenance.scans()) {
       Footers.marks(scan).forEach(marks::putIfAbsent);
     }
     return marks;
-  }
-
-  static Optional<Mark> in(Function<String, Optional<String>> metadata) {
-    return metadata
-        .apply(Mark.KEY)
-        .map(Mark::parse)
-        .or(() -> metadata.apply(FIRST_KEY).map(identity -> Mark.ofFirstRelease(identity, 0)));
   }
 }

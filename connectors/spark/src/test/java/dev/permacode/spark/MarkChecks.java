@@ -7,11 +7,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.strings.Strings;
+import java.io.ByteArrayOutputStream;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.arrow.vector.ipc.WriteChannel;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.types.MetadataBuilder;
@@ -151,6 +167,29 @@ class MarkChecks extends Checks {
     Dataset<Row> foreign =
         spark.read().schema("id_code long").parquet(folder.resolve("out/theirs").toString());
     assertThatThrownBy(() -> decoded(foreign)).hasMessageContaining("different dictionaries");
+  }
+
+  /** As pyarrow saves an answer of the gateway's. */
+  @Test
+  void aMarkOnAFieldOfArrowsCounts() throws Exception {
+    FieldType marked =
+        new FieldType(true, new ArrowType.Int(64, true), null, Map.of(Mark.KEY, markOf(theirs)));
+    ByteArrayOutputStream arrow = new ByteArrayOutputStream();
+    MessageSerializer.serialize(
+        new WriteChannel(Channels.newChannel(arrow)),
+        new Schema(List.of(new Field("id_code", marked, null))));
+    MessageType type = MessageTypeParser.parseMessageType("message m { optional int64 id_code; }");
+    String file = folder.resolve("saved.parquet").toString();
+    try (ParquetWriter<Group> writer =
+        ExampleParquetWriter.builder(new org.apache.hadoop.fs.Path(file))
+            .withType(type)
+            .withExtraMetaData(
+                Map.of("ARROW:schema", Base64.getEncoder().encodeToString(arrow.toByteArray())))
+            .build()) {
+      writer.write(new SimpleGroup(type).append("id_code", 1L));
+    }
+
+    assertThatThrownBy(() -> decoded(spark.read().parquet(file))).hasMessageContaining(FORKED);
   }
 
   @Test

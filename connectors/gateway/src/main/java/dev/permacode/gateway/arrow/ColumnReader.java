@@ -1,6 +1,7 @@
 package dev.permacode.gateway.arrow;
 
 import dev.permacode.client.Mark;
+import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
@@ -175,9 +176,10 @@ public final class ColumnReader {
       throw PermacodeException.invalid("The table is big-endian. Send it little-endian.");
     }
     Field field = schema.fields(0);
-    // A table that was read from Parquet has its marks among its own metadata.
-    ColumnType.metadata(schema.customMetadataVector(), Mark.KEY + "." + field.name())
-        .or(() -> ColumnType.metadata(field, Mark.KEY))
+    MarkKeys.find(
+            field.name(),
+            key -> ColumnType.metadata(schema.customMetadataVector(), key),
+            key -> ColumnType.metadata(field, key))
         .map(Mark::parse)
         .ifPresent(marks);
     entries.clear();

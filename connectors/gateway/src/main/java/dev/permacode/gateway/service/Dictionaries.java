@@ -52,7 +52,7 @@ public final class Dictionaries {
     report.put("identity", mark.dictionary());
     report.put("version", mark.version());
     report.put("size", mark.size());
-    report.put(Mark.KEY, mark.toString());
+    report.put(Mark.KEY, mark.abridged().toString());
     return report;
   }
 }

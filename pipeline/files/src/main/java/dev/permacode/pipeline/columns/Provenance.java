@@ -85,7 +85,7 @@ public record Provenance(@Nullable Origin origin, String holder) {
       column
           .input()
           .marks()
-          .forEach((name, text) -> columns.put(name, new Origin("", parse(text))));
+          .forEach((name, text) -> columns.put(name, new Origin("", Mark.parse(text))));
     } catch (PermacodeException e) {
       throw new PermacodeException(e.kind(), column.source().name() + ": " + e.getMessage(), e);
     }
@@ -106,11 +106,6 @@ public record Provenance(@Nullable Origin origin, String holder) {
                               : inside));
     }
     return columns;
-  }
-
-  /** The Spark connector of release 0.1.0 wrote only the dictionary's identity. */
-  private static Mark parse(String text) {
-    return text.contains(":") ? Mark.parse(text) : Mark.ofFirstRelease(text, 0);
   }
 
   private static @Nullable Origin originOf(Column column) {

@@ -54,17 +54,16 @@ final class ArrowSchema {
     return Objects.requireNonNullElse(rewrite(base64, null, key, _ -> value), base64);
   }
 
-  /** The values that fields have for a key, by their names. */
-  static Map<String, String> notesOfFields(String base64, String key) {
-    Map<String, String> notes = new HashMap<>();
+  /** Each field's own metadata, by its name. */
+  static Map<String, Map<String, String>> notesOfFields(String base64) {
+    Map<String, Map<String, String>> notes = new HashMap<>();
     try {
       Schema schema = schemaIn(unframed(base64));
       for (int i = 0; i < schema.fieldsLength(); i++) {
         Field field = schema.fields(i);
         for (int note = 0; note < field.customMetadataLength(); note++) {
-          if (key.equals(field.customMetadata(note).key())) {
-            notes.put(field.name(), field.customMetadata(note).value());
-          }
+          KeyValue pair = field.customMetadata(note);
+          notes.computeIfAbsent(field.name(), _ -> new HashMap<>()).put(pair.key(), pair.value());
         }
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException notUnderstood) {

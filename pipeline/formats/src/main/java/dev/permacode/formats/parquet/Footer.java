@@ -43,10 +43,6 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
     return columns.stream().map(column -> column.element().name).toList();
   }
 
-  static List<String> namesOf(FileMetaData metadata) {
-    return check(metadata, 0).names();
-  }
-
   /** Where a chunk's first page is. Some writers give offset 0 for "no dictionary". */
   static long startOf(ColumnMetaData chunk) {
     return chunk.dictionary_page_offset > 0

@@ -1,21 +1,16 @@
 package dev.permacode.formats.parquet;
 
+import dev.permacode.core.MarkKeys;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import org.apache.parquet.format.FileMetaData;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The marks that say whose codes a file's columns hold. Each is in the footer under a key of its
- * own, and in Spark's and Arrow's schemas, which are all that their programs write or show.
+ * own, and in any schema of Spark's or Arrow's, which is all that their programs write or show.
  */
 final class FooterMarks {
-  private static final String KEY = "permacode.mark";
-
-  /** What the Spark connector of release 0.1.0 wrote in place of a mark. */
-  private static final String IDENTITY_KEY = "permacode.dictionary";
-
   private FooterMarks() {}
 
   /** By column. Tools carry a footer's keys over to files that have lost the column. */
@@ -23,40 +18,40 @@ final class FooterMarks {
     Map<String, String> stored = StoredSchemas.asMap(footer.metadata().key_value_metadata);
     String sparkText = stored.getOrDefault(SparkSchema.KEY, "");
     SparkSchema spark = sparkText.contains("permacode.") ? SparkSchema.parse(sparkText) : null;
-    Set<String> knownToSpark = spark == null ? Set.of() : Set.copyOf(spark.names());
-    Map<String, String> knownToArrow =
+    Map<String, Map<String, String>> arrow =
         stored.containsKey(ArrowSchema.KEY)
-            ? ArrowSchema.notesOfFields(stored.get(ArrowSchema.KEY), KEY)
+            ? ArrowSchema.notesOfFields(stored.get(ArrowSchema.KEY))
             : Map.of();
     Map<String, String> marks = new HashMap<>();
     for (String column : footer.names()) {
-      String mark = stored.get(KEY + "." + column);
-      if (mark == null && spark != null && knownToSpark.contains(column)) {
-        JsonNode metadata = spark.metadataOf(column);
-        mark = metadata.path(metadata.has(KEY) ? KEY : IDENTITY_KEY).stringValue(null);
-      }
-      if (mark == null) {
-        mark = knownToArrow.get(column);
-      }
-      if (mark != null) {
-        marks.put(column, mark);
-      }
+      MarkKeys.find(
+              column,
+              key -> Optional.ofNullable(stored.get(key)),
+              key ->
+                  Optional.ofNullable(spark)
+                      .flatMap(schema -> schema.metadataOf(column))
+                      .flatMap(metadata -> metadata.path(key).stringValueOpt())
+                      .or(
+                          () ->
+                              Optional.ofNullable(arrow.get(column)).map(notes -> notes.get(key))))
+          .ifPresent(mark -> marks.put(column, mark));
     }
     return marks;
   }
 
-  /** Gives the file a schema of Spark's, if it has none that fits and its types leave no doubt. */
+  /**
+   * It adds no schema of Spark's, which would overrule Spark's settings and outlive its columns.
+   */
   static void write(FileMetaData metadata, String column, String mark) {
     Map<String, String> stored = StoredSchemas.asMap(metadata.key_value_metadata);
-    stored.put(KEY + "." + column, mark);
-    stored.computeIfPresent(
-        ArrowSchema.KEY, (_, text) -> ArrowSchema.withNote(text, KEY + "." + column, mark));
-    SparkSchema spark = SparkSchema.parse(stored.remove(SparkSchema.KEY));
-    if (spark == null || !spark.names().equals(Footer.namesOf(metadata))) {
-      spark = SparkSchema.of(metadata.schema);
-    }
+    String key = MarkKeys.inTable(column);
+    stored.put(key, mark);
+    stored.computeIfPresent(ArrowSchema.KEY, (_, text) -> ArrowSchema.withNote(text, key, mark));
+    SparkSchema spark = SparkSchema.parse(stored.get(SparkSchema.KEY));
     if (spark != null) {
-      spark.metadataOf(column).put(KEY, mark).remove(IDENTITY_KEY);
+      spark
+          .metadataOf(column)
+          .ifPresent(own -> own.put(MarkKeys.OF_COLUMN, mark).remove(MarkKeys.OF_FIRST_RELEASE));
       stored.put(SparkSchema.KEY, spark.toString());
     }
     metadata.setKey_value_metadata(StoredSchemas.asList(stored));

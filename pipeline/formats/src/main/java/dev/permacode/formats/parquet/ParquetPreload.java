@@ -46,7 +46,7 @@ public final class ParquetPreload {
             new DictionaryPageHeader());
     readPages();
     writePages();
-    var _ = String.valueOf(SparkSchema.of(List.of(new SchemaElement("schema"))));
+    var _ = String.valueOf(SparkSchema.parse("{\"fields\":[]}"));
   }
 
   private static void readPages() {

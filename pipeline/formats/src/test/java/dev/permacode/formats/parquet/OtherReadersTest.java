@@ -96,24 +96,22 @@ class OtherReadersTest {
   }
 
   @Test
-  void sparkIsShownTheMarkUnlessItsSchemaWouldChangeAnotherColumn() throws Exception {
-    duck(in, "COPY (SELECT [2::UTINYINT] AS list, 1 AS id) TO $");
-    encode("id");
-    assertThat(sparksSchema())
-        .isEqualToIgnoringWhitespace(
-            """
-            {"type":"struct","fields":[
-              {"name":"list","type":{"type":"array","elementType":"short","containsNull":true},
-               "nullable":true,"metadata":{}},
-              {"name":"id","type":"integer","nullable":true,"metadata":{}},
-              {"name":"id_code","type":"long","nullable":true,"metadata":{"permacode.mark":"%s"}}]}
-            """
-                .formatted(MARK));
-
-    duck(in, "COPY (SELECT 'a'::BLOB AS raw, 1 AS id) TO $");
+  void aFileIsGivenNoSchemaOfSparksAndAStaleOneOnlyItsNewColumn() throws Exception {
+    duck(in, "COPY (SELECT TIMESTAMP '2026-01-05 07:00:00' AS time, 1 AS id) TO $");
     encode("id");
     assertThat(sparksSchema()).isNull();
     assertThat(Tables.open(out, "id").marks()).isEqualTo(Map.of("id_code", MARK));
+
+    String schema =
+        """
+        {"type":"struct","fields":[{"name":"id","type":"integer","nullable":true,"metadata":{}},
+          {"name":"id_code","type":"long","nullable":true,"metadata":{%s}}]}
+        """;
+    Map<String, String> stale = Map.of(SparkSchema.KEY, schema.formatted(""));
+    changeFooter(in, footer -> footer.setKey_value_metadata(StoredSchemas.asList(stale)));
+    encode("id");
+    assertThat(sparksSchema())
+        .isEqualToIgnoringWhitespace(schema.formatted("\"permacode.mark\":\"" + MARK + "\""));
   }
 
   @Test
@@ -126,7 +124,7 @@ class OtherReadersTest {
     duck(in, "COPY (SELECT 1 AS a, 2 AS b) TO $");
     Map<String, String> stored = Map.of(SparkSchema.KEY, schema, "permacode.mark.gone", "x");
     changeFooter(in, footer -> footer.setKey_value_metadata(StoredSchemas.asList(stored)));
-    assertThat(Tables.open(in, "a").marks()).isEqualTo(Map.of("a", "new", "b", "old"));
+    assertThat(Tables.open(in, "a").marks()).isEqualTo(Map.of("a", "new", "b", "old:0:0"));
 
     try (OutputStream stream = Files.newOutputStream(out)) {
       Formats.copyMarked(new Source(in), "b", marked(stream, MARK));

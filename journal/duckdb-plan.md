@@ -26,4 +26,6 @@ progress. Then the untouched plan ran again, in 3.9 s and 95 core-seconds agains
 machine were slow whatever the plan, perhaps because memory costs more the first time it is touched. So the benchmark
 alternates the two systems, and a first run is not to be trusted alone.
 
-Storing ids as DuckDB's `UUID` type was not tried: it would not compare strings exactly, and it can't hold the mixed hour.
+**A second wrong guess.** DuckDB's `UUID` type was passed over at first, because it would not compare strings exactly and can't hold the mixed hour.
+A check in the query that each id is canonical text makes it exact, and it is DuckDB's best plan for the standard hour: 4.8 and 4.9 s, and 114 and 119
+core-seconds, on an EPYC of family 26. The benchmark now runs every plan that fits the workload, and compares with the better median.

@@ -24,7 +24,8 @@ class BenchTest {
   void buildsKeepsAndGoesOn() {
     JsonNode hourly =
         passes("hourly --workload mixed --scale 0.0005 --hours 1 --duckdb --keep --tls");
-    assertThat(hourly.get("rows").propertyNames()).contains("build", "hour 1", "duckdb hour 1");
+    assertThat(hourly.get("rows").propertyNames())
+        .contains("build", "hour 1", "duckdb text hour 1");
     assertThat(hourly.at("/rows/hour 1/writer_core_s").asDouble()).isPositive();
     assertThat(hourly.at("/rows/shards/smallest_percent").asDouble()).isBetween(50.0, 100.0);
     assertThat(hourly.at("/rows/shards/largest_percent").asDouble()).isBetween(100.0, 150.0);

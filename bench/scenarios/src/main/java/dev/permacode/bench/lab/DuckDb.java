@@ -5,30 +5,56 @@ import dev.permacode.bench.check.Ledger;
 import dev.permacode.bench.check.Outputs;
 import dev.permacode.bench.data.Format;
 import dev.permacode.bench.data.Input;
+import dev.permacode.bench.data.Workload;
 import dev.permacode.bench.lab.Meter.Measured;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.apache.commons.io.FileUtils;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The same job in DuckDB, a process for each step, held to the same checks. */
 public final class DuckDb implements Closeable {
+  /** How DuckDB stores the ids. Which is faster depends on the size, so each that fits is run. */
+  public enum Plan {
+    TEXT(""),
+    UUID("uuid-");
+
+    private final String scriptPrefix;
+
+    Plan(String scriptPrefix) {
+      this.scriptPrefix = scriptPrefix;
+    }
+
+    public static List<Plan> fitting(Workload workload) {
+      boolean onlyUuids = workload == Workload.STANDARD || workload == Workload.HOT_ID;
+      return onlyUuids ? List.of(TEXT, UUID) : List.of(TEXT);
+    }
+
+    @Override
+    public String toString() {
+      return "duckdb " + name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  private final Plan plan;
   private final Path database;
   private final Path out;
   private final Ledger ledger;
 
-  DuckDb(Path folder, long size) throws IOException {
+  DuckDb(Plan plan, Path folder, long size) throws IOException {
+    this.plan = plan;
     Files.createDirectories(folder);
     this.database = folder.resolve("dictionary.duckdb");
     this.out = folder.resolve("out");
     this.ledger = new Ledger(folder.resolve("ledger"), size);
   }
 
-  long size() {
+  private long size() {
     return ledger.size();
   }
 
@@ -54,7 +80,7 @@ public final class DuckDb implements Closeable {
     if (input.format() != Format.PARQUET) {
       throw new BenchException("--duckdb needs --format parquet.");
     }
-    return run(script, database.toString(), input.folder(), out);
+    return run(plan.scriptPrefix + script, database.toString(), input.folder(), out);
   }
 
   /** Leaves out the JVM's start and the unpacking of the library, which DuckDB's shell has not. */

@@ -298,15 +298,16 @@ public final class Lab implements Closeable {
   }
 
   /** DuckDB's dictionary in this folder, which must have seen the same loads. */
-  public DuckDb duckDb() throws IOException {
+  public DuckDb duckDb(DuckDb.Plan plan) throws IOException {
     if (state.duckDbSize() != state.size()) {
       throw new BenchException(folder + " has had loads without --duckdb. Use another --dir.");
     }
-    return new DuckDb(folder.resolve("duckdb"), state.duckDbSize());
+    return new DuckDb(plan, folder.resolve("duckdb").resolve(plan.name()), state.duckDbSize());
   }
 
-  public void remember(DuckDb duckDb) throws IOException {
-    save(state.withDuckDbSize(duckDb.size()));
+  /** Call it once every plan has had the load that the cluster had last. */
+  public void noteDuckDbIsLevel() throws IOException {
+    save(state.withDuckDbSize(state.size()));
   }
 
   /** A ledger for a rival that starts from this dictionary's codes. */

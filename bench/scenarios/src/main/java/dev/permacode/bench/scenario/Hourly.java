@@ -6,6 +6,7 @@ import static dev.permacode.bench.lab.Figures.show;
 
 import dev.permacode.bench.data.Input;
 import dev.permacode.bench.lab.DuckDb;
+import dev.permacode.bench.lab.DuckDb.Plan;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Meter;
@@ -13,7 +14,10 @@ import dev.permacode.bench.lab.Report;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -34,15 +38,21 @@ public final class Hourly extends Scenario {
       super.prepare(lab, report);
       return;
     }
-    try (DuckDb duckDb = lab.duckDb()) {
-      Input base = lab.writeBase();
-      rest(lab);
-      report.add("duckdb build", duckDb.build(base));
-      rest(lab);
-      lab.build(base, report);
-      lab.remember(duckDb);
-      lab.clearScratch();
+    Input base = lab.writeBase();
+    for (Plan plan : plans(lab)) {
+      try (DuckDb duckDb = lab.duckDb(plan)) {
+        rest(lab);
+        report.add(plan + " build", duckDb.build(base));
+      }
     }
+    rest(lab);
+    lab.build(base, report);
+    lab.noteDuckDbIsLevel();
+    lab.clearScratch();
+  }
+
+  private static List<Plan> plans(Lab lab) {
+    return Plan.fitting(lab.traffic().workload());
   }
 
   /**
@@ -56,18 +66,24 @@ public final class Hourly extends Scenario {
   @Override
   String run(Lab lab, Report report) throws IOException {
     List<Figures> ours = new ArrayList<>();
-    List<Figures> theirs = new ArrayList<>();
+    Map<Plan, List<Figures>> theirs = new EnumMap<>(Plan.class);
     for (int hour = 1; hour <= hours; hour++) {
       Input input = lab.writeNextHour();
       if (withDuckDb) {
-        try (DuckDb duckDb = lab.duckDb()) {
-          rest(lab);
-          theirs.add(report.add("duckdb hour " + hour, duckDb.load(input)));
-          lab.remember(duckDb);
+        for (Plan plan : plans(lab)) {
+          try (DuckDb duckDb = lab.duckDb(plan)) {
+            rest(lab);
+            theirs
+                .computeIfAbsent(plan, _ -> new ArrayList<>())
+                .add(report.add(plan + " hour " + hour, duckDb.load(input)));
+          }
         }
         rest(lab);
       }
       ours.add(report.add("hour " + hour, lab.timedLoad(input)));
+      if (withDuckDb) {
+        lab.noteDuckDbIsLevel();
+      }
       lab.clearScratch();
     }
     if (ours.isEmpty()) {
@@ -85,11 +101,15 @@ public final class Hourly extends Scenario {
     if (!withDuckDb) {
       return summary;
     }
-    report.addSpread("duckdb hour", theirs);
-    double wall = median.get(WALL) / Figures.median(theirs).get(WALL);
-    double core = median.get(CORE) / Figures.median(theirs).get(CORE);
+    theirs.forEach((plan, runs) -> report.addSpread(plan + " hour", runs));
+    double wall = median.get(WALL) / bestMedian(theirs.values(), WALL);
+    double core = median.get(CORE) / bestMedian(theirs.values(), CORE);
     report.add("share of duckdb", new Figures().with("wall", wall).with("core", core));
     return "%s; %s of DuckDB's time, %s of its core-seconds"
         .formatted(summary, show(wall), show(core));
+  }
+
+  private static double bestMedian(Collection<List<Figures>> plans, String figure) {
+    return plans.stream().mapToDouble(runs -> Figures.median(runs).get(figure)).min().orElseThrow();
   }
 }

@@ -38,7 +38,6 @@ public final class Exit {
   public void after(IntSupplier command) {
     Thread main = Thread.currentThread();
     interruptible = true;
-    Thread.setDefaultUncaughtExceptionHandler(this::threadDied);
     run(command, main::interrupt, () -> report(new InterruptedException()));
   }
 
@@ -51,6 +50,7 @@ public final class Exit {
   }
 
   private void run(IntSupplier command, Runnable stop, IntSupplier ifStuck) {
+    Thread.setDefaultUncaughtExceptionHandler(this::threadDied);
     Signals.onStop(
         () -> {
           stop.run();
@@ -69,7 +69,8 @@ public final class Exit {
 
   /** Others may be waiting for that thread, and with a full heap nothing can be cleaned up. */
   private synchronized void threadDied(Thread thread, Throwable failure) {
-    if (!(failure instanceof Error)) {
+    // A server outlives other errors, such as a fault on a mapped file that was cut short.
+    if (!(failure instanceof OutOfMemoryError || (interruptible && failure instanceof Error))) {
       failure.printStackTrace();
       return;
     }
@@ -134,6 +135,8 @@ public final class Exit {
       case UsageException _, StandardOutputException _ -> String.valueOf(failure.getMessage());
       case IOException e -> FileErrors.reason(e) + ".";
       case UncheckedIOException e -> describe(Objects.requireNonNull(e.getCause()));
+      case OutOfMemoryError e when String.valueOf(e.getMessage()).contains("native thread") ->
+          "No more threads can be started. Raise the system's or the container's limit on tasks.";
       case OutOfMemoryError _ -> OUT_OF_MEMORY;
       default -> {
         failure.printStackTrace();

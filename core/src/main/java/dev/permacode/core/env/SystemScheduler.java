@@ -9,9 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**
@@ -19,20 +21,11 @@ import java.util.function.Supplier;
  * small request is not stuck behind a long join, or behind a page fault.
  */
 public final class SystemScheduler implements Scheduler {
-  private final SecureRandom random = new SecureRandom();
-  private final Executor threads =
-      new ThreadPoolExecutor(
-          0,
-          Integer.MAX_VALUE,
-          5,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          task -> {
-            Thread thread = new Thread(task, "permacode-worker");
-            thread.setDaemon(true);
-            return thread;
-          });
+  private static final int TRIES_FOR_A_THREAD = 100;
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
 
+  private final SecureRandom random = new SecureRandom();
+  private final Executor threads;
   private final int parallelism;
 
   public SystemScheduler() {
@@ -40,7 +33,20 @@ public final class SystemScheduler implements Scheduler {
   }
 
   public SystemScheduler(int parallelism) {
+    this(parallelism, SystemScheduler::daemon);
+  }
+
+  SystemScheduler(int parallelism, ThreadFactory factory) {
     this.parallelism = Math.max(1, parallelism);
+    this.threads =
+        new ThreadPoolExecutor(
+            0, Integer.MAX_VALUE, 5, TimeUnit.SECONDS, new SynchronousQueue<>(), factory);
+  }
+
+  private static Thread daemon(Runnable task) {
+    Thread thread = new Thread(task, "permacode-worker");
+    thread.setDaemon(true);
+    return thread;
   }
 
   @Override
@@ -63,9 +69,25 @@ public final class SystemScheduler implements Scheduler {
     return parallelism;
   }
 
+  /**
+   * Callers count on the task being run, so this waits out a limit on threads, such as a
+   * container's. One that lasts is reported as if it had ended this thread.
+   */
   @Override
   public void execute(Runnable task) {
-    threads.execute(task);
+    for (int tries = 1; ; tries++) {
+      try {
+        threads.execute(task);
+        return;
+      } catch (OutOfMemoryError noThread) {
+        if (tries == TRIES_FOR_A_THREAD) {
+          Thread caller = Thread.currentThread();
+          caller.getUncaughtExceptionHandler().uncaughtException(caller, noThread);
+          throw noThread;
+        }
+        LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
+      }
+    }
   }
 
   @Override

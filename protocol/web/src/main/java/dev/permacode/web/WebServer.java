@@ -29,6 +29,8 @@ public final class WebServer implements AutoCloseable {
             "sun.net.httpserver.maxRspTime", "600",
             "sun.net.httpserver.maxReqHeaderSize", "65536",
             "sun.net.httpserver.nodelay", "true",
+            // Beyond this number it would hang up on callers without telling them.
+            "sun.net.httpserver.maxIdleConnections", "2048",
             "jdk.httpserver.maxConnections", "2048")
         .forEach(System.getProperties()::putIfAbsent);
   }

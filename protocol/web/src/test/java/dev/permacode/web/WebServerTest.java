@@ -14,7 +14,9 @@ import dev.permacode.core.security.Role;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
@@ -74,6 +76,29 @@ class WebServerTest {
 
   private static Credential with(Credential credential, String more) {
     return Credential.fromBytes((new String(credential.toBytes(), UTF_8) + more).getBytes(UTF_8));
+  }
+
+  @Test
+  void hundredsOfCallersKeepTheirConnections() throws IOException {
+    List<Socket> callers = new ArrayList<>();
+    try (WebServer server = start(PortSecurity.LOOPBACK_ONLY)) {
+      while (callers.size() < 300) {
+        callers.add(PLAIN.createSocket("127.0.0.1", server.address().port()));
+      }
+      for (int round = 0; round < 2; round++) {
+        for (Socket caller : callers) {
+          caller
+              .getOutputStream()
+              .write(("GET /d/a HTTP/1.1\r\n" + HOST + "\r\n\r\n").getBytes(UTF_8));
+          Scanner answer = new Scanner(caller.getInputStream(), UTF_8);
+          assertThat(answer.findWithinHorizon("(?s)200 OK.*?é", 0)).isNotNull();
+        }
+      }
+    } finally {
+      for (Socket caller : callers) {
+        caller.close();
+      }
+    }
   }
 
   @Test

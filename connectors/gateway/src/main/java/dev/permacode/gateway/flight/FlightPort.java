@@ -2,6 +2,7 @@ package dev.permacode.gateway.flight;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.PortSecurity;
@@ -70,6 +71,9 @@ public final class FlightPort implements AutoCloseable {
                 DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
             // A client whose machine is lost gives up its turn, and its load.
             .keepAliveTime(1, MINUTES)
+            // By default gRPC hangs up on a caller that pings more than once in five minutes.
+            .permitKeepAliveTime(1, SECONDS)
+            .permitKeepAliveWithoutCalls(true)
             .addService(
                 ServerServiceDefinition.builder(SERVICE)
                     .addMethod(doExchange, (call, _) -> accept(call))

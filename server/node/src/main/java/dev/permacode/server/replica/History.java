@@ -24,8 +24,14 @@ import java.util.stream.Stream;
 
 /** Reads one dictionary's version records, as far as they concern some shards. */
 final class History {
+  /** So few versions are cheap to ask for, and a relay fetches them once for its group. */
+  static final int FEW_VERSIONS = 16;
+
   private static final int VERSIONS_PER_WINDOW = 1024;
-  private static final int VERSIONS_SHARED = 16;
+
+  /** The heap that one version of one shard takes, in the reply and in the window. */
+  private static final int BYTES_PER_STEP = 128;
+
   private static final int[] NO_SHARDS = {};
 
   /** What the versions after {@code from}, up to {@code to}, added to each shard. */
@@ -63,7 +69,8 @@ final class History {
 
   /** The next stretch of versions after {@code from}, up to the target at most. */
   Window after(Head from, long target, List<ShardHolding> shards) {
-    long last = Math.min(target, from.version() + VERSIONS_PER_WINDOW);
+    long fitting = machine.memoryBytes() / 16 / BYTES_PER_STEP / shards.size();
+    long last = Math.min(target, from.version() + Math.clamp(fitting, FEW_VERSIONS, VERSIONS_PER_WINDOW));
     int[] numbers = shards.stream().mapToInt(ShardHolding::shard).toArray();
     Map<Integer, List<Step>> steps = new HashMap<>();
     Head parent = from;
@@ -115,22 +122,28 @@ final class History {
     return versions.mapToLong(Head::version).distinct().sorted().toArray();
   }
 
-  /** The stagings of the versions up to the head that have a code above {@code size}, at least. */
-  Set<StagingId> committedAbove(long size, Head head) {
+  /** The version of each of the stagings that committed between the size and the head. */
+  Map<StagingId, Long> versionsOf(Set<StagingId> stagings, long size, Head head) {
     // A catalog that has lost history would call a committed load aborted.
     Head seen = lineage.head();
     if (seen.version() > 0) {
       askAll(new long[] {seen.version()}, NO_SHARDS, _ -> {});
     }
-    List<Change> changes = new ArrayList<>();
-    for (long last = head.version();
-        last > 0 && changes.stream().allMatch(change -> change.head().size() > size); ) {
-      long first = Math.max(1, last - Math.max(VERSIONS_SHARED, changes.size()) + 1);
+    Map<StagingId, Long> versions = new HashMap<>();
+    long last = head.version();
+    for (boolean above = true; above && last > 0; ) {
+      int count = Math.clamp(head.version() - last, FEW_VERSIONS, VERSIONS_PER_WINDOW);
+      long first = Math.max(1, last - count + 1);
+      List<Change> changes = new ArrayList<>();
       askAll(LongStream.rangeClosed(first, last).toArray(), NO_SHARDS, changes::add);
       machine.witness().saw(dictionary, lineage.head());
+      changes.stream()
+          .filter(change -> stagings.contains(change.staging()))
+          .forEach(change -> versions.put(change.staging(), change.head().version()));
+      above = changes.getFirst().head().size() > size;
       last = first - 1;
     }
-    return changes.stream().map(Change::staging).collect(Collectors.toSet());
+    return versions;
   }
 
   private void askAll(long[] versions, int[] shards, Consumer<Change> each) {
@@ -144,7 +157,7 @@ final class History {
 
   /** After a commit every node wants the same few versions. One that is far behind asks alone. */
   private Reply.Changes follow(long[] versions, int[] shards) {
-    if (versions.length > VERSIONS_SHARED) {
+    if (versions.length > FEW_VERSIONS) {
       return ask(versions, shards);
     }
     Membership membership = machine.membership();

@@ -1,5 +1,7 @@
 package dev.permacode.server.replica;
 
+import java.util.stream.Collectors;
+
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Signal;
@@ -37,6 +39,12 @@ import java.util.stream.Stream;
  * The disk is never trusted to be new: each slab counts only once the catalog confirms it (R4).
  */
 final class Shards {
+  /** The heap that a staged segment takes, with its slab. */
+  private static final int BYTES_PER_SEGMENT = 512;
+
+  /** Each version that is staged ahead is a file, and a link in every chain until it is merged. */
+  private static final int MOST_VERSIONS_AHEAD = 128;
+
   final Machine machine;
   final DictionarySpec spec;
   final Holdings holdings;
@@ -47,8 +55,8 @@ final class Shards {
 
   private final Permits following;
 
-  /** Stagings that shards which are behind keep for later, so that the catalog is asked once. */
-  private final Set<StagingId> committed = new HashSet<>();
+  /** The versions of the stagings that shards which are behind keep, so the catalog is asked once. */
+  private final Map<StagingId, Long> committed = new HashMap<>();
 
   private long revision;
   private volatile Layout layout;
@@ -161,6 +169,17 @@ final class Shards {
     return Math.max(confirmed, announced);
   }
 
+  /**
+   * Whether a shard should leave new loads to its repair. Nothing that it staged could be merged or
+   * let go before the repair got there, so this bounds its memory and files (R12). Near the head it
+   * must stage again, or loads would keep it behind for ever.
+   */
+  boolean isFarBehind(int shard) {
+    long fitting = machine.memoryBytes() / 16 / BYTES_PER_SEGMENT / spec.shards();
+    long near = target() - Math.clamp(fitting, 2, MOST_VERSIONS_AHEAD);
+    return holdings.find(shard).filter(holding -> lacks(holding, near)).isPresent();
+  }
+
   /** Brings every shard that needs nothing from other nodes up to the version. */
   void catchUp(long version) {
     if (holdings.shards().stream().anyMatch(shard -> !shard.isBehind() && lacks(shard, version))) {
@@ -193,7 +212,8 @@ final class Shards {
 
   /**
    * Deletes the files that the catalog's record makes needless (R8), for one thread at a time. A
-   * shard that is behind lets go of aborted loads too, since its repair may need their room.
+   * shard that is behind lets go of aborted loads, since its repair may need their room, and of
+   * those that its chain has passed.
    */
   void sweep(Progress progress) {
     List<ShardHolding> behind = holdings.shards().stream().filter(ShardHolding::isBehind).toList();
@@ -201,15 +221,21 @@ final class Shards {
     behind.stream()
         .flatMap(shard -> shard.stagedAndClosed(progress).stream())
         .forEach(staged -> checkedSizes.merge(staged.id(), staged.checkedSize(), Math::min));
-    committed.retainAll(checkedSizes.keySet());
-    checkedSizes.keySet().removeAll(committed);
+    Set<StagingId> closed = Set.copyOf(checkedSizes.keySet());
+    committed.keySet().retainAll(closed);
+    checkedSizes.keySet().removeAll(committed.keySet());
     if (!checkedSizes.isEmpty()) {
       long size = Collections.min(checkedSizes.values());
-      committed.addAll(history.committedAbove(size, progress.head()));
-      checkedSizes.keySet().removeAll(committed);
-      behind.forEach(shard -> shard.forgetStaged(checkedSizes.keySet()));
+      committed.putAll(history.versionsOf(checkedSizes.keySet(), size, progress.head()));
     }
+    behind.forEach(shard -> shard.forgetStaged(needless(closed, shard)));
     holdings.sweep(progress, machine.membership().lastAttemptAtJoin());
+  }
+
+  private Set<StagingId> needless(Set<StagingId> closed, ShardHolding shard) {
+    return closed.stream()
+        .filter(id -> !committed.containsKey(id) || !lacks(shard, committed.get(id)))
+        .collect(Collectors.toSet());
   }
 
   /** Looks again at the shards that are behind, since the disk has gained something. */
@@ -218,15 +244,19 @@ final class Shards {
     advanced.raise();
   }
 
+  /** Looks no further ahead than it has just come, so a shard that is stuck costs little. */
   private void follow(Predicate<ShardHolding> chosen, long version) {
     List<ShardHolding> shards = holdings.shards().stream().filter(chosen).toList();
-    while (!shards.isEmpty()) {
+    for (long reached = -1, start = 0; !shards.isEmpty(); ) {
       Head from = earliest(shards);
+      start = from.version() == reached ? start : from.version();
+      long ahead = Math.max(History.FEW_VERSIONS, from.version() - start);
       History.Window window =
           from.version() < version
-              ? history.after(from, version, shards)
+              ? history.after(from, Math.min(version, from.version() + ahead), shards)
               : new History.Window(from, from, Map.of());
-      noteConfirmed(window.to().version());
+      reached = window.to().version();
+ noteConfirmed(reached);
       List<ShardHolding> walking = shards;
       boolean[] followed = new boolean[walking.size()];
       // Only a replica that missed its rebase has real work here, but then it is heavy.

@@ -70,6 +70,8 @@ final class StagingPass {
       int server = request.strikes().serverOf(layout, shard);
       if (server == machine.membership().id()) {
         toServe.add(shard);
+      } else if (shards.isFarBehind(shard)) {
+        trouble = "It is still catching up.";
       } else {
         toCopy.computeIfAbsent(server, node -> new ArrayList<>()).add(shard);
       }
@@ -127,7 +129,9 @@ final class StagingPass {
     }
     try {
       // The load may have committed on the other replicas meanwhile.
-      shards.retryBehind();
+      if (!written.isEmpty()) {
+shards.retryBehind();
+}
     } catch (PermacodeException repairWillTryAgain) {
       LOG.log(Level.DEBUG, repairWillTryAgain.getMessage());
     } finally {

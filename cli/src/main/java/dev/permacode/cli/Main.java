@@ -2,6 +2,7 @@ package dev.permacode.cli;
 
 import dev.permacode.cli.commands.Commands;
 import dev.permacode.cli.support.Exit;
+import java.security.Security;
 import java.util.function.IntSupplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -15,6 +16,9 @@ public final class Main {
         "java.util.logging.SimpleFormatter.format", "%1$tFT%1$tT.%1$tL %4$s %3$s: %5$s%6$s%n");
     // Only a node keeps a log. Other commands say what matters in their own words.
     Logger.getLogger("").setLevel(Level.SEVERE);
+    // Java keeps a name's address for 30 s and a failure for 10, and a node may move in less.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     Exit exit = new Exit();
     IntSupplier command = () -> Commands.run(exit, args);
     // Decided here, since a signal may come while the command line is being read.

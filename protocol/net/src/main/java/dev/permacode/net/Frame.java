@@ -38,7 +38,9 @@ record Frame(Header header, List<byte[]> parts) {
     /** Nobody wants the reply that the ticket in the body stands for. */
     FORFEIT,
     /** The caller is not let in, and the body is a sentence that says why. */
-    REFUSAL
+    REFUSAL,
+    /** Asks which host the receiver listens as. The answer is of this kind too, and names it. */
+    NAME
   }
 
   static Frame of(Kind kind, long callId, byte[] body) {

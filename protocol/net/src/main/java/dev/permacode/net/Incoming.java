@@ -23,6 +23,7 @@ final class Incoming extends Connection {
   /** Closing a socket that has unread bytes resets it, and the refusal could be lost. */
   private static final int LINGER_SECONDS = 2;
 
+  private final String host;
   private final Service service;
   private final RequestBudget budget;
   private final ParkedReplies parked;
@@ -41,11 +42,13 @@ final class Incoming extends Connection {
   Incoming(
       Channel channel,
       @Nullable Tls tls,
+      String host,
       Service service,
       RequestBudget budget,
       ParkedReplies parked) {
     super(channel, SILENCE_LIMIT_SECONDS, tls);
     this.role = tls == null ? Role.NODE : null;
+    this.host = host;
     this.service = service;
     this.budget = budget;
     this.parked = parked;
@@ -102,6 +105,7 @@ final class Incoming extends Connection {
                 : Frame.of(Frame.Kind.REPLY, callId, reply));
       }
       case FORFEIT -> parked.take(frame.body());
+      case NAME -> send(Frame.of(Frame.Kind.NAME, 0, host.getBytes(UTF_8)));
       case PULSE -> {}
       case REPLY, FAILURE, TICKET, REFUSAL ->
           throw PermacodeException.damaged("it sent a reply in place of a request");

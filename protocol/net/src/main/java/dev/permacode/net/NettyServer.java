@@ -45,7 +45,7 @@ public final class NettyServer implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     connections.add(channel);
-                    new Incoming(channel, tls, service, budget, parked).attach();
+                    new Incoming(channel, tls, wanted.host(), service, budget, parked).attach();
                   }
                 })
             .bind(local)

@@ -17,6 +17,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final ThreadFactory threadFactory = new DefaultThreadFactory("permacode-net", true);
   private final EventLoopGroup loops;
   private final @Nullable Tls tls;
+  private final Names names;
   private final Map<Route, List<Outgoing>> routes = new ConcurrentHashMap<>();
 
   /** Uses up to that many daemon threads, each started when it first has a connection to serve. */
@@ -63,6 +65,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   /** With a credential, it calls only nodes of that credential's cluster, and only over TLS. */
   public NettyTransport(int threads, @Nullable Credential credential) {
+    this(threads, credential, InetAddress::getAllByName);
+  }
+
+  NettyTransport(int threads, @Nullable Credential credential, Names.Resolver resolver) {
+    names = new Names(resolver);
     tls = credential == null ? null : Tls.forCalling(credential);
     loops = new MultiThreadIoEventLoopGroup(threads, threadFactory, NioIoHandler.newFactory());
   }
@@ -155,13 +162,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
     Channel channel = new NioSocketChannel();
     channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
-    Route claims = new Route(peer, Lane.LARGE_REPLIES);
+
     Outgoing connection =
         new Outgoing(
             channel,
             tls,
             peer,
-            (ticket, reply) -> send(claims, Frame.Kind.CLAIM, List.of(ticket), reply));
+            (ticket, reply) -> send(claimsOf(channel), Frame.Kind.CLAIM, List.of(ticket), reply));
     connection.attach();
     // Netty logs a stack trace if the loops end between the check and the listener.
     synchronized (loops) {
@@ -177,17 +184,30 @@ public final class NettyTransport implements Transport, AutoCloseable {
       connect(connection, new InetSocketAddress(literal, peer.port()));
     } else {
       // Looking up a name blocks, which neither the caller nor an event loop may do.
-      threadFactory
-          .newThread(() -> connect(connection, new InetSocketAddress(peer.host(), peer.port())))
-          .start();
+      threadFactory.newThread(() -> connectByName(connection, peer)).start();
     }
     return connection;
   }
 
-  private static void connect(Outgoing connection, InetSocketAddress remote) {
-    if (remote.isUnresolved()) {
+  /** By IP address, since only the node that gave a ticket has its reply. */
+  private static Route claimsOf(Channel channel) {
+    InetSocketAddress remote = (InetSocketAddress) channel.remoteAddress();
+    return new Route(
+        new Address(remote.getAddress().getHostAddress(), remote.getPort()), Lane.LARGE_REPLIES);
+  }
+
+  private void connectByName(Outgoing connection, Address peer) {
+    try {
+      Names.Choice choice = names.choose(peer);
+      connection.onLoop(() -> connection.askName(choice::keep));
+      connect(connection, choice.remote);
+    } catch (UnknownHostException e) {
       fail(connection, "the host is unknown");
-    } else if (!connection.onLoop(() -> orFail(connection, connection.channel.connect(remote)))) {
+    }
+  }
+
+  private static void connect(Outgoing connection, InetSocketAddress remote) {
+    if (!connection.onLoop(() -> orFail(connection, connection.channel.connect(remote)))) {
       connection.closed("this process is closing its connections");
     }
   }

@@ -24,6 +24,9 @@ final class Outgoing extends Connection {
   private static final int SILENCE_LIMIT_SECONDS = 5;
   private static final long REFUSAL_STANDS_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** How long a connection is used if the node at its end goes by another name than was dialled. */
+  private static final int ALIAS_SECONDS = 2;
+
   private record Ending(PermacodeException.Kind kind, String message, long atNanos) {}
 
   private final Address peer;
@@ -36,6 +39,10 @@ final class Outgoing extends Connection {
   private int unanswered;
 
   private int idleSeconds;
+  private Runnable ifNameIsOwn = () -> {};
+  private boolean alias;
+  private int ageSeconds;
+  private volatile boolean retired;
 
   /** The claimer takes a ticket, and completes the future with the reply that it stands for. */
   Outgoing(
@@ -73,6 +80,24 @@ final class Outgoing extends Connection {
     send(frame);
   }
 
+  /**
+   * Finds out whether the peer goes by the name that was dialled. If not, the name may stand for
+   * several nodes, or its address may have passed to another. Only the name service can tell, so
+   * the connection soon takes no more calls. Runs on the event loop.
+   */
+  void askName(Runnable ifOwn) {
+    ifNameIsOwn = ifOwn;
+    start(Frame.of(Frame.Kind.NAME, 0, Frame.EMPTY));
+  }
+
+  private void hearName(String host) {
+    unanswered--;
+    alias = !host.equalsIgnoreCase(peer.host());
+    if (!alias) {
+      ifNameIsOwn.run();
+    }
+  }
+
   int load() {
     return calls.size();
   }
@@ -80,9 +105,10 @@ final class Outgoing extends Connection {
   /** A refused connection stays to fail calls for a while, so that retries cost no handshakes. */
   boolean isSpent() {
     Ending end = ending.get();
-    return end != null
-        && (end.kind() != PermacodeException.Kind.DENIED
-            || System.nanoTime() - end.atNanos() > REFUSAL_STANDS_NANOS);
+    return end == null
+        ? retired
+        : end.kind() != PermacodeException.Kind.DENIED
+            || System.nanoTime() - end.atNanos() > REFUSAL_STANDS_NANOS;
   }
 
   @Override
@@ -120,6 +146,9 @@ final class Outgoing extends Connection {
     Frame.Kind kind = frame.header().kind();
     if (kind == Frame.Kind.PULSE) {
       return;
+    } else if (kind == Frame.Kind.NAME) {
+      hearName(new String(frame.body(), UTF_8));
+      return;
     } else if (kind == Frame.Kind.REFUSAL) {
       refuse(new String(frame.body(), UTF_8));
       return;
@@ -152,8 +181,12 @@ final class Outgoing extends Connection {
   @Override
   void everySecond() {
     idleSeconds = calls.isEmpty() ? idleSeconds + 1 : 0;
-    if (idleSeconds > IDLE_LIMIT_SECONDS) {
+    if (idleSeconds > (retired ? 1 : IDLE_LIMIT_SECONDS)) {
       close("the connection was closing for lack of use");
+    } else if (++ageSeconds >= ALIAS_SECONDS && alias && !retired) {
+      retired = true;
+      // A call may have chosen this connection just now.
+      idleSeconds = 0;
     }
   }
 

@@ -168,7 +168,10 @@ record Plant(String name, String command, Edit... edits) {
                   "try { if (pack.kept == null) pack.kept = pack.disk().openUncached(name); Disk.File stored = pack.kept;")),
           new Plant(
               "an aborted load's file is kept while its shard is behind",
-              new Edit("server.replica.Shards", "!committed.containsKey(id) || !lacks(shard,", "committed.containsKey(id) && !lacks(shard,")),
+              new Edit(
+                  "server.replica.Shards",
+                  "!committed.containsKey(id) || !lacks(shard,",
+                  "committed.containsKey(id) && !lacks(shard,")),
           new Plant(
               "a restart puts the scrub off",
               new Edit(

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -70,7 +69,8 @@ final class History {
   /** The next stretch of versions after {@code from}, up to the target at most. */
   Window after(Head from, long target, List<ShardHolding> shards) {
     long fitting = machine.memoryBytes() / 16 / BYTES_PER_STEP / shards.size();
-    long last = Math.min(target, from.version() + Math.clamp(fitting, FEW_VERSIONS, VERSIONS_PER_WINDOW));
+    long last =
+        Math.min(target, from.version() + Math.clamp(fitting, FEW_VERSIONS, VERSIONS_PER_WINDOW));
     int[] numbers = shards.stream().mapToInt(ShardHolding::shard).toArray();
     Map<Integer, List<Step>> steps = new HashMap<>();
     Head parent = from;

@@ -1,7 +1,5 @@
 package dev.permacode.server.replica;
 
-import java.util.stream.Collectors;
-
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Signal;
@@ -26,11 +24,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -55,7 +53,9 @@ final class Shards {
 
   private final Permits following;
 
-  /** The versions of the stagings that shards which are behind keep, so the catalog is asked once. */
+  /**
+   * The versions of the stagings that shards which are behind keep, so the catalog is asked once.
+   */
   private final Map<StagingId, Long> committed = new HashMap<>();
 
   private long revision;
@@ -256,7 +256,7 @@ final class Shards {
               ? history.after(from, Math.min(version, from.version() + ahead), shards)
               : new History.Window(from, from, Map.of());
       reached = window.to().version();
- noteConfirmed(reached);
+      noteConfirmed(reached);
       List<ShardHolding> walking = shards;
       boolean[] followed = new boolean[walking.size()];
       // Only a replica that missed its rebase has real work here, but then it is heavy.

@@ -130,8 +130,8 @@ final class StagingPass {
     try {
       // The load may have committed on the other replicas meanwhile.
       if (!written.isEmpty()) {
-shards.retryBehind();
-}
+        shards.retryBehind();
+      }
     } catch (PermacodeException repairWillTryAgain) {
       LOG.log(Level.DEBUG, repairWillTryAgain.getMessage());
     } finally {

@@ -223,7 +223,13 @@ final class CountsTest extends Workbench {
     run("decode", "first-bitmap", "--out", "-").failed(1, "different dictionary");
 
     cli.run("bitmap", write("plain.txt", "3\n4\n"), "--out", "plain").succeeded();
-    assertThat(count("plain", "second-bitmap")).isEqualTo(4);
+    cli.run("count", "plain", "second-bitmap").failed(1, "plain", "no mark", "--assume-same");
+    cli.run("bitmap", "second", "plain.txt", "--out", "x").failed(1, "plain.txt", "no mark");
+    assertThat(count("plain", "second-bitmap", "--assume-same")).isEqualTo(4);
+    cli.run("count", "plain", "first-bitmap", "second-bitmap", "--assume-same")
+        .failed(1, "different dictionaries");
+    cli.run("bitmap", write("none.txt", ""), "--out", "none").succeeded();
+    assertThat(count("none", "second-bitmap")).isEqualTo(3);
     run("decode", "plain", "--out", "-").failed(1, "Code 4, in plain", "is not in version 1");
 
     Files.delete(folder.resolve("first/b.txt"));
@@ -232,6 +238,68 @@ final class CountsTest extends Workbench {
     assertThat(count("x")).isEqualTo(2);
     Files.delete(folder.resolve("x/@all.roaring"));
     cli.run("count", "x", "first-bitmap").failed(1, "incomplete", "@all.roaring");
+  }
+
+  @Test
+  void groupsOfOtherColumnsAreNotMerged() throws Exception {
+    write("t.csv", "campaign,site,code\n7,8,1\n8,7,2\n8,7,3\n");
+    for (String by : List.of("campaign", "site")) {
+      cli.run("bitmap", "t.csv", "--column", "code", "--by", by, "--out", by).succeeded();
+    }
+    cli.run("bitmap", "t.csv", "--column", "code", "--out", "all").succeeded();
+
+    cli.run("count", "campaign", "site/7.roaring", "--by-name").failed(1, "grouped by", "site");
+    assertThat(countByName("campaign", "site", "--assume-same")).containsEntry("7", 3L);
+    assertThat(countByName("campaign", "all")).containsEntry("7", 1L).hasSize(3);
+    assertThat(count("campaign", "site")).isEqualTo(3);
+  }
+
+  @Test
+  void groupsThatAreCodesAreMergedAsCodesAre(TestCluster cluster) throws Exception {
+    List<String> byShop = List.of("--column", "user_code", "--by", "shop_code");
+    write("t.csv", "user,shop\nann,paris\n");
+    for (String day : List.of("mon", "tue")) {
+      create(cluster, new Model());
+      run("load", "t.csv", "--column", "shop", "--out", "shops-" + day).succeeded();
+    }
+    Files.copy(folder.resolve("shops-mon/t.csv"), folder.resolve("shops-wed.csv"));
+    create(cluster, new Model());
+    for (String day : List.of("mon", "tue", "wed.csv")) {
+      run("load", "shops-" + day, "--column", "user", "--out", "coded-" + day).succeeded();
+      cli.run("bitmap", "coded-" + day, byShop, "--out", day).succeeded();
+    }
+
+    cli.run("bitmap", "coded-mon", "coded-tue", byShop, "--assume-same", "--out", "x")
+        .failed(1, "different dictionaries");
+    cli.run("bitmap", "coded-mon", "coded-wed.csv", byShop, "--out", "x")
+        .failed(1, "groups", "no mark");
+    cli.run("count", "mon", "tue", "--by-name", "--assume-same")
+        .failed(1, "different dictionaries");
+    cli.run("count", "mon", "wed.csv", "--by-name").failed(1, "groups", "no mark");
+    assertThat(countByName("mon", "wed.csv", "--assume-same")).isEqualTo(Map.of("1", 1L));
+    assertThat(count("mon", "tue")).isEqualTo(1);
+  }
+
+  @Test
+  void twoSpellingsOfAGroupAreOneOrTwoOnlyOnTheUsersWord() throws Exception {
+    String id = "0000000a-aaaa-4bbb-8ccc-dddddddddddd";
+    for (List<String> each :
+        List.of(List.of("integer", "7", "7.0"), List.of("uuid", id, id.replace('a', 'A')))) {
+      String kind = each.get(0);
+      write("a.csv", "g,code\n%s,1\n%<s,2\nother,1\n".formatted(each.get(1)));
+      write("b.csv", "g,code\n%s,2\n%<s,3\n".formatted(each.get(2)));
+      cli.run("bitmap", "a.csv", "b.csv", BY_GROUP, "--out", kind + "/both")
+          .failed(1, each.get(2), "--as " + kind);
+      cli.run("bitmap", "a.csv", "b.csv", BY_GROUP, "--out", kind + "/both", "--as", kind)
+          .succeeded();
+      Map<String, Long> merged = Map.of(each.get(1), 3L, "other", 1L);
+      assertThat(countByName(kind + "/both")).isEqualTo(merged);
+
+      cli.run("bitmap", "b.csv", BY_GROUP, "--out", kind + "/b").succeeded();
+      cli.run("count", kind, "--by-name").failed(1, each.get(2), "--as " + kind);
+      assertThat(countByName(kind, "--as", kind)).isEqualTo(merged);
+      assertThat(countByName(kind, "--as", "bytes")).containsEntry(each.get(2), 2L).hasSize(3);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.ProgressLine;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.output.Outlet;
@@ -47,6 +48,9 @@ final class BitmapCommand extends CountingCommand {
     output.require();
     UsageException.check(
         by == null || !output.isStandardOutput(), "With --by, --out must be a folder.");
+    if (exact && kind == null) {
+      kind = ValueKind.BYTES;
+    }
     ReadOptions options = framing.toReadCodes(exact);
     BitmapTask.Result report;
     try (var opened = input.open(paths, "stdin", inputFormat, memory.spillFolder());
@@ -56,7 +60,8 @@ final class BitmapCommand extends CountingCommand {
           memory
               .pipeline()
               .run(
-                  new BitmapTask(opened.selection(), column, by, options, format, outlet),
+                  new BitmapTask(
+                      opened.selection(), column, by, options, merging(), format, outlet),
                   progress);
     }
     printer.print(

@@ -26,9 +26,11 @@ final class CountCommand extends CountingCommand {
     PathOptions.check(paths, null, "", null);
     try (var opened = input.open(paths, "stdin", null, memory.spillFolder())) {
       if (byName) {
-        printByName(memory.pipeline().run(CountTask.byName(opened.selection()), Progress.NONE));
+        printByName(
+            memory.pipeline().run(CountTask.byName(opened.selection(), merging()), Progress.NONE));
       } else {
-        var total = memory.pipeline().run(CountTask.ofAll(opened.selection()), Progress.NONE);
+        var total =
+            memory.pipeline().run(CountTask.ofAll(opened.selection(), merging()), Progress.NONE);
         printer.print(total, Long.toString(total.count()));
       }
     }

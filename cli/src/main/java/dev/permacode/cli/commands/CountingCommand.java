@@ -1,8 +1,12 @@
 package dev.permacode.cli.commands;
 
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.counts.Synonyms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -18,7 +22,23 @@ abstract class CountingCommand implements Callable<Integer> {
       hidden = true)
   List<String> unused = new ArrayList<>();
 
+  @Option(
+      names = "--assume-same",
+      description =
+          "Merge codes that have no mark with others, and groups of columns of other names.")
+  boolean assumeSame;
+
+  @Option(
+      names = "--as",
+      paramLabel = "integer|uuid|bytes",
+      description = "Groups that spell one integer or UUID are one. With bytes, they stay apart.")
+  @Nullable ValueKind kind;
+
   @Mixin final PathOptions input = new PathOptions();
   @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final Printer printer = new Printer();
+
+  Merging merging() {
+    return new Merging(assumeSame, new Synonyms(kind));
+  }
 }

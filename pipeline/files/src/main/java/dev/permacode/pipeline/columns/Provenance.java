@@ -1,81 +1,77 @@
 package dev.permacode.pipeline.columns;
 
 import dev.permacode.client.Mark;
-import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.values.Doubt;
 import dev.permacode.core.values.Doubts;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Formats;
+import dev.permacode.formats.Input;
 import dev.permacode.formats.NewColumn;
-import dev.permacode.formats.Source;
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Listed;
+import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Origin;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Whose codes some files hold together, by their manifests and by the marks inside them. Codes that
- * nothing tells of are taken as they are.
- *
- * @param holder the file that has the latest of the marks
- */
-public record Provenance(@Nullable Origin origin, String holder) {
-  private static final Provenance UNKNOWN = new Provenance(null, "");
+/** Whose codes files hold, by their manifests and by the marks inside them. */
+public final class Provenance {
+  private Provenance() {}
 
-  /** Refuses codes of two dictionaries or histories, and a column that is known not to be codes. */
-  public static Provenance ofColumns(List<Column> columns, Doubts doubts) {
-    Provenance all = UNKNOWN;
+  /** Refuses a column that is known not to be codes. */
+  public static Origins ofCodes(List<Column> columns, ReadOptions options) {
+    return of("codes", columns, unmarked -> checkMayHoldCodes(unmarked, options.doubts()));
+  }
+
+  /** A column that names groups may itself hold codes. */
+  public static Origins ofGroups(List<Column> columns) {
+    return of("groups", columns, _ -> {});
+  }
+
+  private static Origins of(String what, List<Column> columns, Consumer<Column> unmarked) {
+    Origins origins = new Origins(what);
     for (Column column : columns) {
       Origin origin = originOf(column);
       if (origin == null) {
-        checkMayHoldCodes(column, doubts);
+        unmarked.accept(column);
       }
-      all = all.and(origin, column.source());
+      if (origin != null || mayHaveCells(column)) {
+        origins.add(origin, column.source().name());
+      }
     }
-    return all;
+    return origins;
   }
 
-  /** Refuses codes of two dictionaries or histories. */
-  public static Provenance ofBitmaps(List<InputFile> files) {
-    Provenance all = UNKNOWN;
+  private static boolean mayHaveCells(Column column) {
+    Input input = column.input();
+    return input.sections() > 0
+        && input.absence() == null
+        && (input.columnName() != null || !Formats.hasColumns(column.fileName()));
+  }
+
+  /** An empty bitmap is of no origin. */
+  public static Origins ofBitmaps(List<InputFile> files) {
+    Origins origins = new Origins("codes");
+    Set<Account> told = Collections.newSetFromMap(new IdentityHashMap<>());
     for (InputFile file : files) {
-      all = all.and(file.listed() == null ? null : file.listed().account().origin(), file.source());
+      Account account = file.listed() == null ? null : file.listed().account();
+      Origin origin = account == null ? null : account.origin();
+      if (origin != null
+          ? told.add(account)
+          : !origins.hasUnknown() && BitmapFormat.read(file.source()).count() > 0) {
+        origins.add(origin, file.source().name());
+      }
     }
-    return all;
-  }
-
-  private Provenance and(@Nullable Origin other, Source source) {
-    if (other == null) {
-      return this;
-    }
-    if (origin == null) {
-      return new Provenance(other, source.name());
-    }
-    Mark later =
-        origin.mark().merge(origin.describe(holder), other.mark(), other.describe(source.name()));
-    return later.equals(origin.mark()) ? this : new Provenance(other, source.name());
-  }
-
-  public void checkMixesWith(Snapshot snapshot) {
-    if (origin == null) {
-      return;
-    }
-    String identity = origin.mark().dictionary();
-    if (!identity.equals(snapshot.mark().dictionary())) {
-      throw PermacodeException.invalid(
-          "%s holds codes from a different dictionary: %s, not those of %s (identity %s)."
-                  .formatted(
-                      holder,
-                      (origin.dictionary() + " (identity " + identity + ")").strip(),
-                      snapshot,
-                      snapshot.mark().dictionary())
-              + " Use the dictionary and cluster that made them.");
-    }
-    snapshot.checkMark(origin.mark(), holder);
+    return origins;
   }
 
   /** Every column of the table that is known to hold codes. */

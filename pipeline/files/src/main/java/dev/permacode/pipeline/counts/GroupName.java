@@ -75,12 +75,16 @@ public final class GroupName {
 
   /** The name that a stem stands for, unless it was null, too long or not text. */
   public static @Nullable String text(String stem) {
+    byte[] name = bytes(stem);
+    return name != null && Utf8.isValid(name, 0, name.length) ? new String(name, UTF_8) : null;
+  }
+
+  static byte @Nullable [] bytes(String stem) {
     Matcher whole = WHOLE_NAME.matcher(stem);
     if (!whole.matches()) {
-      return stem.equals(EMPTY) ? "" : null;
+      return stem.equals(EMPTY) ? new byte[0] : null;
     }
-    byte[] name = URLDecoder.decode(whole.group(1), ISO_8859_1).getBytes(ISO_8859_1);
-    return Utf8.isValid(name, 0, name.length) ? new String(name, UTF_8) : null;
+    return URLDecoder.decode(whole.group(1), ISO_8859_1).getBytes(ISO_8859_1);
   }
 
   /** The name on one line, with nothing that a terminal would act on; or else the stem. */

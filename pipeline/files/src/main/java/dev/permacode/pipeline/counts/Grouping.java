@@ -36,13 +36,16 @@ public final class Grouping implements AutoCloseable {
 
   private record Section(Column codes, @Nullable Column names, int index) {}
 
-  private final Groups groups = new Groups();
+  private final Synonyms synonyms;
+  private final Groups groups;
   private final List<Partition> partitions;
   private final Spool spool;
   private final LongAdder rows = new LongAdder();
   private final LongAdder nulls = new LongAdder();
 
-  public Grouping(long memoryBytes, Path spillFolder) {
+  public Grouping(Synonyms synonyms, long memoryBytes, Path spillFolder) {
+    this.synonyms = synonyms;
+    groups = new Groups(synonyms);
     // A batch is copied twice as it is sorted, and a core may have a part in several.
     long batchBytes = Math.min(8 << 20, memoryBytes / CORES / 32);
     partitions = Stream.generate(() -> new Partition(batchBytes)).limit(Dealer.PARTITIONS).toList();
@@ -65,6 +68,7 @@ public final class Grouping implements AutoCloseable {
     }
     Parallel.forEach(
         Collections.nCopies(Math.min(CORES, sections.size()), sections), this::readAll);
+    synonyms.check(groups.stems());
   }
 
   private void readAll(Queue<Section> sections) throws InterruptedException {

@@ -5,9 +5,10 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Numbering;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,15 @@ final class Groups implements Numbering {
   private record Group(long hash, byte[] name, int number) {}
 
   private final KeyedHash hasher = new KeyedHash(ThreadLocalRandom.current().nextLong(), Long.SIZE);
-  private final List<String> stems = new ArrayList<>();
+  private final Synonyms synonyms;
+  private final Map<String, Integer> numbers = new LinkedHashMap<>();
+  private int namesInTable;
   private volatile @Nullable Group[] table = new Group[4096];
   private volatile int nullNumber = -1;
+
+  Groups(Synonyms synonyms) {
+    this.synonyms = synonyms;
+  }
 
   int numberOfNull() {
     return nullNumber >= 0 ? nullNumber : addNull();
@@ -54,12 +61,12 @@ final class Groups implements Numbering {
     if (known != null) {
       return known.number();
     }
-    if (2 * stems.size() > table.length) {
+    if (2 * namesInTable++ > table.length) {
       grow();
     }
     int start = names.start(row);
     byte[] name = Arrays.copyOfRange(names.bytes(), start, start + names.length(row));
-    Group group = new Group(hash, name, add(GroupName.stem(name)));
+    Group group = new Group(hash, name, add(synonyms.groupOf(GroupName.stem(name))));
     place(group, table);
     return group.number();
   }
@@ -72,12 +79,12 @@ final class Groups implements Numbering {
   }
 
   synchronized int add(String stem) {
-    if (stems.size() == MOST) {
+    int number = numbers.computeIfAbsent(stem, _ -> numbers.size());
+    if (number >= MOST) {
       throw PermacodeException.invalid(
           "There are over %,d groups, and each would be a file. Check --by.".formatted(MOST));
     }
-    stems.add(stem);
-    return stems.size() - 1;
+    return number;
   }
 
   private void grow() {
@@ -100,6 +107,6 @@ final class Groups implements Numbering {
 
   /** By number. */
   synchronized List<String> stems() {
-    return List.copyOf(stems);
+    return List.copyOf(numbers.keySet());
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The sizes of unions of bitmap files, of which only so many are in memory at once. */
@@ -32,9 +33,17 @@ public final class Unions {
   }
 
   /** In the order of the stems. */
-  public List<Named> countByName(List<Source> files) throws IOException, InterruptedException {
-    Map<String, List<Source>> byStem =
-        files.stream().collect(groupingBy(file -> BitmapFormat.stem(file.location().name())));
+  public List<Named> countByName(List<Source> files, Synonyms synonyms)
+      throws IOException, InterruptedException {
+    Map<String, List<Source>> byStem = new TreeMap<>();
+    files.stream()
+        .collect(groupingBy(file -> BitmapFormat.stem(file.location().name())))
+        .forEach(
+            (stem, same) ->
+                byStem
+                    .computeIfAbsent(synonyms.groupOf(stem), _ -> new ArrayList<>())
+                    .addAll(same));
+    synonyms.check(byStem.keySet());
     List<Map.Entry<String, List<Source>>> largestFirst = new ArrayList<>(byStem.entrySet());
     largestFirst.sort(Comparator.comparingLong(name -> -name.getValue().getFirst().sizeBytes()));
     return Parallel.map(

@@ -2,6 +2,8 @@ package dev.permacode.pipeline.tasks;
 
 import dev.permacode.formats.Source;
 import dev.permacode.pipeline.columns.Provenance;
+import dev.permacode.pipeline.counts.Groupings;
+import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Unions;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
@@ -15,22 +17,30 @@ public final class CountTask {
 
   private CountTask() {}
 
-  public static Task<Total> ofAll(Selection selection) {
+  public static Task<Total> ofAll(Selection selection, Merging merging) {
     return means -> {
-      List<Source> files = bitmapsIn(selection);
-      return new Total(new Unions(means.memoryBytes()).count(files), files.size());
+      List<InputFile> files = bitmapsIn(selection, merging);
+      return new Total(new Unions(means.memoryBytes()).count(sourcesOf(files)), files.size());
     };
   }
 
   /** Counts files of the same name together. */
-  public static Task<List<Unions.Named>> byName(Selection selection) {
-    return means -> new Unions(means.memoryBytes()).countByName(bitmapsIn(selection));
+  public static Task<List<Unions.Named>> byName(Selection selection, Merging merging) {
+    return means -> {
+      List<InputFile> files = bitmapsIn(selection, merging);
+      Groupings.checkSame(files, merging.assumeSame());
+      return new Unions(means.memoryBytes()).countByName(sourcesOf(files), merging.synonyms());
+    };
   }
 
-  private static List<Source> bitmapsIn(Selection selection)
+  private static List<InputFile> bitmapsIn(Selection selection, Merging merging)
       throws IOException, InterruptedException {
     List<InputFile> files = Inputs.ofCodes(selection).checked();
-    var _ = Provenance.ofBitmaps(files);
+    var _ = Provenance.ofBitmaps(files).merge(merging.assumeSame());
+    return files;
+  }
+
+  private static List<Source> sourcesOf(List<InputFile> files) {
     return files.stream().map(InputFile::source).toList();
   }
 }

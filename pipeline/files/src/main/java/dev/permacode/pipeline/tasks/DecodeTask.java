@@ -65,7 +65,7 @@ public record DecodeTask(
       throws IOException, InterruptedException {
     outlet.checkApart(inputs);
     List<Column> columns = Column.open(inputs.checked(), target.column(), options);
-    Provenance.ofColumns(columns, options.doubts()).checkMixesWith(snapshot);
+    Provenance.ofCodes(columns, options).checkMixesWith(snapshot);
     List<Plan.File> files =
         columns.stream().map(column -> column.output(NewColumn.VALUE, layout, null)).toList();
     try (Output out = outlet.open(new Plan(job, files), means.cores())) {

@@ -7,6 +7,7 @@ import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.formats.store.LocalFile;
 import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.Outlet;
@@ -54,7 +55,9 @@ final class FoldersTest {
   private void bitmap(String text, String out, boolean overwrite) throws Exception {
     Selection rows = Selection.of(new LocalFile(write(out.replace('/', '-') + ".csv", text)));
     Outlet outlet = new FolderOutlet(at(out), false, overwrite);
-    run(new BitmapTask(rows, "code", "g", ReadOptions.DEFAULT, BitmapFormat.ROARING, outlet));
+    run(
+        new BitmapTask(
+            rows, "code", "g", ReadOptions.DEFAULT, Merging.DEFAULT, BitmapFormat.ROARING, outlet));
   }
 
   private <R> R run(Task<R> task) throws Exception {
@@ -63,7 +66,7 @@ final class FoldersTest {
 
   private long count(String... paths) throws Exception {
     Location[] locations = Stream.of(paths).map(this::at).toArray(Location[]::new);
-    return run(CountTask.ofAll(Selection.of(locations))).count();
+    return run(CountTask.ofAll(Selection.of(locations), Merging.DEFAULT)).count();
   }
 
   @ParameterizedTest
@@ -274,7 +277,9 @@ final class FoldersTest {
   private List<String> modesOfAnOutputOf(Path input) throws Exception {
     Outlet outlet = new FolderOutlet(at("out"), false, false);
     Selection rows = Selection.of(new LocalFile(input));
-    run(new BitmapTask(rows, null, null, ReadOptions.DEFAULT, BitmapFormat.ROARING, outlet));
+    run(
+        new BitmapTask(
+            rows, null, null, ReadOptions.DEFAULT, Merging.DEFAULT, BitmapFormat.ROARING, outlet));
     List<String> modes = new ArrayList<>();
     try (Stream<Path> paths = Files.walk(folder.resolve("out"))) {
       for (Path path : paths.toList()) {

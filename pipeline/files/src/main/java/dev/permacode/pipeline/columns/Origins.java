@@ -1,0 +1,92 @@
+package dev.permacode.pipeline.columns;
+
+import dev.permacode.client.Mark;
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.pipeline.manifest.Origin;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where some codes, or some groups, are from. They are merged if they are known to be from one
+ * history, or if nothing is known of any. They never are if two are known to differ. In between, it
+ * takes the user's word.
+ */
+public final class Origins {
+  private final String what;
+  private final Map<Mark, String> holders = new LinkedHashMap<>();
+
+  /** The dictionaries' names, by their identities. */
+  private final Map<String, String> names = new HashMap<>();
+
+  private @Nullable String unknown;
+
+  /** For messages, {@code what} is such as "codes". */
+  public Origins(String what) {
+    this.what = what;
+  }
+
+  /** The holder has codes of this origin, or of one that nothing tells. */
+  public void add(@Nullable Origin origin, String holder) {
+    if (origin != null) {
+      holders.computeIfAbsent(origin.mark(), _ -> origin.describe(holder));
+      names.merge(origin.mark().dictionary(), origin.dictionary(), (a, b) -> a.isEmpty() ? b : a);
+    } else if (unknown == null) {
+      unknown = holder;
+    }
+  }
+
+  boolean hasUnknown() {
+    return unknown != null;
+  }
+
+  /** The origin of them all together, or null if nothing is known of any. */
+  public @Nullable Origin merge(boolean assumeSame) {
+    if (holders.isEmpty()) {
+      return null;
+    }
+    Mark all = Mark.mergeAll(holders, gap -> needWord(assumeSame, gap));
+    if (unknown != null) {
+      needWord(
+          assumeSame,
+          "The %s of %s have no mark, unlike those of %s, so they may be from another dictionary or history."
+              .formatted(what, unknown, holders.values().iterator().next()));
+    }
+    return new Origin(names.getOrDefault(all.dictionary(), ""), all);
+  }
+
+  public static void needWord(boolean assumeSame, String doubt) {
+    if (!assumeSame) {
+      throw PermacodeException.invalid(
+          doubt + " If you know that they are the same, use --assume-same.");
+    }
+  }
+
+  /** For decoding, which merges nothing: codes that nothing tells of are taken as they are. */
+  public void checkMixesWith(Snapshot snapshot) {
+    Map<Mark, String> all = new LinkedHashMap<>(holders);
+    String identity = snapshot.mark().dictionary();
+    holders.forEach(
+        (mark, holder) -> {
+          if (!mark.dictionary().equals(identity)) {
+            throw PermacodeException.invalid(
+                "%s holds codes from a different dictionary: %s, not those of %s (identity %s)."
+                        .formatted(
+                            holder,
+                            (names.get(mark.dictionary()) + " (identity " + mark.dictionary() + ")")
+                                .strip(),
+                            snapshot,
+                            identity)
+                    + " Use the dictionary and cluster that made them.");
+          }
+        });
+    all.put(snapshot.mark(), snapshot.toString());
+    Mark.mergeAll(
+        all,
+        gap -> {
+          throw PermacodeException.invalid(gap);
+        });
+  }
+}

@@ -29,7 +29,9 @@ final class FramingTest extends Workbench {
   @Test
   void aDumpIsLoadedDecodedAndCounted() throws Exception {
     Files.writeString(folder.resolve("dump.txt"), "x|josé\nx|a\\|b\ny|\\N\n", ISO_8859_1);
-    run("load", "dump.txt").failed(1, "dump.txt, line 1", "--delimiter '|'");
+    run("load", "dump.txt").failed(1, "dump.txt, line 1", "--encoding");
+    run("load", "dump.txt", "--encoding", "l1", "--escape", "none")
+        .failed(1, "dump.txt, line 1", "--delimiter '|'");
     assertThat(committedLoads()).isEmpty();
 
     run("load", dump("dump.txt", "--column", "2", "--out", "out")).succeeded();
@@ -50,18 +52,32 @@ final class FramingTest extends Workbench {
   @Test
   void optionsThatMakeNoSenseAreRefused() throws Exception {
     write("a.csv", "id\na\n");
-    run("load", "a.csv", "--delimiter", "||").failed(2, "--delimiter");
+    run("load", "a.csv", "--delimiter", "x").failed(2, "--delimiter");
     run("load", "a.csv", "--encoding", "klingon").failed(2, "--encoding");
   }
 
   @Test
-  void aJsonPartMayLackTheFieldIfAnotherHasIt() throws Exception {
+  void aJsonPartMayLackTheFieldOnlyIfThatIsSaid() throws Exception {
     write("in/part-0.json", "{\"n\":1,\"id\":\"ann\"}\n{\"n\":2,\"id\":\"bob\"}\n");
     write("in/part-1.json", "{\"n\":3}\n{\"n\":4}\n");
     write("in/part-2.json", "");
-    run("load", "in", "--column", "user").failed(1, "no column \"user\"");
-    assertThat(run("load", "in", "--column", "id", "--json").json().get("nulls").asLong())
+    run("load", "in", "--column", "id").failed(1, "part-1.json", "--allow-absent");
+    assertThat(
+            run("load", "in", "--column", "id", "--allow-absent", "--json")
+                .json()
+                .get("nulls")
+                .asLong())
         .isEqualTo(2);
+  }
+
+  @Test
+  void anOutputIsReadWithTheOptionsOfItsInput() throws Exception {
+    write("log.tsv", "#Version: 1.0\n#Fields: time id\n1\tann\n2\tbob\n");
+    run("load", "log.tsv", "--no-header", "--skip-rows", "2", "--column", "2", "--out", "out")
+        .succeeded();
+    cli.run("bitmap", "out", "--no-header", "--skip-rows", "2", "--column", "3", "--out", "maps")
+        .succeeded();
+    assertThat(cli.run("count", "maps").succeeded().out()).isEqualTo("2\n");
   }
 
   @Test

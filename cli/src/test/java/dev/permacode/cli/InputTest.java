@@ -36,13 +36,13 @@ final class InputTest extends Workbench {
 
   @Test
   void everyFormatGivesTheSameCodes() throws Exception {
-    write("in/a.txt", "007\n7\n É \n");
+    write("in/a.txt", "id\n007\n7\n É \n");
     write("in/b.csv", "n,id\n1,7\n2,\n3,\"\"\n");
     write("in/c.tsv", "id\tn\n007\t1\n");
     write("in/deep/er/d.jsonl", "{\"id\":7}\n{\"id\":null}\n{\"id\":\" É \"}\n");
     try (OutputStream out =
         new GZIPOutputStream(Files.newOutputStream(folder.resolve("in/é.txt.gz")))) {
-      out.write("7\n".getBytes(UTF_8));
+      out.write("id\n7\n".getBytes(UTF_8));
     }
     run("load", "in", "--column", "id").failed(1, "b.csv", "the empty string");
     run(
@@ -66,7 +66,8 @@ final class InputTest extends Workbench {
     assertThat(model.load(List.of("007", "7", " É ", ""))).isEqualTo(result.get("new").asLong());
     assertThat(result.get("nulls").asLong()).isEqualTo(2);
     assertThat(dataFilesIn("out")).isEqualTo(filesIn("in"));
-    assertThat(lines("out/a.txt")).isEqualTo(model.codes(List.of("007", "7", " É ")));
+    assertThat(lines("out/a.txt"))
+        .contains("007\t" + model.code("007"), " É \t" + model.code(" É "));
     assertThat(lines("out/b.csv"))
         .containsExactly(
             "n,id,id_code", "1,7," + model.code("7"), "2,,", "3,\"\"," + model.code(""));
@@ -76,7 +77,7 @@ final class InputTest extends Workbench {
         .map(line -> JsonMapper.shared().readTree(line).get("id_code").toString())
         .containsExactly(model.code("7"), "null", model.code(" É "));
     try (var in = new GZIPInputStream(Files.newInputStream(folder.resolve("out/é.txt.gz")))) {
-      assertThat(new String(in.readAllBytes(), UTF_8)).isEqualTo(model.code("7") + "\n");
+      assertThat(new String(in.readAllBytes(), UTF_8)).endsWith("7\t" + model.code("7") + "\n");
     }
   }
 
@@ -191,12 +192,15 @@ final class InputTest extends Workbench {
     write("good.txt", users(50_000, 0, 50_000));
     write("table.csv", "a,b\n1,2\n");
     write("nothing/_SUCCESS", "");
-    write("long.txt", "a\n" + "x".repeat(65_536) + "\n");
+    write("good.csv", "id\na\n");
+    write("README.txt", "The hour's events\n");
+    write("long.txt", "id\n" + "x".repeat(65_536) + "\n");
     write("open-quote.csv", "id\na\n\"b\n");
     write("float.jsonl", "{\"id\":1.5}\n");
     write("notes.doc", "a\n");
     Path cut = folder.resolve("cut.txt.gz");
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(cut))) {
+      out.write("id\n".getBytes(UTF_8));
       Files.copy(folder.resolve("good.txt"), out);
     }
     Files.write(cut, Arrays.copyOf(Files.readAllBytes(cut), (int) Files.size(cut) / 2));
@@ -206,8 +210,14 @@ final class InputTest extends Workbench {
     run("load", "table.csv", "--column", "id").failed(1, "table.csv", "id");
     for (String bad :
         List.of(
-            "absent.txt", "long.txt", "open-quote.csv", "float.jsonl", "notes.doc", "cut.txt.gz")) {
-      run("load", "good.txt", bad, "--column", "id", "--out", "out").failed(1, bad);
+            "absent.txt",
+            "README.txt",
+            "long.txt",
+            "open-quote.csv",
+            "float.jsonl",
+            "notes.doc",
+            "cut.txt.gz")) {
+      run("load", "good.csv", bad, "--column", "id", "--out", "out").failed(1, bad);
     }
     run("load", "s3://bucket/a.txt").failed(1, "not a URL");
     assertWroteNothing("out");

@@ -1,29 +1,31 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.core.values.Doubts;
-import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
-import dev.permacode.core.values.Wording;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Framing.Escape;
 import dev.permacode.formats.Framing.Quote;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.pipeline.support.UsageException;
 import java.nio.charset.Charset;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How the files were written. */
 final class FramingOptions {
-  static final String EXACT_HELP = "Read the files in the usual way, and doubt nothing in them.";
+  static final String EXACT_HELP = "Read files in the usual way, where they can be read in two.";
 
   @Option(names = "--no-header", description = "The first row is data. C is a position from 1.")
   boolean noHeader;
 
   @Option(
+      names = "--skip-rows",
+      paramLabel = "N",
+      description = "Pass over the first N lines of each text file.")
+  int skipRows;
+
+  @Option(
       names = "--delimiter",
-      paramLabel = "CHAR",
+      paramLabel = "TEXT",
       description = "Between cells, such as '|', tab or '\\001'. It makes a .txt file a table.")
   @Nullable String delimiter;
 
@@ -47,41 +49,44 @@ final class FramingOptions {
       description = "Read a Parquet column of the JSON type as a JSON field is read.")
   boolean unquoteJson;
 
-  ReadOptions toRead(Supplier<ValueKind> kind, Doubts doubts) {
-    return new ReadOptions(framing(), kind, doubts);
-  }
+  @Option(
+      names = "--allow-absent",
+      description = "A JSON file that never has the field holds nulls.")
+  boolean allowAbsent;
 
   /** For the commands that read codes, and no values. */
   ReadOptions toReadCodes(boolean exact) {
-    Doubts doubts = new Doubts(Reading.DEFAULT.withExact(exact), Wording.COMMAND);
-    return toRead(() -> ValueKind.BYTES, doubts);
+    return new ReadOptions(framing(), () -> ValueKind.BYTES, exact);
   }
 
   Framing framing() {
     UsageException.check(
         quote != Quote.NONE || escape != Escape.SPARK, "--escape spark needs quotes.");
+    UsageException.check(skipRows >= 0, "--skip-rows can't be negative.");
     return new Framing(
         !noHeader,
-        delimiter == null ? null : character(delimiter),
+        skipRows,
+        delimiter == null ? null : delimiter(delimiter),
         quote,
         escape,
         encoding == null ? null : charset(encoding),
-        unquoteJson);
+        unquoteJson,
+        allowAbsent);
   }
 
-  private static char character(String given) {
+  private static String delimiter(String given) {
     String text = given;
     if (given.equalsIgnoreCase("tab") || given.equals("\\t")) {
       text = "\t";
-    } else if (given.matches("\\\\[01][0-7]{2}")) {
+    } else if (given.matches("\\\\[0-3][0-7]{2}")) {
       text = Character.toString(Integer.parseInt(given.substring(1), 8));
-    } else if (given.matches("\\\\(x|u00)[0-7]\\p{XDigit}")) {
+    } else if (given.matches("\\\\(x|u00)\\p{XDigit}{2}")) {
       text = Character.toString(Integer.parseInt(given.substring(given.length() - 2), 16));
     }
     UsageException.check(
-        text.matches("[\\p{ASCII}&&[^\\p{Alnum}\"\\\\\\r\\n]]"),
-        "--delimiter must be one ASCII character, but no letter, digit, quote, backslash or line break.");
-    return text.charAt(0);
+        text.matches("[^\\p{Alnum}\"\\\\\\r\\n\\uFFFD]{1,8}"),
+        "--delimiter must be 1 to 8 characters of UTF-8, with no ASCII letter or digit, quote, backslash or line break.");
+    return text;
   }
 
   private static Charset charset(String name) {

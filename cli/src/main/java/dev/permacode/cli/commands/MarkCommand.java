@@ -25,6 +25,8 @@ final class MarkCommand extends FileCommand {
   void checkUsage() {
     super.checkUsage();
     UsageException.check(column != null, "Name the column of values, with --column C.");
+    UsageException.check(
+        framing.skipRows == 0, "mark copies whole files, so it takes no --skip-rows.");
     output.require();
   }
 

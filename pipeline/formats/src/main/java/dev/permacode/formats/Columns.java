@@ -21,15 +21,26 @@ public final class Columns {
       }
       return 0;
     }
-    int index = names.indexOf(wanted);
-    if (index < 0) {
-      throw missing(source, names, wanted);
+    List<String> found = matching(names, wanted);
+    if (found.isEmpty()) {
+      throw missing(source, names, wanted, "Check --column.");
     }
-    if (names.lastIndexOf(wanted) != index) {
+    if (found.size() > 1) {
       throw source.invalid(
           "more than one column is named " + show(wanted) + ". Rename the others.");
     }
-    return index;
+    return names.indexOf(found.getFirst());
+  }
+
+  public static boolean has(List<String> names, String wanted) {
+    return !matching(names, wanted).isEmpty();
+  }
+
+  /** Case counts only if a name has the same, since Hive and others change it. */
+  private static List<String> matching(List<String> names, String wanted) {
+    return names.stream()
+        .filter(names.contains(wanted) ? wanted::equals : wanted::equalsIgnoreCase)
+        .toList();
   }
 
   public static PermacodeException several(Source source, List<String> names, String moreAdvice) {
@@ -37,15 +48,11 @@ public final class Columns {
         "it has the columns " + list(names) + ". Choose one with --column." + moreAdvice);
   }
 
-  public static PermacodeException missing(Source source, List<String> names, String wanted) {
-    return missing(source, names, wanted, "Check --column.");
-  }
-
-  /** The advice is given unless a name differs only in case or spaces. */
+  /** The advice is given unless a name differs only in spaces. */
   public static PermacodeException missing(
       Source source, List<String> names, String wanted, String usualAdvice) {
     boolean nearMiss = names.stream().anyMatch(n -> clash(n, wanted));
-    String advice = nearMiss ? "Case and spaces count, in names and in values." : usualAdvice;
+    String advice = nearMiss ? "Spaces count, in names and in values." : usualAdvice;
     return source.invalid(
         "it has no column " + show(wanted) + ", only " + list(names) + ". " + advice);
   }

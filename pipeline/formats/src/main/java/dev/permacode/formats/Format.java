@@ -15,7 +15,7 @@ public interface Format {
     return true;
   }
 
-  /** False for one value a line, which is opened whatever column is asked for. */
+  /** False for one value a line, unless a column or a delimiter is given. */
   default boolean hasColumns() {
     return true;
   }

@@ -47,7 +47,7 @@ public final class Formats {
     return knows(fileName) && of(fileName).needsBytes();
   }
 
-  /** Opens the named column, or with null the only one. A text file has no column names. */
+  /** Opens the named column, or with null the only one. */
   public static Input open(Source source, @Nullable String column, ReadOptions options) {
     return of(source.name()).open(source, column, options);
   }

@@ -5,19 +5,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the user says of how files were written. Where a part is null, the usual way is taken, and a
- * file that may have been written in another is doubted.
+ * file that may have been written in another is refused.
  *
  * @param header whether a table's first row has its columns' names
+ * @param skippedLines how many lines of a text file come before its header or its rows
  * @param unquotesJson whether a Parquet column of the JSON type is read as a JSON field is
+ * @param allowsAbsent whether a JSON file that never has the field holds nulls
  */
 public record Framing(
     boolean header,
-    @Nullable Character delimiter,
+    int skippedLines,
+    @Nullable String delimiter,
     @Nullable Quote quote,
     @Nullable Escape escape,
     @Nullable Charset encoding,
-    boolean unquotesJson) {
-  public static final Framing USUAL = new Framing(true, null, null, null, null, false);
+    boolean unquotesJson,
+    boolean allowsAbsent) {
+  public static final Framing USUAL = new Framing(true, 0, null, null, null, null, false, false);
 
   /** What may enclose a cell. */
   public enum Quote {

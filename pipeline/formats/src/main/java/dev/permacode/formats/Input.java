@@ -1,6 +1,5 @@
 package dev.permacode.formats;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.io.IOException;
@@ -32,14 +31,6 @@ public interface Input {
 
   /** What --column calls an output's new column: with no header its position. Null as above. */
   @Nullable String newColumnName(NewColumn column, Layout layout);
-
-  /**
-   * The error for a JSON file none of whose objects has the field, or else null. Some writers leave
-   * nulls out, so it is to be thrown unless another of the table's files has the field.
-   */
-  default @Nullable PermacodeException absence() {
-    return null;
-  }
 
   /** What the file itself says of whose codes its columns hold, by their names. */
   default Map<String, String> marks() {

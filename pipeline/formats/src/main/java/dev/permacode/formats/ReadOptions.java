@@ -1,20 +1,50 @@
 package dev.permacode.formats;
 
-import dev.permacode.core.values.Doubts;
-import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
-import dev.permacode.core.values.Wording;
 import java.util.function.Supplier;
 
 /**
  * How to read a file.
  *
- * @param kind lets a typed column be read that has no one text otherwise, such as one of doubles.
- *     It is asked only then, since the dictionary may have to say.
- * @param doubts hears of whatever can be read in two ways
+ * @param kind settles what has no one text otherwise, such as a double. It is asked only then,
+ *     since the dictionary may have to say.
+ * @param exact whether a file that can be read in two ways is read in the usual one, and not
+ *     refused
+ * @param enforcesKind whether a value that is not of the kind will be found invalid, as an id is
+ *     and a group's name is not
  */
-public record ReadOptions(Framing framing, Supplier<ValueKind> kind, Doubts doubts) {
+public record ReadOptions(
+    Framing framing, Supplier<ValueKind> kind, boolean exact, boolean enforcesKind) {
   public static final ReadOptions DEFAULT =
-      new ReadOptions(
-          Framing.USUAL, () -> ValueKind.BYTES, new Doubts(Reading.DEFAULT, Wording.COMMAND));
+      new ReadOptions(Framing.USUAL, () -> ValueKind.BYTES, false);
+
+  /** Ends the message of a refusal that {@link #exact} lifts. */
+  public static final String OR_EXACT = " To take the values as they are, use --exact.";
+
+  public ReadOptions(Framing framing, Supplier<ValueKind> kind, boolean exact) {
+    this(framing, kind, exact, true);
+  }
+
+  /** Whether no wrong reading of a cell can pass for an id. */
+  public boolean kindGuardsValues() {
+    return enforcesKind && (kind.get() == ValueKind.UUID || kind.get() == ValueKind.INTEGER);
+  }
+
+  /** For a file that has no lines above its rows, whatever the other files have. */
+  public ReadOptions fromFirstLine() {
+    Framing f = framing;
+    return new ReadOptions(
+        new Framing(
+            f.header(),
+            0,
+            f.delimiter(),
+            f.quote(),
+            f.escape(),
+            f.encoding(),
+            f.unquotesJson(),
+            f.allowsAbsent()),
+        kind,
+        exact,
+        enforcesKind);
+  }
 }

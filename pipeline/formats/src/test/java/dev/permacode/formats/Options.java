@@ -1,9 +1,6 @@
 package dev.permacode.formats;
 
-import dev.permacode.core.values.Doubts;
-import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
-import dev.permacode.core.values.Wording;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Locale;
@@ -18,14 +15,17 @@ public final class Options {
     Framing framing =
         new Framing(
             !words.contains("--no-header"),
-            after(words, "--delimiter").map(c -> c.equals("TAB") ? '\t' : c.charAt(0)).orElse(null),
+            after(words, "--skip-rows").map(Integer::valueOf).orElse(0),
+            after(words, "--delimiter")
+                .map(c -> c.equals("TAB") ? "\t" : c.toLowerCase(Locale.ROOT))
+                .orElse(null),
             after(words, "--quote").map(Framing.Quote::valueOf).orElse(null),
             after(words, "--escape").map(Framing.Escape::valueOf).orElse(null),
             after(words, "--encoding").map(Charset::forName).orElse(null),
-            words.contains("--unquote-json"));
-    Reading reading = Reading.DEFAULT.withExact(words.contains("--exact"));
+            words.contains("--unquote-json"),
+            words.contains("--allow-absent"));
     ValueKind kind = after(words, "--as").map(ValueKind::valueOf).orElse(ValueKind.BYTES);
-    return new ReadOptions(framing, () -> kind, new Doubts(reading, Wording.COMMAND));
+    return new ReadOptions(framing, () -> kind, words.contains("--exact"));
   }
 
   private static Optional<String> after(List<String> words, String option) {

@@ -12,6 +12,7 @@ import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
 import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Listed;
 import dev.permacode.pipeline.output.Plan;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
@@ -19,8 +20,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The chosen column of one input file. */
@@ -36,29 +35,24 @@ public record Column(InputFile file, Input input) {
   /** Opens the files, and puts the largest first so that none is left to run alone at the end. */
   public static List<Column> open(List<InputFile> files, @Nullable String name, ReadOptions options)
       throws IOException, InterruptedException {
-    return open(files, files, name, options);
+    return Parallel.map(
+        files.stream()
+            .sorted(Comparator.comparingLong(file -> -file.source().sizeBytes()))
+            .toList(),
+        file -> new Column(file, open(file, name, options)));
   }
 
-  /** The same, for one writer's share of a table's files. */
-  public static List<Column> open(
-      List<InputFile> share, List<InputFile> table, @Nullable String name, ReadOptions options)
-      throws IOException, InterruptedException {
-    Function<InputFile, Input> open = file -> Formats.open(file.source(), name, options);
-    List<Column> columns =
-        Parallel.map(
-            share.stream()
-                .sorted(Comparator.comparingLong(file -> -file.source().sizeBytes()))
-                .toList(),
-            file -> new Column(file, open.apply(file)));
-    Stream<Input> others = table.stream().filter(file -> !share.contains(file)).map(open);
-    Optional<PermacodeException> absence =
-        columns.stream().flatMap(column -> Stream.ofNullable(column.input.absence())).findFirst();
-    if (absence.isPresent()
-        && Stream.concat(columns.stream().map(Column::input), others)
-            .noneMatch(input -> input.columnName() != null && input.absence() == null)) {
-      throw absence.get();
+  /** An output has no lines above its rows, and its manifest knows if it is a list of codes. */
+  private static Input open(InputFile file, @Nullable String name, ReadOptions options) {
+    Listed listed = file.listed();
+    if (listed == null) {
+      return Formats.open(file.source(), name, options);
     }
-    return columns;
+    boolean listsCodes =
+        !Formats.hasColumns(file.name())
+            && listed.account().origin() != null
+            && listed.account().codeColumnsOf(listed.name()).isEmpty();
+    return Formats.open(file.source(), listsCodes ? null : name, options.fromFirstLine());
   }
 
   /** For the column's values on their way to a load, or to an encoder, at this version. */
@@ -71,17 +65,22 @@ public record Column(InputFile file, Input input) {
   public static List<Column> openAnother(
       List<InputFile> files, String name, String option, ReadOptions options)
       throws IOException, InterruptedException {
-    for (InputFile file : files) {
-      if (!Formats.hasColumns(file.name()) && options.framing().delimiter() == null) {
-        throw file.source()
-            .invalid("it has one value a line, and so no column for " + option + ".");
-      }
-    }
+    List<Column> columns;
     try {
-      return open(files, name, options);
+      columns = open(files, name, options);
     } catch (PermacodeException e) {
       throw new PermacodeException(e.kind(), e.getMessage().replace("--column", option), e);
     }
+    for (Column column : columns) {
+      if (column.input.columnName() == null
+          && !Formats.hasColumns(column.fileName())
+          && options.framing().delimiter() == null) {
+        throw column
+            .source()
+            .invalid("it has one value a line, and so no column for " + option + ".");
+      }
+    }
+    return columns;
   }
 
   /** The file again, with a new column. It refuses a table that can't be given that. */

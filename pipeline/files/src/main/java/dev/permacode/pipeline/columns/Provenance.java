@@ -2,8 +2,6 @@ package dev.permacode.pipeline.columns;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.values.Doubt;
-import dev.permacode.core.values.Doubts;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
@@ -29,7 +27,7 @@ public final class Provenance {
 
   /** Refuses a column that is known not to be codes. */
   public static Origins ofCodes(List<Column> columns, ReadOptions options) {
-    return of("codes", columns, unmarked -> checkMayHoldCodes(unmarked, options.doubts()));
+    return of("codes", columns, unmarked -> checkMayHoldCodes(unmarked, options.exact()));
   }
 
   /** A column that names groups may itself hold codes. */
@@ -54,7 +52,6 @@ public final class Provenance {
   private static boolean mayHaveCells(Column column) {
     Input input = column.input();
     return input.sections() > 0
-        && input.absence() == null
         && (input.columnName() != null || !Formats.hasColumns(column.fileName()));
   }
 
@@ -118,7 +115,7 @@ public final class Provenance {
    * Of a column that nothing calls codes. In a table whose codes are known, it is far more likely
    * to be raw ids. One that is named as codes are may be another program's, or {@code zip_code}.
    */
-  private static void checkMayHoldCodes(Column column, Doubts doubts) {
+  private static void checkMayHoldCodes(Column column, boolean exact) {
     List<String> known = List.copyOf(codeColumnsOf(column).keySet());
     String name = column.input().columnName();
     boolean namedAsCodes = name != null && name.endsWith(NewColumn.CODE.nameFor(""));
@@ -137,7 +134,9 @@ public final class Provenance {
     if (!namedAsCodes) {
       throw column.source().invalid(cause + " " + remedy);
     }
-    doubts.raise(new Doubt(column.source().name(), "", cause, remedy));
+    if (!exact) {
+      throw column.source().invalid(cause + " " + remedy + ReadOptions.OR_EXACT);
+    }
   }
 
   /** Refuses a column of codes, whose digits would get codes of their own for ever. */

@@ -1,7 +1,6 @@
 package dev.permacode.pipeline.tasks;
 
 import dev.permacode.client.Dictionary;
-import dev.permacode.core.values.Doubts;
 import dev.permacode.core.values.Reading;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input.Layout;
@@ -41,10 +40,9 @@ public record Coding(
    * Opens the column in one writer's share of a table's files. It refuses one that holds codes,
    * whose digits would be taken for ids.
    */
-  List<Column> open(Inputs share, Inputs table, Doubts doubts)
-      throws IOException, InterruptedException {
-    ReadOptions options = new ReadOptions(framing, () -> fullReading().kind(), doubts);
-    List<Column> columns = Column.open(share.checked(), table.files(), target().column(), options);
+  List<Column> open(Inputs share) throws IOException, InterruptedException {
+    ReadOptions options = new ReadOptions(framing, () -> fullReading().kind(), reading.exact());
+    List<Column> columns = Column.open(share.checked(), target().column(), options);
     columns.forEach(Provenance::checkHoldsValues);
     return columns;
   }

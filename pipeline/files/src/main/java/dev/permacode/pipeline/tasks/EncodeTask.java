@@ -34,7 +34,7 @@ public record EncodeTask(
     Inputs inputs = Inputs.ofValues(coding.selection(), Part.WHOLE);
     outlet.checkApart(inputs);
     Doubts doubts = new Doubts(coding.reading(), Wording.COMMAND);
-    List<Column> columns = coding.open(inputs, inputs, doubts);
+    List<Column> columns = coding.open(inputs);
     Dictionary dictionary = coding.target().dictionary().get();
     Snapshot snapshot = version.apply(dictionary);
     // Only misses depend on the version. Without them, a run after later loads is a rerun.

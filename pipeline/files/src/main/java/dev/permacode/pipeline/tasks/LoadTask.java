@@ -71,7 +71,7 @@ public record LoadTask(
     try (PendingLoad pending = new PendingLoad(coding.target().dictionary(), options)) {
       Doubts doubts = pending.doubts(coding.reading());
       List<Column> columns =
-          pending.takingInput(() -> coding.open(split ? table.share(part) : table, table, doubts));
+          pending.takingInput(() -> coding.open(split ? table.share(part) : table));
       try (Output out = open(columns, table, loadId, means)) {
         Load load = pending.get();
         phases.put("prepare", since(startNanos));

@@ -39,9 +39,9 @@ public record MarkTask(Coding coding, @Nullable String codeColumn, Outlet outlet
     Inputs inputs = Inputs.ofCodes(coding.selection()).requireFiles();
     outlet.checkApart(inputs);
     Doubts doubts = new Doubts(coding.reading(), Wording.COMMAND);
-    List<Column> values = coding.open(inputs, inputs, doubts);
+    List<Column> values = coding.open(inputs);
     String name = Objects.requireNonNullElseGet(codeColumn, this::usualCodeColumn);
-    ReadOptions asCodes = new ReadOptions(coding.framing(), () -> ValueKind.BYTES, doubts);
+    ReadOptions asCodes = new ReadOptions(coding.framing(), () -> ValueKind.BYTES, true);
     List<Column> codes = Column.openAnother(inputs.files(), name, "--code-column", asCodes);
     Dictionary dictionary = coding.target().dictionary().get();
     Snapshot snapshot = dictionary.latest();

@@ -46,7 +46,7 @@ final class ParquetInput implements Input {
     marks = FooterMarks.read(footer);
     rows = footer.metadata().num_rows;
     try {
-      text = ValueText.of(source, column, options);
+      text = ValueText.of(column, options);
       sections = Section.of(footer, chosen);
     } catch (BadData e) {
       throw source.invalid(e.problem());

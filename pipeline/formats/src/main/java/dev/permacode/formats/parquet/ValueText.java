@@ -1,13 +1,11 @@
 package dev.permacode.formats.parquet;
 
 import dev.permacode.core.strings.Strings;
-import dev.permacode.core.values.Doubt;
 import dev.permacode.core.values.Integers;
 import dev.permacode.core.values.Uuids;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.ReadOptions;
-import dev.permacode.formats.Source;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.apache.parquet.format.SchemaElement;
@@ -24,7 +22,7 @@ record ValueText(ValueType type, int scale) {
   private static final int MOST_DECIMAL_BYTES = 64;
 
   /** Refuses a column that has no one text, unless the options say which is meant. */
-  static ValueText of(Source source, SchemaElement column, ReadOptions options) {
+  static ValueText of(SchemaElement column, ReadOptions options) {
     ValueType type = ValueType.of(column);
     boolean decimal = type == ValueType.DECIMAL || type == ValueType.WIDE_DECIMAL;
     int scale = decimal ? ValueType.scaleOf(column) : 0;
@@ -41,8 +39,12 @@ record ValueText(ValueType type, int scale) {
     if (type == ValueType.JSON
         && !options.framing().unquotesJson()
         && options.kind().get() == ValueKind.BYTES) {
-      String cause = name + " has the type JSON, so its strings are stored with their quotes.";
-      options.doubts().raise(new Doubt(source.name(), "", cause, "Use --unquote-json."));
+      if (!options.exact()) {
+        throw new BadData(
+            name
+                + " has the type JSON, so its strings are stored with their quotes. Use --unquote-json."
+                + ReadOptions.OR_EXACT);
+      }
       return BYTES;
     }
     return new ValueText(type, scale);

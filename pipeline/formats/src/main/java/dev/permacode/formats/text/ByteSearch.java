@@ -45,11 +45,13 @@ final class ByteSearch {
     return end;
   }
 
-  /** Finds a backslash, or any byte outside ASCII from {@code )} on. Most ids have none. */
+  /** Finds one of {@code \;|}, or any byte outside ASCII from {@code -} on. Most ids have none. */
   static int findUnusual(byte[] bytes, int start, int end) {
     for (int at = start; at < end; at += Long.BYTES) {
       long word = Bytes.getLong(bytes, at);
-      long hits = ((word - ONES * ')') | word | ((word ^ (ONES * '\\')) - ONES)) & HIGH_BITS;
+      // A backslash and a bar differ only in the bit of a space.
+      long marks = (((word | (ONES * ' ')) ^ (ONES * '|')) - ONES) | ((word ^ (ONES * ';')) - ONES);
+      long hits = ((word - ONES * '-') | word | marks) & HIGH_BITS;
       if (hits != 0) {
         return first(at, hits, end);
       }

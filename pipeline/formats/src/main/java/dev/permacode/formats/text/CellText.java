@@ -3,7 +3,7 @@ package dev.permacode.formats.text;
 /** Takes the quotes and escapes out of cells. */
 final class CellText {
   private final CellStyle style;
-  private final int delimiter;
+  private final Delimiter delimiter;
   private byte[] buffer = OutputStyle.NOTHING;
 
   CellText(RowShape shape) {
@@ -33,26 +33,8 @@ final class CellText {
     }
   }
 
-  static boolean isNullMarker(byte[] bytes, int start, int end) {
+  private static boolean isNullMarker(byte[] bytes, int start, int end) {
     return end - start == 2 && bytes[start] == '\\' && bytes[start + 1] == 'N';
-  }
-
-  /** Whether a writer of this style can have written the cell. Reading forgives more. */
-  boolean isAsWritten(byte[] bytes, int start, int end, boolean quoted) {
-    boolean escapes = style.escapes(quoted);
-    if (isNullMarker(bytes, start, end)) {
-      return true;
-    }
-    for (int at = start; (at = ByteSearch.findAny(bytes, at, end, '\\', '"', '"')) < end; at++) {
-      if (bytes[at] == '"') {
-        if (!quoted && style.hasQuotes()) {
-          return false;
-        }
-      } else if (escapes && (++at == end || !style.writes(bytes[at], delimiter))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void undouble(byte[] bytes, int start, int end, Rows row) {
@@ -68,9 +50,6 @@ final class CellText {
       int next = bytes[at];
       if (next == '\\') {
         int meant = at + 1 < end ? style.unescape(bytes[at + 1], delimiter) : CellStyle.NO_ESCAPE;
-        if (meant != '\\' && !row.valueIsQuoted) {
-          row.rivals |= CellStyle.SPARK.bit();
-        }
         if (meant != CellStyle.NO_ESCAPE) {
           next = meant;
           at++;

@@ -7,15 +7,16 @@ final class CsvCells implements OutputStyle.ValueWriter {
   private static final String FORMULA_STARTS = "=+-@";
 
   private final CellStyle style;
-  private final boolean[] isSpecial = new boolean[RowShape.NO_DELIMITER + 1];
+  private final Delimiter delimiter;
+  private final boolean[] isSpecial = new boolean[256];
 
-  CsvCells(CellStyle style, int delimiter) {
+  CsvCells(CellStyle style, Delimiter delimiter) {
+    this.delimiter = delimiter;
     this.style = style;
     // A spreadsheet may split at any of these, whatever the file's own delimiter is.
     String special =
         "\r\n" + (style.hasQuotes() ? "\",;\t" : "") + (style.escapes(true) ? "\\" : "");
     special.chars().forEach(c -> isSpecial[c] = true);
-    isSpecial[delimiter] = true;
   }
 
   byte[] nullCell() {
@@ -27,7 +28,7 @@ final class CsvCells implements OutputStyle.ValueWriter {
     boolean special =
         start == end || (style.hasQuotes() && FORMULA_STARTS.indexOf(bytes[start]) >= 0);
     for (int at = start; at < end; at++) {
-      special |= isSpecial[bytes[at] & 0xff];
+      special |= isSpecial[bytes[at] & 0xff] || delimiter.isAt(bytes, at, end);
     }
     if (!special) {
       out.add(bytes, start, end);
@@ -57,7 +58,7 @@ final class CsvCells implements OutputStyle.ValueWriter {
   private void writeEscaped(byte[] bytes, int start, int end, Sink out) {
     for (int at = start; at < end; at++) {
       int next = bytes[at] & 0xff;
-      if (isSpecial[next]) {
+      if (isSpecial[next] || delimiter.isAt(bytes, at, end)) {
         out.add('\\');
         next = next == '\n' ? 'n' : next == '\r' ? 'r' : next == '\t' ? 't' : next;
       }

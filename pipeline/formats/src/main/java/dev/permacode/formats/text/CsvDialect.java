@@ -1,6 +1,7 @@
 package dev.permacode.formats.text;
 
 import static dev.permacode.formats.text.OutputStyle.LINE_FEED;
+import static dev.permacode.formats.text.OutputStyle.LONE_NULL;
 import static dev.permacode.formats.text.OutputStyle.NOTHING;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -22,103 +23,132 @@ final class CsvDialect extends TableDialect {
   private static final Pattern SEP_LINE =
       Pattern.compile("(?i)(\"?)sep=([\\t -!#-~])\\1(\\r\\n?|\\n)");
 
+  /** What an output repeats from before the header: a byte order mark, and Excel's line. */
+  private final String opening;
+
   private final byte[] lineBreak;
 
   private record FirstRow(
       RowShape shape, List<String> cells, byte[] bytes, byte[] lineBreak, long end) {}
 
-  private CsvDialect(Table table, byte[] lineBreak) {
+  private CsvDialect(Table table, String opening, byte[] lineBreak) {
     super(table);
+    this.opening = opening;
     this.lineBreak = lineBreak;
   }
 
   /**
    * Opens a file whose delimiter is one of those given, the likeliest first, unless it is known.
    */
-  static Dialect open(TextFile file, @Nullable String column, String usualDelimiters) {
+  static Dialect open(TextFile file, @Nullable String column, List<String> usualDelimiters) {
     Framing framing = file.framing();
     String head = file.head();
-    int top = ByteOrderMark.skip(head);
+    long top = file.start();
+    String opening = head.substring(0, ByteOrderMark.skip(head));
     // Only a header that has the column can show that another delimiter is the right one.
-    String delimiters = framing.header() ? usualDelimiters : usualDelimiters.substring(0, 1);
-    Matcher sep = SEP_LINE.matcher(head).region(top, head.length());
-    if (sep.lookingAt()) {
-      delimiters = sep.group(2);
+    List<String> delimiters = framing.header() ? usualDelimiters : usualDelimiters.subList(0, 1);
+    Matcher sep = SEP_LINE.matcher(head).region(opening.length(), head.length());
+    if (framing.skippedLines() == 0 && sep.lookingAt()) {
+      delimiters = List.of(sep.group(2));
       top = sep.end();
+      opening += sep.group();
     }
     if (framing.delimiter() != null) {
-      delimiters = framing.delimiter().toString();
+      delimiters = List.of(framing.delimiter());
     }
     FirstRow first = bestFirstRow(file, top, column, delimiters);
     if (first.cells().isEmpty()) {
-      return PlainDialect.withoutColumns(file, framing.header() ? first.end() : top);
+      return new PlainDialect(file, framing.header() ? first.end() : top);
     }
     Table table =
         framing.header() ? withHeader(file, first, column, top) : bare(file, first, column, top);
-    return new CsvDialect(table, first.lineBreak());
+    return new CsvDialect(table, opening, first.lineBreak());
   }
 
-  private static Table withHeader(TextFile file, FirstRow first, @Nullable String column, int top) {
+  private static Table withHeader(
+      TextFile file, FirstRow first, @Nullable String column, long top) {
     List<String> names = first.cells();
-    if (column != null && !names.contains(column)) {
+    if (column != null && !Columns.has(names, column)) {
       throw Columns.missing(
           file.source(),
           names,
           column,
-          "Check --column and --delimiter, and that no other line comes before the header."
-              + " If there is no header, use --no-header.");
+          "Check --column and --delimiter. If lines come before the header, use --skip-rows, and if"
+              + " there is none, use --no-header. A file that is not data must be left out.");
     }
     if (column == null && names.size() > 1) {
       throw Columns.several(file.source(), names, " If these are values, use --no-header too.");
     }
     int wanted = Columns.choose(file.source(), names, column);
-    RowShape shape = first.shape().with(first.bytes(), names.size(), wanted);
-    return new Table(file, shape, names, column, top, first.end(), in -> new CsvRows(in, shape));
+    boolean isHeader =
+        column == null ? Table.isUsualName(names.getFirst()) : !isPosition(column, names);
+    if (!isHeader && !file.options().exact()) {
+      throw file.errorAt(
+          top,
+          0,
+          BadRow.unlessExact(
+              "the first row may be a value, and not a header. If it is a value, use --no-header."
+                  + " If it is a header, give its name with --column."));
+    }
+    return new Table(
+        file, first.shape().with(first.bytes(), names.size(), wanted), names, first.end());
   }
 
-  private static Table bare(TextFile file, FirstRow first, @Nullable String column, int top) {
-    List<String> positions =
-        IntStream.rangeClosed(1, first.cells().size()).mapToObj(Integer::toString).toList();
+  /** pandas numbers its columns from 0 when they have no names. */
+  private static boolean isPosition(String column, List<String> names) {
+    return numbers(1, names.size()).contains(column) && !names.equals(numbers(0, names.size()));
+  }
+
+  private static List<String> numbers(int first, int count) {
+    return IntStream.range(first, first + count).mapToObj(Integer::toString).toList();
+  }
+
+  private static Table bare(TextFile file, FirstRow first, @Nullable String column, long top) {
+    List<String> positions = numbers(1, first.cells().size());
     if (column != null && !positions.contains(column)) {
       throw Columns.missing(
           file.source(),
           positions,
           column,
-          "With --no-header, a column is a position from 1. Check --column and --delimiter.");
+          "With --no-header, a column is a position from 1. Check --column and --delimiter. If"
+              + " lines come before the rows, use --skip-rows.");
     }
     int wanted = Columns.choose(file.source(), positions, column);
     RowShape shape = first.shape().with(NOTHING, positions.size(), wanted);
-    return new Table(file, shape, List.of(), column, top, top, in -> new CsvRows(in, shape));
+    return new Table(file, shape, List.of(), top);
   }
 
   /** The first reading of the row that has the column, or else the one with most columns. */
   private static FirstRow bestFirstRow(
-      TextFile file, int top, @Nullable String column, String delimiters) {
+      TextFile file, long top, @Nullable String column, List<String> delimiters) {
     FirstRow best = null;
     BadRow problem = new BadRow("the header can't be read.");
-    for (int i = 0; i < delimiters.length(); i++) {
+    int bestAt = 0;
+    for (int i = 0; i < delimiters.size(); i++) {
       try {
-        FirstRow row = readFirstRow(file, top, delimiters.charAt(i));
-        if (column != null && row.cells().contains(column)) {
+        FirstRow row = readFirstRow(file, top, new Delimiter(delimiters.get(i)));
+        if (column != null && Columns.has(row.cells(), column)) {
           return row;
         }
-        best = best == null || row.cells().size() > best.cells().size() ? row : best;
+        if (best == null || row.cells().size() > best.cells().size()) {
+          best = row;
+          bestAt = i;
+        }
       } catch (BadRow e) {
         problem = i == 0 ? e : problem;
       }
     }
     // Another delimiter can make one column of a header that is simply broken.
-    if (best == null
-        || (best.cells().size() == 1 && best.shape().delimiter() != delimiters.charAt(0))) {
+    if (best == null || (best.cells().size() == 1 && bestAt > 0)) {
       throw file.errorAt(top, 0, problem);
     }
     return best;
   }
 
-  private static FirstRow readFirstRow(TextFile file, int top, char delimiter) {
+  private static FirstRow readFirstRow(TextFile file, long top, Delimiter delimiter) {
     RowShape shape = RowShape.ofFirstRow(file, delimiter);
     try (Window window = file.window(Span.from(top))) {
-      CsvRows rows = new CsvRows(window, shape);
+      CsvRows rows = new CsvRows(window, shape, List.of());
       List<String> cells = rows.readCells();
       long end = window.offsetOf(window.position);
       if (cells.isEmpty()) {
@@ -128,6 +158,11 @@ final class CsvDialect extends TableDialect {
       byte[] lineBreak = Arrays.copyOfRange(window.bytes, rows.rowEnd, window.position);
       return new FirstRow(shape, cells, row, lineBreak.length > 0 ? lineBreak : LINE_FEED, end);
     }
+  }
+
+  @Override
+  public Rows rows(Window window) {
+    return new CsvRows(window, table.shape(), table.names());
   }
 
   @Override
@@ -151,21 +186,21 @@ final class CsvDialect extends TableDialect {
     byte[] ending = whole ? lineBreak : LINE_FEED;
     Sink top = new Sink();
     if (whole) {
-      top.add(table.file().head().substring(0, (int) table.top()).getBytes(ISO_8859_1));
+      top.add(opening.getBytes(ISO_8859_1));
     }
     if (table.hasHeader()) {
       String name = newColumnName(column, layout);
       if (whole) {
         Columns.checkAbsent(table.file().source(), table.names(), name);
         top.add(shape.header());
-        top.add(shape.delimiter());
+        top.add(shape.delimiter().bytes);
       }
       byte[] nameBytes = name.getBytes(UTF_8);
       cells.write(nameBytes, 0, nameBytes.length, top);
       top.add(ending);
     }
-    // Codes alone are written alike, whatever the input was.
-    byte[] none = whole || column == NewColumn.VALUE ? cells.nullCell() : NOTHING;
+    // Many readers skip an empty line, and the codes after it would move up to other rows.
+    byte[] none = whole || column == NewColumn.VALUE ? cells.nullCell() : LONE_NULL;
     return new OutputStyle(top.toArray(), whole, NOTHING, none, ending, ending, cells);
   }
 }

@@ -3,7 +3,6 @@ package dev.permacode.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,38 +12,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvRows extends Rows {
   private static final int MOST_COLUMNS = 100_000;
-  private static final String OTHER_STYLES =
-      " If PostgreSQL or MySQL wrote the file, use --escape backslash; if Spark, --escape spark."
-          + " --quote double and --quote none say whether quotes enclose cells.";
+  private static final String OTHER_STYLES = CellStyle.SAY_ESCAPE + CellStyle.SAY_QUOTE;
 
   private final RowShape shape;
   private final CellStyle style;
-  private final int delimiter;
-  private final int searchedDelimiter;
+  private final Delimiter delimiter;
   private final int wanted;
   private final boolean returnEndsRow;
-  private final boolean quotesAreCertain;
+  private final boolean firstHitEndsCell;
   private final CellText text;
-  private int columns;
-  private boolean strict;
+  private final Header header;
   private @Nullable List<String> names;
 
-  CsvRows(Window window, RowShape shape) {
+  CsvRows(Window window, RowShape shape, List<String> headerCells) {
     super(window);
     this.shape = shape;
     style = shape.style();
     delimiter = shape.delimiter();
-    searchedDelimiter = delimiter == RowShape.NO_DELIMITER ? '\n' : delimiter;
     wanted = shape.wanted();
-    columns = shape.columns();
     returnEndsRow = shape.linesEndInReturn() || style == CellStyle.RFC_4180;
-    quotesAreCertain = CellStyle.alwaysHasQuotes(delimiter);
+    firstHitEndsCell = style == CellStyle.RFC_4180 && delimiter.bytes.length <= 1;
     text = new CellText(shape);
-  }
-
-  /** From now on, refuses any cell that no writer of the style would have written. */
-  void beStrict() {
-    strict = true;
+    header = new Header(headerCells, shape);
   }
 
   /** The cells of the next row that isn't an empty line, or none at the end of the file. */
@@ -82,22 +71,21 @@ final class CsvRows extends Rows {
     byte[] bytes = window.bytes;
     int limit = window.limit;
     int cells = 0;
-    int at = rowStart - 1;
+    int width = delimiter.bytes.length;
+    int at = rowStart - width;
     valueLength = NULL;
-    rivals = 0;
+    hasOddLineBreak = false;
+    mayEscapeQuote = false;
     if (names != null) {
       names.clear();
     }
     do {
-      int start = at + 1;
+      int start = at + width;
       boolean quoted = start < limit && bytes[start] == '"' && style.hasQuotes();
-      at = quoted ? afterQuotes(start, cells == wanted) : endOfBareCell(start);
-      // Two bytes are needed to tell CR from CRLF.
-      if (at + 1 >= limit && !window.ended) {
+      at = quoted ? afterQuotes(start) : endOfBareCell(start);
+      // Two bytes are needed to tell CR from CRLF, and a delimiter may have more.
+      if (at + 1 + width >= limit && !window.ended) {
         return false;
-      }
-      if (strict && !text.isAsWritten(bytes, start, at, quoted)) {
-        throw new BadRow("a cell is not in the style.");
       }
       if (names != null) {
         addName(names, start, at, quoted);
@@ -105,7 +93,7 @@ final class CsvRows extends Rows {
         text.take(bytes, start, at, quoted, this);
       }
       cells++;
-    } while (at < limit && bytes[at] == delimiter);
+    } while (at < limit && delimiter.isAt(bytes, at, limit));
     endRow(at, cells);
     return true;
   }
@@ -114,8 +102,8 @@ final class CsvRows extends Rows {
     byte[] bytes = window.bytes;
     int limit = window.limit;
     for (int at = start; ; at++) {
-      at = ByteSearch.findAny(bytes, at, limit, searchedDelimiter, '\n', '\r');
-      if (at == limit || style == CellStyle.RFC_4180 || endsCell(start, at)) {
+      at = ByteSearch.findAny(bytes, at, limit, delimiter.first, '\n', '\r');
+      if (at == limit || firstHitEndsCell || endsCell(start, at)) {
         return at;
       }
     }
@@ -126,7 +114,10 @@ final class CsvRows extends Rows {
     if (style.escapes(false) && isEscaped(start, at)) {
       return false;
     }
-    return bytes[at] != '\r' || returnEndsRow || at + 1 == window.limit || bytes[at + 1] == '\n';
+    if (bytes[at] != '\r') {
+      return bytes[at] == '\n' || delimiter.isAt(bytes, at, window.limit);
+    }
+    return returnEndsRow || at + 1 == window.limit || bytes[at + 1] == '\n';
   }
 
   private boolean isEscaped(int cellStart, int at) {
@@ -137,22 +128,21 @@ final class CsvRows extends Rows {
     return (at - first) % 2 == 1;
   }
 
-  private int afterQuotes(int openingQuote, boolean isWanted) {
+  private int afterQuotes(int openingQuote) {
     byte[] bytes = window.bytes;
     int limit = window.limit;
     int at = openingQuote;
+    boolean isFirst = true;
     while ((at = ByteSearch.findAny(bytes, at + 1, limit, '"', '\n', '\n')) < limit) {
       if (bytes[at] == '\n') {
-        // Any lines at all could be the rows of a lone column.
-        rivals |= columns == 1 && quotesAreCertain ? 0 : Rivals.WITHOUT_QUOTES;
+        hasOddLineBreak = true;
       } else if (style != CellStyle.RFC_4180) {
         if (!isEscaped(openingQuote, at)) {
           break;
         }
       } else {
-        if (bytes[at - 1] == '\\') {
-          rivals |= Rivals.ESCAPING_IN_QUOTES;
-        }
+        mayEscapeQuote |= isFirst && isEscaped(openingQuote, at);
+        isFirst = false;
         if (at + 1 == limit || bytes[at + 1] != '"') {
           break;
         }
@@ -162,9 +152,6 @@ final class CsvRows extends Rows {
     if (at == limit && window.ended) {
       throw new BadRow(
           "a quote is never closed. Check whether the file was cut short." + OTHER_STYLES);
-    }
-    if (!quotesAreCertain && isWanted) {
-      rivals |= Rivals.WITHOUT_QUOTES;
     }
     return at + 1;
   }
@@ -186,62 +173,42 @@ final class CsvRows extends Rows {
               + " quoted cell that is not doubled."
               + OTHER_STYLES);
     }
-    if (cells != columns && names == null) {
-      checkCount(end, cells);
+    rowEnd = end;
+    if (cells != shape.columns() && names == null) {
+      checkEmpty(cells);
     }
-    if (repeatsHeader(end)) {
+    if (header.isRepeatedBy(this)) {
       throw new BadRow(
           "it repeats the header, as when files are joined. Give the files one by one, or remove the line.");
     }
     int breakBytes = 1;
     if (end + 1 < limit && bytes[end] == '\r') {
-      if (bytes[end + 1] == '\n') {
-        breakBytes = 2;
-      } else if (!shape.linesEndInReturn() && bytes[end + 1] != '\r') {
-        rivals |= Rivals.WITHOUT_QUOTES;
-      }
+      breakBytes = bytes[end + 1] == '\n' ? 2 : 1;
+      hasOddLineBreak |= !shape.linesEndInReturn() && endsInReturn();
     }
-    rowEnd = end;
     window.position = Math.min(limit, end + breakBytes);
   }
 
-  private void checkCount(int end, int cells) {
-    if (end == rowStart) {
-      valueLength = NULL;
-    } else if (columns == 0 && cells > wanted) {
-      columns = cells;
-    } else {
+  private void checkEmpty(int cells) {
+    if (rowEnd > rowStart) {
       throw new BadRow(
-          "the row has %s but the %s has %d. Look for a cell that needs quotes, or a row that was cut short."
+          "the row has %s but the %s has %d. Look for a cell that needs quotes, a row that was cut short, or lines above the table, which --skip-rows passes over."
                   .formatted(
                       cells == 1 ? "1 cell" : cells + " cells",
                       shape.header().length > 0 ? "header" : "first",
-                      columns)
+                      shape.columns())
               + OTHER_STYLES);
     }
-  }
-
-  /** With one column and no byte order mark, such a row may be a value, and is only doubted. */
-  private boolean repeatsHeader(int end) {
-    byte[] header = shape.header();
-    int start = end - header.length;
-    boolean fits =
-        start == rowStart
-            ? columns > 1
-            : start == rowStart + ByteOrderMark.LENGTH
-                && ByteOrderMark.starts(window.bytes, rowStart, start);
-    return fits
-        && header.length > 0
-        && Arrays.equals(window.bytes, start, end, header, 0, header.length);
+    valueLength = NULL;
   }
 
   @Override
   boolean copyOpenEnded(Sink out) {
-    if (rowEnd == rowStart && columns > 1) {
+    if (rowEnd == rowStart && shape.columns() > 1) {
       return false;
     }
     out.add(window.bytes, rowStart, rowEnd);
-    out.add(delimiter);
+    out.add(delimiter.bytes);
     return true;
   }
 }

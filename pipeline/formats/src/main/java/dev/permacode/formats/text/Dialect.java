@@ -1,11 +1,9 @@
 package dev.permacode.formats.text;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** How one file spells its rows, as learned from its start. */
@@ -23,18 +21,13 @@ interface Dialect {
     return true;
   }
 
-  /** See {@link Input#absence}. */
-  default @Nullable PermacodeException absence() {
-    return null;
-  }
-
   /** The file's rows, in spans of about that many bytes that can be parsed apart. */
   List<Span> sections(int sectionBytes);
 
   Rows rows(Window window);
 
-  /** What is to see each row of one pass, and may doubt it. */
-  Consumer<Rows> watch();
+  /** For one pass over a section. */
+  RowCheck check(boolean startsFile);
 
   /** The same rows, which need not be checked or have their values found. */
   default Rows rowsToCopy(Window window) {

@@ -4,7 +4,6 @@ import static dev.permacode.formats.text.OutputStyle.LINE_FEED;
 import static dev.permacode.formats.text.OutputStyle.NOTHING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
@@ -14,12 +13,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
-/** JSON Lines. The columns are the objects' top-level fields, and a missing field is a null. */
+/** JSON Lines. The columns are the objects' fields, and a field that a row lacks is a null. */
 final class JsonDialect implements Dialect {
   private static final int MOST_NAMES_KEPT = 1000;
 
@@ -46,10 +44,11 @@ final class JsonDialect implements Dialect {
 
   /** Reads as far as the first row that has the column. */
   static Dialect open(TextFile file, @Nullable String column) {
-    int start = ByteOrderMark.skip(file.head());
+    long start = file.start();
     Set<String> names = new LinkedHashSet<>();
     try (Window window = file.window(Span.from(start))) {
-      Rows rows = new JsonRows(window, file.options().kind(), name -> note(name, names, column));
+      Rows rows =
+          new JsonRows(window, file.options().kind(), column, name -> note(name, names, column));
       boolean hasObjects = false;
       try {
         while (rows.next()) {
@@ -62,50 +61,46 @@ final class JsonDialect implements Dialect {
         throw file.errorAt(rows.rowOffset(), 0, e);
       }
       if (!hasObjects) {
-        return PlainDialect.withoutColumns(file, window.offsetOf(window.limit));
+        return new PlainDialect(file, window.offsetOf(window.limit));
       }
     }
     List<String> found = List.copyOf(names);
     if (column != null) {
-      return new JsonDialect(file, start, found, column, false);
+      return new JsonDialect(file, start, found, nameIn(file, found, column), false);
     }
     if (found.isEmpty()) {
-      throw noFields(file);
+      throw file.source()
+          .invalid("none of its objects has a field. Name the column with --column.");
     }
     String only = found.get(Columns.choose(file.source(), found, null));
     return new JsonDialect(file, start, found, only, true);
   }
 
-  private static PermacodeException noFields(TextFile file) {
-    return file.source()
-        .invalid(
-            "none of its objects has a field, so the column never appears. If its rows are all"
-                + " null, give it together with the other files, and with --column.");
-  }
-
-  @Override
-  public @Nullable PermacodeException absence() {
-    if (firstNames.contains(column)) {
-      return null;
+  /** Spark leaves nulls out, so a file that never has the field may be all nulls, or renamed. */
+  private static String nameIn(TextFile file, List<String> found, String column) {
+    if (Columns.has(found, column)) {
+      return found.get(Columns.choose(file.source(), found, column));
     }
-    return firstNames.isEmpty()
-        ? noFields(file)
-        : Columns.missing(file.source(), firstNames, column);
+    if (found.isEmpty() || file.framing().allowsAbsent()) {
+      return column;
+    }
+    throw Columns.missing(
+        file.source(),
+        found,
+        column,
+        "Check --column. If its writer leaves nulls out, and it has only those, use --allow-absent.");
   }
 
   /** A row without the field is a null, unless it has the field under another spelling. */
   @Override
-  public Consumer<Rows> watch() {
+  public RowCheck check(boolean startsFile) {
     Set<String> cleared = new HashSet<>();
     return row -> {
-      for (String name : row.fieldsInsteadOfValue()) {
+      for (String name : file.options().exact() ? List.<String>of() : row.fieldsInsteadOfValue()) {
         if (!cleared.contains(name) && lettersOf(name).equals(lettersOf(column))) {
-          file.raise(
-              new Suspicion(
-                  row.rowOffset(),
-                  "the row has no field %s, and would be a null, but it has %s."
-                      .formatted(Columns.show(column), Columns.show(name)),
-                  "Write the field under one name."));
+          throw BadRow.unlessExact(
+              "the row has no field %s, and would be a null, but it has %s. Write the field under one name."
+                  .formatted(Columns.show(column), Columns.show(name)));
         }
         if (cleared.size() < MOST_NAMES_KEPT) {
           cleared.add(name);
@@ -119,7 +114,7 @@ final class JsonDialect implements Dialect {
   }
 
   private static boolean note(String name, Set<String> names, @Nullable String column) {
-    if (names.size() < MOST_NAMES_KEPT || name.equals(column)) {
+    if (names.size() < MOST_NAMES_KEPT || name.equalsIgnoreCase(column)) {
       names.add(name);
     }
     return false;
@@ -143,7 +138,7 @@ final class JsonDialect implements Dialect {
   @Override
   public Rows rows(Window window) {
     String taken = newName;
-    return new JsonRows(window, file.options().kind(), name -> isWanted(name, taken));
+    return new JsonRows(window, file.options().kind(), column, name -> isWanted(name, taken));
   }
 
   @Override

@@ -38,19 +38,29 @@ final class JsonRows extends JsonLines {
           .build();
 
   private final Predicate<String> isWanted;
+  private final String path;
   private final Supplier<ValueKind> kind;
   private final CharsetEncoder encoder = UTF_8.newEncoder();
   private final LineFeeder feeder = new LineFeeder();
   private final List<String> otherFields = new ArrayList<>();
   private @Nullable JsonParser parser;
+  private boolean found;
 
   // Views of the parser's characters and of the value, which are kept to save garbage.
   private CharBuffer characters = CharBuffer.allocate(0);
   private ByteBuffer encoded = ByteBuffer.wrap(OutputStyle.NOTHING);
 
-  /** The test sees the name of each field of each row, and may refuse the row. */
-  JsonRows(Window window, Supplier<ValueKind> kind, Predicate<String> isWanted) {
+  /**
+   * The test sees the name of each field of each row, and may refuse the row. Inside the objects
+   * that lead to a column such as {@code user.id}, it sees names of that form.
+   */
+  JsonRows(
+      Window window,
+      Supplier<ValueKind> kind,
+      @Nullable String column,
+      Predicate<String> isWanted) {
     super(window);
+    path = column != null && column.contains(".") ? column : "";
     this.isWanted = isWanted;
     this.kind = kind;
     value = OutputStyle.NOTHING;
@@ -103,13 +113,28 @@ final class JsonRows extends JsonLines {
     if (json.nextToken() != JsonToken.START_OBJECT) {
       throw notOneObject();
     }
-    boolean found = false;
-    for (String name; (name = json.nextName()) != null; ) {
+    found = false;
+    parseFields(json, "");
+    if (feeder.next < rowEnd || json.currentLocation().getByteOffset() != feeder.bytesFed) {
+      throw notOneObject();
+    }
+  }
+
+  private void parseFields(JsonParser json, String prefix) {
+    for (String own; (own = json.nextName()) != null; ) {
+      String name = prefix.isEmpty() ? own : prefix + own;
       JsonToken token = json.nextToken();
       if (!isWanted.test(name)) {
-        json.skipChildren();
         if (!found) {
           otherFields.add(name);
+        }
+        if (!token.isStructStart() || !leadsToColumn(name)) {
+          json.skipChildren();
+        } else if (token == JsonToken.START_OBJECT) {
+          parseFields(json, name + ".");
+        } else {
+          throw new BadRow(
+              "the field " + Columns.show(name) + " is an array, and so has no one value.");
         }
       } else if (found) {
         throw new BadRow("the field " + Columns.show(name) + " appears twice. Remove one.");
@@ -119,9 +144,11 @@ final class JsonRows extends JsonLines {
         takeValue(json, token, name);
       }
     }
-    if (feeder.next < rowEnd || json.currentLocation().getByteOffset() != feeder.bytesFed) {
-      throw notOneObject();
-    }
+  }
+
+  private boolean leadsToColumn(String name) {
+    return path.startsWith(".", name.length())
+        && path.regionMatches(true, 0, name, 0, name.length());
   }
 
   private void takeValue(JsonParser json, JsonToken token, String name) {
@@ -135,7 +162,11 @@ final class JsonRows extends JsonLines {
       case VALUE_STRING, VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
           encode(json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
       case VALUE_TRUE, VALUE_FALSE -> throw wrongType(name, "true or false");
-      default -> throw wrongType(name, "an object or an array");
+      case START_OBJECT ->
+          throw new BadRow(
+              "the field %s is an object. Name a field in it, such as %s."
+                  .formatted(Columns.show(name), Columns.show(name + ".id")));
+      default -> throw wrongType(name, "an array");
     }
   }
 

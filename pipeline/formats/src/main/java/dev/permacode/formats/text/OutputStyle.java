@@ -21,6 +21,9 @@ record OutputStyle(
   static final byte[] NOTHING = {};
   static final byte[] LINE_FEED = {'\n'};
 
+  /** A null code that is alone in its row of a table. */
+  static final byte[] LONE_NULL = {'"', '"'};
+
   /** Writes a value so that it reads back the same, or throws {@link BadRow}. */
   interface ValueWriter {
     /** The array must have {@link ByteSearch#SLACK}, as that of a batch of values does. */

@@ -6,42 +6,25 @@ import static dev.permacode.formats.text.OutputStyle.NOTHING;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One value a line. It also stands for a table that has no columns, and so no values. */
 final class PlainDialect extends TableDialect {
-  private PlainDialect(Table table) {
-    super(table);
+  PlainDialect(TextFile file, long start) {
+    super(new Table(file, shapeOf(file), List.of(), start));
   }
 
-  /** A table that has at most empty lines from {@code start} on. */
-  static Dialect withoutColumns(TextFile file, long start) {
-    return of(file, null, start, false);
+  private static RowShape shapeOf(TextFile file) {
+    CellStyle style = CellStyle.of(file.framing(), Delimiter.NONE);
+    return new RowShape(Delimiter.NONE, style, false, NOTHING, 1, 0);
   }
 
-  static Dialect open(TextFile file, @Nullable String column) {
+  static Dialect open(TextFile file) {
     String head = file.head();
     if (head.indexOf('\n') < 0 && head.stripTrailing().indexOf('\r') >= 0) {
       checkHasLineFeed(file);
     }
-    int start = ByteOrderMark.skip(head);
-    boolean marked = start > 0 && !head.startsWith(ByteOrderMark.TEXT, start);
-    return of(file, column, start, marked);
-  }
-
-  /**
-   * With {@code marked}, a line that starts with a byte order mark is taken for the start of a
-   * second file, since this one starts with a mark that is not followed by another.
-   */
-  private static PlainDialect of(
-      TextFile file, @Nullable String column, long start, boolean marked) {
-    CellStyle style = CellStyle.of(file.framing(), RowShape.NO_DELIMITER);
-    RowShape shape = new RowShape(RowShape.NO_DELIMITER, style, false, NOTHING, 1, 0);
-    Function<Window, Rows> parser =
-        window -> style == CellStyle.RAW ? new Lines(window, marked) : new CsvRows(window, shape);
-    Table table = new Table(file, shape, List.of(), column, start, start, parser);
-    return new PlainDialect(table);
+    return new PlainDialect(file, file.start());
   }
 
   /** A carriage return may be part of a value, unless the file has no other kind of line break. */
@@ -58,6 +41,14 @@ final class PlainDialect extends TableDialect {
   }
 
   @Override
+  public Rows rows(Window window) {
+    RowShape shape = table.shape();
+    return shape.style() == CellStyle.RAW
+        ? new Lines(window)
+        : new CsvRows(window, shape, List.of());
+  }
+
+  @Override
   public @Nullable String columnName() {
     return null;
   }
@@ -65,7 +56,7 @@ final class PlainDialect extends TableDialect {
   @Override
   public OutputStyle output(NewColumn column, Layout layout) {
     CellStyle style = table.shape().style();
-    CsvCells cells = new CsvCells(style, RowShape.NO_DELIMITER);
+    CsvCells cells = new CsvCells(style, Delimiter.NONE);
     byte[] none = column == NewColumn.VALUE ? cells.nullCell() : NOTHING;
     OutputStyle.ValueWriter values = style == CellStyle.RAW ? PlainDialect::writeValue : cells;
     return new OutputStyle(NOTHING, false, NOTHING, none, LINE_FEED, LINE_FEED, values);
@@ -87,11 +78,8 @@ final class PlainDialect extends TableDialect {
   }
 
   private static final class Lines extends Rows {
-    private final boolean marksStartFiles;
-
-    Lines(Window window, boolean marksStartFiles) {
+    Lines(Window window) {
       super(window);
-      this.marksStartFiles = marksStartFiles;
     }
 
     @Override
@@ -100,10 +88,6 @@ final class PlainDialect extends TableDialect {
       if (rowEnd > rowStart && window.bytes[rowEnd - 1] == '\r') {
         throw new BadRow(
             "it ends in two carriage returns, as when line breaks are converted twice. Save the file with LF or CRLF line breaks.");
-      }
-      if (marksStartFiles && ByteOrderMark.starts(window.bytes, rowStart, rowEnd)) {
-        throw new BadRow(
-            "it starts with a byte order mark, as when files are joined. Give the files one by one, or remove the marks.");
       }
       value = window.bytes;
       valueStart = rowStart;

@@ -25,8 +25,11 @@ abstract class Rows {
 
   boolean valueIsQuoted;
 
-  /** The styles that might read the current row otherwise, as bits. See {@link Rivals}. */
-  int rivals;
+  /** Whether a quoted cell of the row has a line feed in it, or the row {@link #endsInReturn}. */
+  boolean hasOddLineBreak;
+
+  /** Whether a backslash comes before the first quote after a cell's opening one. */
+  boolean mayEscapeQuote;
 
   Rows(Window window) {
     this.window = window;
@@ -55,6 +58,15 @@ abstract class Rows {
   /** Whether the file ends in the current row. */
   final boolean lacksLineBreak() {
     return rowEnd == window.limit;
+  }
+
+  /** Whether a carriage return alone ends the current row. Some writers double the one of CRLF. */
+  final boolean endsInReturn() {
+    byte[] bytes = window.bytes;
+    return rowEnd + 1 < window.limit
+        && bytes[rowEnd] == '\r'
+        && bytes[rowEnd + 1] != '\n'
+        && bytes[rowEnd + 1] != '\r';
   }
 
   /** The current row as it is written. */

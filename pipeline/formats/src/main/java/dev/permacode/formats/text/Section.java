@@ -2,7 +2,6 @@ package dev.permacode.formats.text;
 
 import dev.permacode.core.PermacodeException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 
 /** A span of whole rows. It remembers how many its first pass found. */
 final class Section {
@@ -32,8 +31,8 @@ final class Section {
     return dialect.rows(file.window(span));
   }
 
-  Consumer<Rows> watch() {
-    return dialect.watch();
+  RowCheck check() {
+    return dialect.check(isFirst());
   }
 
   /** Like {@link #open}, for rows that another pass reads first and that are now only copied. */

@@ -5,29 +5,20 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Decimals;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a section, which turns its rows into batches. */
 abstract class SectionReader<T> implements Batches<T> {
   private final Section section;
   final Rows rows;
-  private final Consumer<Rows> watch;
+  final RowCheck check;
   private long rowsRead;
   private boolean ended;
 
   private SectionReader(Section section) {
     this.section = section;
-    watch = section.watch();
+    check = section.check();
     rows = section.open();
-  }
-
-  final boolean nextRow() {
-    if (!rows.next()) {
-      return false;
-    }
-    watch.accept(rows);
-    return true;
   }
 
   static Batches<Strings> values(Section section) {
@@ -59,6 +50,7 @@ abstract class SectionReader<T> implements Batches<T> {
     if (count > 0) {
       return batch();
     }
+    check.finish();
     section.finishPass(rowsRead);
     ended = true;
     return null;
@@ -89,9 +81,10 @@ abstract class SectionReader<T> implements Batches<T> {
     /** False once the rows have ended, or the batch has enough bytes. */
     private boolean addStride() {
       for (int i = 0; i < STRIDE; i++) {
-        if (batch.totalBytes() >= BYTES || !nextRow()) {
+        if (batch.totalBytes() >= BYTES || !rows.next()) {
           return false;
         }
+        check.check(rows);
         if (rows.valueLength == Rows.NULL) {
           batch.addNull();
         } else if (rows.valueLength <= Strings.MAX_VALUE_BYTES) {
@@ -124,8 +117,14 @@ abstract class SectionReader<T> implements Batches<T> {
 
     @Override
     int fill() {
-      for (count = 0; count < ROWS && nextRow(); count++) {
-        // Many programs write a null as "" when it is alone on its line.
+      for (count = 0; count < ROWS && rows.next(); count++) {
+        if (rows.valueLength == 2
+            && rows.value[rows.valueStart] == '"'
+            && rows.valueText().equals("\"\"")) {
+          // Many programs write a null so when it is alone on its line, whatever the style.
+          rows.valueLength = 0;
+        }
+        check.check(rows);
         codes[count] = rows.valueLength <= 0 ? Codes.NONE : parseCode();
       }
       return count;

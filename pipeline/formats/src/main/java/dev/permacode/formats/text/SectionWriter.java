@@ -1,7 +1,9 @@
 package dev.permacode.formats.text;
 
+import dev.permacode.core.strings.Codes;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Cursor;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one section's output, a chunk at a time, from the cells of the new column. */
@@ -18,6 +20,8 @@ final class SectionWriter<T> implements Chunks {
 
   private @Nullable Rows rows;
   private long rowsWritten;
+  private @Nullable Rows lagging;
+  private long rowsLagged;
 
   SectionWriter(Section section, OutputStyle style, Cursor<T> cells, CellWriter<T> cellWriter) {
     this.section = section;
@@ -59,7 +63,7 @@ final class SectionWriter<T> implements Chunks {
       if (!more) {
         return false;
       }
-      if (input == null || input.copyOpenEnded(out)) {
+      if (input == null ? !wasEmptyLine() : input.copyOpenEnded(out)) {
         out.add(style.opening());
         cellWriter.write(cells.batch(), cells.row(), style, out);
         out.add(style.closing());
@@ -69,6 +73,27 @@ final class SectionWriter<T> implements Chunks {
       rowsWritten++;
     }
     return true;
+  }
+
+  /**
+   * Codes alone have an empty line just where their table has one, so that the two stay in step for
+   * readers that skip those. The table is read again only as far as its last null.
+   */
+  private boolean wasEmptyLine() {
+    if (!(cells.batch() instanceof Codes codes)
+        || codes.has(cells.row())
+        || !Arrays.equals(style.none(), OutputStyle.LONE_NULL)) {
+      return false;
+    }
+    if (lagging == null) {
+      lagging = section.openToCopy();
+    }
+    for (; rowsLagged <= rowsWritten; rowsLagged++) {
+      if (!lagging.next()) {
+        throw section.changed();
+      }
+    }
+    return lagging.rowEnd == lagging.rowStart;
   }
 
   private void finish(@Nullable Rows input) {
@@ -94,6 +119,8 @@ final class SectionWriter<T> implements Chunks {
     try (cells) {
       if (rows != null) {
         rows.window.close();
+      } else if (lagging != null) {
+        lagging.window.close();
       }
     }
   }

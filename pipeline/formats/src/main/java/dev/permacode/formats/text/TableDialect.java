@@ -1,17 +1,13 @@
 package dev.permacode.formats.text;
 
 import java.util.List;
-import java.util.function.Consumer;
 
 /** What delimited rows and plain lines share: both are a {@link Table}, under the same checks. */
 abstract class TableDialect implements Dialect {
   final Table table;
-  private final Rivals rivals;
 
   TableDialect(Table table) {
     this.table = table;
-    rivals = new Rivals(table);
-    Checks.ofStart(table);
   }
 
   @Override
@@ -20,12 +16,7 @@ abstract class TableDialect implements Dialect {
   }
 
   @Override
-  public final Rows rows(Window window) {
-    return table.parser().apply(window);
-  }
-
-  @Override
-  public final Consumer<Rows> watch() {
-    return new Watch(table, rivals);
+  public final RowCheck check(boolean startsFile) {
+    return table.file().options().exact() ? _ -> {} : new TableCheck(table, startsFile);
   }
 }

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.values.Doubt;
-import dev.permacode.core.values.Doubts;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
@@ -13,7 +11,6 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A file of lines, perhaps compressed. Whatever its encoding, it is seen as UTF-8.
@@ -56,8 +53,25 @@ record TextFile(
     return options.framing();
   }
 
-  Doubts doubts() {
-    return options.doubts();
+  /** Where the header or the rows start: after any byte order mark, and the lines to be skipped. */
+  long start() {
+    int left = framing().skippedLines();
+    if (left == 0) {
+      return ByteOrderMark.skip(head);
+    }
+    int lineEnd = linesEndInReturn() ? '\r' : '\n';
+    try (Window window = window(Span.from(0))) {
+      while (window.nextBlock()) {
+        for (int at = 0;
+            (at = ByteSearch.find(window.bytes, at, window.limit, lineEnd)) < window.limit;
+            at++) {
+          if (--left == 0) {
+            return window.offsetOf(at + 1);
+          }
+        }
+      }
+      return window.offsetOf(window.limit);
+    }
   }
 
   Window window(Span span) {
@@ -102,15 +116,6 @@ record TextFile(
       }
     }
     return source.sizeBytes();
-  }
-
-  /** Refuses the file if there is a suspicion, unless doubts are silenced. */
-  void raise(@Nullable Suspicion suspicion) {
-    if (suspicion != null && doubts().areHeard()) {
-      source.checkUnchanged();
-      String place = "line " + lineAt(suspicion.offset());
-      doubts().raise(new Doubt(source.name(), place, suspicion.cause(), suspicion.remedy()));
-    }
   }
 
   /** The error for the line that is so many lines after the one at that offset. */

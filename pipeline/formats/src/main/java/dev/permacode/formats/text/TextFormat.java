@@ -5,17 +5,21 @@ import dev.permacode.formats.Batches;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.Entries;
 import dev.permacode.formats.Format;
+import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** CSV, TSV, JSON Lines or plain text, with or without compression. */
 public final class TextFormat implements Format {
   private static final int SECTION_BYTES = 8 << 20;
+  private static final List<String> COMMA_FIRST = List.of(",", ";", "\t", "|");
+  private static final List<String> TAB_FIRST = List.of("\t", ",", ";", "|");
 
   private enum Syntax {
     CSV,
@@ -67,15 +71,21 @@ public final class TextFormat implements Format {
     TextFile file = TextFile.open(source, compression, options);
     Dialect dialect =
         switch (syntax) {
-          case CSV -> CsvDialect.open(file, column, ",;\t");
-          case TSV -> CsvDialect.open(file, column, "\t");
+          case CSV -> CsvDialect.open(file, column, COMMA_FIRST);
+          case TSV -> CsvDialect.open(file, column, TAB_FIRST);
           case JSON_LINES -> JsonDialect.open(file, column);
           case PLAIN ->
-              options.framing().delimiter() == null
-                  ? PlainDialect.open(file, column)
-                  : CsvDialect.open(file, column, "\t");
+              isList(options.framing(), column)
+                  ? PlainDialect.open(file)
+                  : CsvDialect.open(file, column, TAB_FIRST);
         };
     return new TextInput(file, dialect, sectionBytes);
+  }
+
+  /** A file that is to have a column must show that it has, whatever its ending. */
+  private static boolean isList(Framing framing, @Nullable String column) {
+    return framing.delimiter() == null
+        && (column == null || (!framing.header() && column.equals("1")));
   }
 
   @Override

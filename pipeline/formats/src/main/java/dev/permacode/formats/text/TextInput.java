@@ -2,7 +2,6 @@ package dev.permacode.formats.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
@@ -45,11 +44,6 @@ final class TextInput implements Input {
   @Override
   public @Nullable String newColumnName(NewColumn column, Layout layout) {
     return dialect.newColumnName(column, layout);
-  }
-
-  @Override
-  public @Nullable PermacodeException absence() {
-    return dialect.absence();
   }
 
   @Override

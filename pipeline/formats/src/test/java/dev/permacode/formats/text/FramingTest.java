@@ -21,10 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file that can be read in two ways is refused until an option says which, and no other is. */
 class FramingTest extends TextTestBase {
-  private static final String ESCAPED = "--quote none --escape backslash";
+  private static final String ESCAPED = "--escape backslash --quote none";
 
   private static String in(String encoding, String text) {
     return new String(text.getBytes(Charset.forName(encoding)), ISO_8859_1);
@@ -52,18 +53,18 @@ class FramingTest extends TextTestBase {
 
   static Stream<Arguments> anOptionSettlesIt() {
     String query = "id\tq\nu1\tshoes\nu2\t\"smart tv\nu3\thats\nu4\t27\"\n";
-    String enclosed = "--quote double --escape backslash";
+    String enclosed = "--escape backslash --quote double";
     return Stream.of(
-        table(".tsv", query, 3, ESCAPED, "u1", "u2", "u3", "u4"),
-        table(".tsv", query, 3, "--escape backslash", "u1", "u2", "u3", "u4"),
+        table(".tsv", query, 3, "--quote none --escape backslash", "u1", "u2", "u3", "u4"),
         table(".csv", query.replace('\t', ','), 3, "--quote none", "u1", "u2", "u3", "u4"),
         table(".tsv", query, 3, "--quote double", "u1", "u2"),
         table(".tsv", "id\nCORP\\\\ann\n\\N\n\nt\\tx\n", 2, ESCAPED, "CORP\\ann", null, "", "t\tx"),
         table(".tsv", "n\tid\n1\ta\n2\t\"q\"\n", 3, "--quote none", "a", "\"q\""),
+        table(".tsv", "n\tid\n1\ta,b\n2\t\"c\td\"\n", 3, "--quote double", "a,b", "c\td"),
         table(".tsv", "n\tid\n1\t\"o\"\"k\"\n", 2, "--quote double", "o\"k"),
         table(".tsv", "n\tid\n1\ta\\\nb\\\tc\n", 2, ESCAPED, "a\nb\tc"),
-        table(".tsv", "id\na\rb\n", 2, ESCAPED, "a\rb"),
-        table(".csv", "id\nCORP\\tom\n", 2, "--escape none", "CORP\\tom"),
+        table(".tsv", "id\na\rb\n", 2, "--quote none --escape backslash", "a\rb"),
+        table(".tsv", "id\nCORP\\ann\nCORP\\tom\n", 3, "--escape none", "CORP\\ann", "CORP\\tom"),
         table(".csv", "id\no\"k\n\"q\"\n", 3, "--quote none", "o\"k", "\"q\""),
         table(".csv", "n,id\n1,a\\,b\n", 2, "--escape backslash", "a,b"),
         table(".csv", "n,id\n1,\"a\\\\b\"\n2,\\N\n", 2, enclosed, "a\\b", null),
@@ -72,17 +73,18 @@ class FramingTest extends TextTestBase {
         table(".csv", "n,id\r\n1,jos\351\r\n", 2, "--encoding windows-1252", utf8("josé")),
         table(".jsonl", "{\"id\":\"jos\351\"}", 1, "--encoding latin1", utf8("josé")),
         table(".jsonl", "{\"id\":7.0}", 1, "--as integer", "7.0"),
-        table(".txt", "id\tn\nann\t1\nann\t2\n", 1, "--delimiter tab", "ann", "ann"),
-        table(".txt", "id\nann\n", 1, "--delimiter tab", "ann"),
-        table(".txt", "id\nann\n", 1, "--no-header", "id", "ann"),
-        table(".txt", "a\nb\\\\c\\\t\n", 2, ESCAPED, "a", "b\\c\t"),
-        table(".txt", "a\n\"b,c\"\n", 2, "--quote double", "a", "b,c"),
+        unnamed(".txt", "id\tn\nann\t1\nann\t2\n", "--delimiter tab", "id", list("ann", "ann")),
+        unnamed(".txt", "id\nann\n", "--column", "id", list("ann")),
+        unnamed(".txt", "id\nann\n", "--no-header", null, list("id", "ann")),
+        unnamed(".txt", "b\\\\c\n", "--escape backslash", null, list("b\\c")),
+        unnamed(".txt", "\"b,c\"\na\n", "--quote double", null, list("b,c", "a")),
+        unnamed(".txt", "# exported today\na\n", "--skip-rows 1", null, list("a")),
+        unnamed(".csv", "ann\nbob7\ncyd8\n", "--no-header", null, list("ann", "bob7", "cyd8")),
         unnamed(".csv", "u3\nu6\n", "--no-header", null, list("u3", "u6")),
         unnamed(".csv", "ann\nbob\n", "--no-header", "1", list("ann", "bob")),
         unnamed(".csv", "u3\n", "--no-header", null, list("u3")),
         unnamed(".csv", "city\nRome\n", "--column", "city", list("Rome")),
-        unnamed(".csv", "n|id\n1|a\n", "--delimiter |", "id", list("a")),
-        unnamed(".tsv", "n,id\n1,a\n", "--delimiter ,", "id", list("a")),
+        unnamed(".txt", "1|a\n2|b\n", "--delimiter | --no-header", "2", list("a", "b")),
         unnamed(".txt", "a\0011\nb\0012\n", "--delimiter \1 --no-header", "1", list("a", "b")));
   }
 
@@ -114,19 +116,10 @@ class FramingTest extends TextTestBase {
     return Stream.of(
         arguments(".txt", plus(uuids.subList(0, 2), "dadb1380-"), "line 3", "cut short"),
         arguments(".csv", plus(mails, "bo"), "line 32", "cut short"),
-        arguments(".txt", plus(mails, "alonglocalpart@exam"), "line 31", "cut short"),
         arguments(".txt", block, "line 3", "cut short"),
         arguments(".csv", list("a", "id", "b"), "line 3", "repeats the header"),
         arguments(".csv", list("a", "ID", "b"), "line 3", "repeats the header"),
-        arguments(".txt", plus(uuids, uuids.get(0) + uuids.get(1)), "line 31", "two ids"),
-        arguments(
-            ".txt",
-            Stream.concat(Stream.of("account"), uuids.stream()).toList(),
-            "line 1",
-            "a header"),
-        arguments(
-            ".txt", Stream.concat(Stream.of("0"), uuids.stream()).toList(), "line 1", "a header"),
-        arguments(".csv", list("u1", "u2", "u3id", "u4"), "line 4", "repeats the header"),
+        arguments(".txt", plus(uuids, uuids.get(0) + uuids.get(1)), "line 31", "two UUIDs"),
         arguments(".csv", list("a", "(1 row)"), "line 3", "count of the rows"),
         arguments(".csv", list("--", "a"), "line 2", "a rule or a comment"),
         arguments(".txt", list("# exported today", "a"), "line 1", "a rule or a comment"),
@@ -134,7 +127,7 @@ class FramingTest extends TextTestBase {
         arguments(".txt", list("a\0b", "\0"), "line 1", "control character 0x00"),
         arguments(".txt", list("a", "\032"), "line 2", "control character 0x1a"),
         arguments(".txt", list("\377\376", "\376"), "line 1", "not UTF-8"),
-        arguments(".txt", list("{\"id\":1}", "{\"id\":2}"), "line 1", ".jsonl"));
+        arguments(".txt", list("{\"id\":1}", "{\"id\":2}"), "line 1", "--format jsonl"));
   }
 
   @ParameterizedTest(name = "{index} {3}")
@@ -142,15 +135,15 @@ class FramingTest extends TextTestBase {
   void onlyExactTakesIt(String ending, List<String> values, String place, String cause)
       throws IOException {
     String content = (ending.equals(".csv") ? "id\n" : "") + String.join("\n", values);
-    assertThatThrownBy(() -> values(open(ending, content, "id")))
+    assertThatThrownBy(() -> values(open(ending, content, null)))
         .hasMessageContainingAll(place + ": ", cause, "--exact");
     options = "--exact";
-    assertThat(values(open(ending, content, "id"))).isEqualTo(values);
+    assertThat(values(open(ending, content, null))).isEqualTo(values);
   }
 
   static Stream<List<String>> realColumnsNeedNoOption() {
     return Stream.of(
-        list("CORP\\tom", "CORP\\nancy", "CORP\\ann"),
+        list("CORP\\sam", "CORP\\ann"),
         list("#1", "-", "--", "5\" disk", "o'neil", "Null", "David", "(x)", "ORC"),
         list("David", "a b", utf8("José 😀")),
         thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i)),
@@ -174,13 +167,26 @@ class FramingTest extends TextTestBase {
     }
   }
 
-  static Stream<Arguments> theRestOfTheFileCanSettleIt() {
+  static Stream<Arguments> hasOneReading() {
     return Stream.of(
         arguments(".tsv", "\"id\"\n\"a\"\n", "id", list("a")),
         arguments(".tsv", "id\tq\na\t\"two\nlines\"\n", "id", list("a")),
         arguments(".csv", "id,q\nc\\tom,\"x\"\"y,\"\n", "id", list("c\\tom")),
         arguments(".csv", "id,q\na,\"{\"\"k\"\":\"\"\\\"\"\"\"}\"\n", "id", list("a")),
         arguments(".csv", "account\n17\n4711\n", null, list("17", "4711")),
+        arguments(".csv", "id\nCORP\\tom\n", "id", list("CORP\\tom")),
+        arguments(".csv", "id,q\na,\"Hello,\nfrom Ann, Rome\"\n", "id", list("a")),
+        arguments(".csv", "n,key,id\n1,key,a\n2,id,b\n", "key", list("key", "id")),
+        arguments(".csv", "n|userid\n1|a\n", "userId", list("a")),
+        arguments(".csv", "ID,id\n1,a\n", "id", list("a")),
+        arguments(".txt", "n,id\n1,a\n", "id", list("a")),
+        arguments(".jsonl", "{\"userid\":1}\n{}", "userId", list("1", null)),
+        arguments(".jsonl", "{}\n{}", "id", list(null, null)),
+        arguments(
+            ".jsonl",
+            "{\"id\":0,\"u\":{\"v\":{\"id\":9},\"id\":1}}\n{\"u\":null}\n{\"u.id\":2}",
+            "u.id",
+            list("1", null, "2")),
         arguments(".csv", "id\nauth0|1\nauth0|2\n", null, list("auth0|1", "auth0|2")),
         arguments(".tsv", "n\tid\n1\t\\N\n2\t\"\"\n", "id", list("\\N", "")),
         arguments(".jsonl", "{\"ID\":1,\"id\":2}\n{\"_id\":3}", "id", list("2", null)));
@@ -188,8 +194,8 @@ class FramingTest extends TextTestBase {
 
   @ParameterizedTest(name = "{index} {0}")
   @MethodSource
-  void theRestOfTheFileCanSettleIt(
-      String ending, String content, String column, List<String> expected) throws IOException {
+  void hasOneReading(String ending, String content, String column, List<String> expected)
+      throws IOException {
     assertThat(values(open(ending, content, column))).isEqualTo(expected);
   }
 
@@ -198,22 +204,30 @@ class FramingTest extends TextTestBase {
     return Stream.of(
         arguments(".csv", "id,n\na,1\nn,id\n2,b\n", "id", "", "line 3: it repeats the header"),
         arguments(".csv", "id,n\na,1\n\"id\",n\n", "id", "", "line 3: it repeats the header"),
+        arguments(
+            ".csv", "id,n\na,1\n" + BOM + "ID,n\n", "id", "--exact", "line 3: it repeats the"),
+        arguments(".csv", "user_id\nu1\nu2user_id\n", null, "", "line 3: it repeats the header"),
+        arguments(".txt", "Hourly export\nof events\n", "id", "--exact", "no column \"id\""),
+        arguments(".csv", "Id,ID\n1,2\n", "id", "", "more than one column"),
+        arguments(".tsv", "#Version: 1\n1\ta\n", "2", bare, "--skip-rows"),
+        arguments(".csv", "id,q\na,\"27\\\"\"\nb,x\"\n", "id", "--quote double", "--escape spark"),
+        arguments(".jsonl", "{\"u\":[{\"id\":1}]}", "u.id", "", "is an array"),
         arguments(".csv", "a,1\nb,2\n", "id", "", "use --no-header"),
         arguments(".csv", "1,2\n3,4\n", "2", "", "line 1: the first row may be"),
         arguments(
             ".csv", "n,user_id\n1,a\n", "2", bare, "line 1: the first row looks like a header"),
-        arguments(".txt", "+--+\n|id|\n|a |\n|b |\n", null, "", "whole rows of a table"),
+        arguments(".txt", "+--+\n|id|\n|a |\n|b |\n", null, "", "a rule or a comment"),
+        arguments(".txt", "title\n1,a\n2,b\n3,c\n", null, "", "whole rows of a table"),
         arguments(".csv", "a,1\nb,2\n", null, "", "use --no-header"),
         arguments(".csv", "a,1\n", "id", bare, "a position from 1"),
         arguments(".csv", "a,1\nb\n", "1", bare, "line 2: the row has 1 cell but the first has 2"),
         arguments(".csv", "1;2,5\n3;4,5\n", "1", bare, "--delimiter ';'"),
         arguments(".tsv", "id\na\\q\n", "id", "--escape backslash", "line 2: a backslash"),
         arguments(".tsv", "id\n\"a\"\n", "id", "--escape backslash", "--quote double"),
-        arguments(".csv", "id\nc\\tom\n", "id", "--escape backslash", "--escape spark"),
         arguments(".jsonl", "{\"userId\":1}\n{\"userid\":2}", "userId", "", "line 2: the row has"),
         arguments(".jsonl", "{\"userId\":1}\n{\"user_id\":2}", "userId", "", "has \"user_id\""),
         arguments(".csv", "id\na\n\201\n", "id", "--encoding windows-1252", "line 3: it is not"),
-        arguments(".csv", utf8("id\né\n"), "id", "--encoding latin1", "looks like UTF-8"),
+        arguments(".csv", utf8("id\né\n"), "id", "--encoding latin1", "is UTF-8, and not"),
         arguments(".csv", BOM + "id\n", "id", "--encoding latin1", "the mark of UTF-8"),
         arguments(".txt", "ann\nbob\n", null, "--encoding utf-16", "doesn't seem to be in"),
         arguments(".txt", in("UTF-16", "ab\n") + "\0", null, "--encoding utf-16", "cut short"),
@@ -248,12 +262,54 @@ class FramingTest extends TextTestBase {
   }
 
   @Test
-  void aJsonPartWithoutTheFieldHasNullsAndSaysSo() throws IOException {
-    Input input = open(".json", "{\"n\":3}\n{}\n", "id");
-    assertThat(values(input)).containsExactly(null, null);
-    assertThat(input.absence()).hasMessageContaining("no column \"id\", only \"n\"");
-    assertThat(open(".json", "{}\n", "id").absence()).hasMessageContaining("never appears");
-    assertThat(open(".json", "{}\n{\"id\":null}\n", "id").absence()).isNull();
+  void aJsonFileThatNeverHasTheFieldHoldsNullsOnlyIfThatIsSaid() throws IOException {
+    assertThatThrownBy(() -> open(".json", "{\"uid\":3}\n{}\n", "id"))
+        .hasMessageContainingAll(
+            "in.json: it has no column \"id\", only \"uid\"", "--allow-absent");
+    options = "--allow-absent";
+    assertThat(values(open(".json", "{\"n\":3}\n{}\n", "id"))).containsExactly(null, null);
+  }
+
+  @Test
+  void aKindLeavesOddValuesToTheDictionarysRule() throws IOException {
+    options = "--as uuid";
+    List<String> junk = list("\377", "a\\tb", "\1", "(1 row)", "id");
+    assertThat(values(open(".tsv", "id\n" + String.join("\n", junk) + "\n", "id"))).isEqualTo(junk);
+  }
+
+  @Test
+  void linesAboveTheRowsArePassedOverAndLeftOutOfTheOutput() throws IOException {
+    options = "--skip-rows 2";
+    for (String ending : List.of(".csv", ".csv.gz")) {
+      Input input = open(ending, BOM + "a \"title\r\n\r\nn,id\r\n1,ann\r\n", "id", 4);
+      assertThat(encode(ending, input, WHOLE_TABLE, String::length))
+          .isEqualTo(BOM + "n,id,id_code\r\n1,ann,3\r\n");
+    }
+    assertThat(values(open(".jsonl", "x\ny\n{\"id\":1}", "id"))).containsExactly("1");
+    assertThat(values(open(".csv", "x\n", "id"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"þ", "||", "€~"})
+  void aDelimiterMayHaveSeveralBytes(String delimiter) throws IOException {
+    options = "--quote double --delimiter " + delimiter;
+    String rows = "1@aé|b@€\n2@\"c@d\"@\n".repeat(20_000);
+    Input input = open(".txt", utf8(("n@id@q\n" + rows).replace("@", delimiter)), "id", 1000);
+    assertThat(values(input))
+        .hasSize(40_000)
+        .containsOnly(utf8("aé|b"), utf8("c" + delimiter + "d"));
+    assertThat(encode(".txt", input, WHOLE_TABLE, _ -> 7))
+        .isEqualTo(utf8(("n@id@q@id_code\n" + rows.replace("\n", "@7\n")).replace("@", delimiter)));
+  }
+
+  @Test
+  void codesAloneHaveAnEmptyLineJustWhereTheirTableHas() throws IOException {
+    Input input = open(".csv", "n,id\n1,\n\n2,ann\n3,\n\n", "id", 4);
+    assertThat(encode(".csv", input, NEW_COLUMN_ONLY, String::length))
+        .isEqualTo("id_code\n\"\"\n\n3\n\"\"\n\n");
+    options = "--quote none";
+    assertThat(decode(".csv", open(".csv", "code\n\"\"\n3\n", null), NEW_COLUMN_ONLY, _ -> "a"))
+        .isEqualTo("code_value\n\na\n");
   }
 
   @Test
@@ -269,7 +325,7 @@ class FramingTest extends TextTestBase {
     Input bare = open(".tsv", "a\\\nb\t1\n\\N\t2\n", "1");
     assertThat(encode(".tsv", bare, WHOLE_TABLE, String::length))
         .isEqualTo("a\\\nb\t1\t3\n\\N\t2\t\\N\n");
-    assertThat(encode(".tsv", bare, NEW_COLUMN_ONLY, String::length)).isEqualTo("3\n\n");
+    assertThat(encode(".tsv", bare, NEW_COLUMN_ONLY, String::length)).isEqualTo("3\n\"\"\n");
     assertThat(bare.newColumnName(NewColumn.CODE, WHOLE_TABLE)).isEqualTo("3");
 
     for (String encoding : List.of("UTF-16", "x-UTF-16LE-BOM", "UTF-32LE", "cp1252", "GB18030")) {

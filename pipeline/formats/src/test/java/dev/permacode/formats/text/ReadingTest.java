@@ -46,7 +46,7 @@ class ReadingTest extends TextTestBase {
         arguments(".csv", BOM + "sep=|\r\nn|id\r\n1|a,b\r\n", "id", list("a,b")),
         arguments(".csv", "\n\nid,n\ra,1\rb,2\r", "id", list("a", "b")),
         arguments(".csv", utf8("clé,n,n\na,1,2\n"), "clé", list("a")),
-        arguments(".tsv", "n\tid\n1\ta,b\n2\t\"c\td\"\n", "id", list("a,b", "c\td")),
+        arguments(".tsv", "n\tid\n1\ta,b\n", "id", list("a,b")),
         arguments(".jsonl", "{\"n\":NaN,\"id\":1}", "id", list("1")),
         arguments(".jsonl", "\n \n", "id", list()),
         arguments(
@@ -71,20 +71,19 @@ class ReadingTest extends TextTestBase {
     }
   }
 
-  static Stream<Arguments> doubtedFiles() {
+  static Stream<Arguments> filesThatNeedExact() {
     return Stream.of(
-        arguments(".txt", "a\n\n 007 \n\"b\"", "ignored", list("a", null, " 007 ", "\"b\"")),
+        arguments(".txt", "a\n\n 007 \n\"b\"", null, list("a", null, " 007 ", "\"b\"")),
         arguments(".txt", "\377\376\n\376\n", null, list("\377\376", "\376")),
         arguments(".txt", "a\0b\n\0\n", null, list("a\0b", "\0")),
         arguments(".txt", "a\n" + BOM + "b\n", null, list("a", BOM + "b")),
         arguments(".csv", "id\nid\n", "id", list("id")),
-        arguments(".csv", "id,n\n\"id\",n\nabcid,n\n", "id", list("id", "abcid")),
         arguments(".csv", "id\tn\n\377\t1\n\376\t2\n", "id", list("\377", "\376")));
   }
 
   @ParameterizedTest(name = "{index} {0}")
   @MethodSource
-  void doubtedFiles(String ending, String content, String column, List<String> expected)
+  void filesThatNeedExact(String ending, String content, String column, List<String> expected)
       throws IOException {
     assertThatThrownBy(() -> values(open(ending, content, column, 4)))
         .hasMessageContaining("--exact");
@@ -104,7 +103,10 @@ class ReadingTest extends TextTestBase {
         arguments(".txt", "\037\213\010abc", null, "Add .gz"),
         arguments(".txt", "a\r\r\nb\r\r\n", null, "line 1: it ends in two carriage returns"),
         arguments(
-            ".txt", BOM + "a\r\n" + BOM + "b\r\n", null, "line 2: it starts with a byte order"),
+            ".txt",
+            BOM + "a\r\n" + BOM + "b\r\n",
+            null,
+            "line 2: the value starts with a byte order"),
         arguments(".txt", "P*M\030\4\0\0\0", null, "Add .zst"),
         arguments(".txt", "BZh91AY&SY\n", null, "compressed with bzip2"),
         arguments(".txt", "\3757zXZ\0\0\n", null, "Add .xz"),
@@ -112,8 +114,11 @@ class ReadingTest extends TextTestBase {
         arguments(".txt", "ids.txt" + "\0".repeat(250) + "ustar  \0", null, "a tar archive"),
         arguments(".csv", "id,n\na,1\nid,n\nb,2\n", "id", "line 3: it repeats the header"),
         arguments(
-            ".csv", (BOM + "\"id\"\r\na\r\n").repeat(2), "id", "line 3: it repeats the header"),
-        arguments(".csv", "Report\nid,n\n", "id", "no other line comes before the header"),
+            ".csv",
+            (BOM + "\"id\"\r\na\r\n").repeat(2),
+            "id",
+            "line 3: the value starts with a byte order"),
+        arguments(".csv", "Report\nid,n\n", "id", "--skip-rows"),
         arguments(".csv", "id\n\"a\\\"b\"\n", "id", "--escape spark"),
         arguments(".csv", utf16, "id", "UTF-16"),
         arguments(".csv", "a,b\n", "id", "no column \"id\", only \"a\", \"b\""),
@@ -126,11 +131,12 @@ class ReadingTest extends TextTestBase {
         arguments(".csv", "id\na\n\"b\n" + endless, "id", "line 3: the row is longer"),
         arguments(".csv", "id\n\"a\"b\n", "id", "line 2: text follows a closing quote"),
         arguments(".csv", ",".repeat(200_000), "id", "columns allowed"),
-        arguments(".jsonl", "{}\n", null, "never appears"),
+        arguments(".jsonl", "{}\n", null, "none of its objects has a field"),
         arguments(".jsonl", row + "{\"n\":1}\n", null, "line 2: the file has the columns"),
         arguments(".jsonl", row + "{\"id\":1.0}\n", "id", "line 2: the field \"id\" is a floating"),
         arguments(".jsonl", row + "{\"id\":true}\n", "id", "true or false"),
-        arguments(".jsonl", row + "{\"id\":[]}\n", "id", "an object or an array"),
+        arguments(".jsonl", row + "{\"id\":[]}\n", "id", "is an array"),
+        arguments(".jsonl", row + "{\"id\":{}}\n", "id", "Name a field in it"),
         arguments(".jsonl", row + "{\"id\":1,\"id\":2}\n", "id", "appears twice"),
         arguments(".jsonl", row + "{\"id\":\"\\ud800\"}\n", "id", "surrogate"),
         arguments(".jsonl", row + "{\"id\":\"\300\257\"}\n", "id", "line 2: it is not valid UTF-8"),
@@ -141,7 +147,7 @@ class ReadingTest extends TextTestBase {
         arguments(".jsonl", "[" + row, "id", "line 1: it starts a JSON array"),
         arguments(".jsonl", "{}\r{}\r", "id", "carriage return"),
         arguments(".jsonl", "{\"id\":NaN}", "id", "a floating-point number"),
-        arguments(".csv", "n, ID\n", "id", "Case and spaces count"),
+        arguments(".csv", "n, ID\n", "id", "Spaces count"),
         arguments(".jsonl", row + "{\"n\":" + "[".repeat(9999), "id", "nested too deeply"));
   }
 

@@ -9,6 +9,7 @@ import dev.permacode.formats.Input.Layout;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -42,6 +43,7 @@ class RoundTripTest extends TextTestBase {
   @MethodSource
   void valuesSurvive(String ending) throws IOException {
     options = "--exact";
+    UnaryOperator<String> column = name -> ending.startsWith(".txt") ? null : name;
     for (int seed = 0; seed < 12; seed++) {
       Random random = new Random(seed);
       // The first is large enough for many windows, batches and chunks.
@@ -50,13 +52,13 @@ class RoundTripTest extends TextTestBase {
       List<String> values = Stream.generate(() -> value(random, ending)).limit(rows).toList();
       Layout layout = seed % 2 == 0 ? WHOLE_TABLE : NEW_COLUMN_ONLY;
 
-      Input numbers = open(ending, rowNumbers(ending, rows), "n", sectionBytes);
+      Input numbers = open(ending, rowNumbers(ending, rows), column.apply("n"), sectionBytes);
       String table = decode(ending, numbers, layout, code -> values.get((int) code - 1));
-      Input decoded = open(ending, table, "n_value", sectionBytes);
+      Input decoded = open(ending, table, column.apply("n_value"), sectionBytes);
       assertThat(values(decoded)).as("seed %d", seed).isEqualTo(values);
 
       String coded = encode(ending, decoded, layout, RoundTripTest::codeOf);
-      assertThat(values(open(ending, coded, "n_value_code", sectionBytes)))
+      assertThat(values(open(ending, coded, column.apply("n_value_code"), sectionBytes)))
           .as("seed %d", seed)
           .isEqualTo(values.stream().map(v -> v == null ? null : "" + codeOf(v)).toList());
     }

@@ -62,7 +62,7 @@ class StylesTest extends TextTestBase {
         assertThat(values(open(".tsv", table.toString(), "id"))).as("%s", table).isEqualTo(ids);
         readWithoutOptions++;
       } catch (PermacodeException e) {
-        assertThat(e).hasMessageContaining("--escape");
+        assertThat(e).message().containsAnyOf("--escape", "--quote");
       }
     }
     assertThat(readWithoutOptions).isLessThan(560);

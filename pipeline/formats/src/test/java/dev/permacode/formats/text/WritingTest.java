@@ -40,7 +40,7 @@ class WritingTest extends TextTestBase {
             ".csv",
             BOM + "sep=;\r\n\"id\";n\r\n\"a\nb\";\"1\"\r\n\r\n;2",
             BOM + "sep=;\r\n\"id\";n;id_code\r\n\"a\nb\";\"1\";3\r\n\r\n;2;\r\n",
-            "id_code\n3\n\n\n"),
+            "id_code\n3\n\n\"\"\n"),
         arguments(
             ".jsonl",
             " {\t} \n{\"id\":\"{\",\"n\":{} }",
@@ -59,7 +59,7 @@ class WritingTest extends TextTestBase {
   void codesAreAdded(String format, String content, String wholeTable, String codesOnly)
       throws IOException {
     for (String ending : List.of(format, format + ".gz", format + ".zst")) {
-      Input input = open(ending, content, "id", 4);
+      Input input = open(ending, content, format.equals(".txt") ? null : "id", 4);
       assertThat(encode(ending, input, WHOLE_TABLE, String::length)).isEqualTo(wholeTable);
       assertThat(encode(ending, input, NEW_COLUMN_ONLY, String::length)).isEqualTo(codesOnly);
     }

@@ -134,6 +134,7 @@ final class ClusterTest extends Workbench {
             "r7",
             "--memory",
             "512m")) {
+      cli.run("init", "--cluster", address, "--timeout", 300).succeeded();
       cli.run("create", "d", "--replicas", 1, "--cluster", address, "--timeout", 300).succeeded();
       JsonNode status = cli.run("status", "--cluster", address, "--json").json();
       assertThat(status.get("nodes").findValuesAsString("rack")).containsExactly("r7");

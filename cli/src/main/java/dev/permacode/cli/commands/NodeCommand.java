@@ -47,6 +47,10 @@ final class NodeCommand implements Callable<Integer> {
       description = "The same list on every node. The first 1, 3 or 5 keep the catalog.")
   List<Address> seeds = new ArrayList<>();
 
+  /** For {@code cluster start} alone: see {@link NodeOptions#allNodes}. */
+  @Option(names = "--all-nodes", split = ",", hidden = true)
+  List<Address> allNodes = new ArrayList<>();
+
   @Option(names = "--rack", paramLabel = "NAME", description = "Replicas go to different racks.")
   @Nullable String rack;
 
@@ -74,7 +78,9 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     UsageException.check(!data.isEmpty(), "--data is empty.");
     NodeOptions options =
-        timings.applyTo(NodeOptions.defaults(Objects.requireNonNull(listen), List.copyOf(seeds)));
+        timings
+            .applyTo(NodeOptions.defaults(Objects.requireNonNull(listen), List.copyOf(seeds)))
+            .withAllNodes(List.copyOf(allNodes));
     UsageException.check(
         seeds.contains(listen) || !List.of("0.0.0.0", "::").contains(options.address().host()),
         "Others dial the --listen address, so give this machine's own, as --seeds would spell it.");
@@ -93,7 +99,10 @@ final class NodeCommand implements Callable<Integer> {
             NodeProcess.start(
                 Path.of(data), rack == null ? options : options.withRack(rack), security);
         var _ = http == null ? null : Monitor.start(http, security, process.node())) {
-      exit.awaitSignalOr(process.node().refusal());
+      // As wrong usage, which no supervisor should retry: a copy would wait for the original's
+      // place.
+      exit.awaitSignalOr(
+          process.node().refusal().thenApply(why -> new UsageException(why.getMessage())));
       Logger.getLogger(NodeCommand.class.getName()).info("Handing over, and then stopping.");
       process.node().handOver(HANDOVER);
     }

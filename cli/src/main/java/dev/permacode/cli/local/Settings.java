@@ -98,7 +98,13 @@ record Settings(
   }
 
   String seedList() {
-    return seedAddresses().stream().map(Address::toString).collect(Collectors.joining(","));
+    return listOfFirst(seeds);
+  }
+
+  private String listOfFirst(int nodes) {
+    return IntStream.range(0, nodes)
+        .mapToObj(node -> address(node).toString())
+        .collect(Collectors.joining(","));
   }
 
   /** The node's options, but for its folder. */
@@ -109,6 +115,10 @@ record Settings(
     List<String> arguments = new ArrayList<>();
     arguments.addAll(List.of("--listen", address(node).toString(), "--seeds", seedList()));
     arguments.addAll(List.of("--memory", memory.toString()));
+    // Five voters do without a lost disk as they are, and a large cluster's list would be long.
+    if (seeds < 5) {
+      arguments.addAll(List.of("--all-nodes", listOfFirst(ports.size())));
+    }
     Map<String, String> options = new TreeMap<>(nodeOptions);
     options.computeIfPresent(
         "--http", (_, first) -> new Address(Ports.HOST, Integer.parseInt(first) + node).toString());

@@ -92,8 +92,8 @@ public final class Exit {
   }
 
   /** As {@link #awaitSignal}, but throws the server's own reason to stop if that comes first. */
-  public void awaitSignalOr(CompletableFuture<PermacodeException> failure) {
-    if (CompletableFuture.anyOf(toldToStop, failure).join() instanceof PermacodeException reason) {
+  public void awaitSignalOr(CompletableFuture<? extends RuntimeException> failure) {
+    if (CompletableFuture.anyOf(toldToStop, failure).join() instanceof RuntimeException reason) {
       throw reason;
     }
   }

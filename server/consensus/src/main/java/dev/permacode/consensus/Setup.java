@@ -9,6 +9,7 @@ import java.util.Set;
  * How a node takes part in the catalog's log.
  *
  * @param seeds the first voters, in the same order on every node; {@code self} need not be one
+ * @param allNodes every node that the cluster has or has had, if that is known; otherwise empty
  * @param isNew whether the node has never been in a cluster, and so may help to found one
  * @param snapshotEveryEntries how many entries may follow a snapshot before the next is taken
  * @param snapshotEveryBytes the same for their size. Up to twice as much is held in memory.
@@ -17,6 +18,7 @@ import java.util.Set;
 public record Setup(
     Address self,
     List<Address> seeds,
+    List<Address> allNodes,
     boolean isNew,
     int snapshotEveryEntries,
     long snapshotEveryBytes,
@@ -28,9 +30,20 @@ public record Setup(
     }
   }
 
+  public Setup withAllNodes(List<Address> nodes) {
+    return new Setup(
+        self, seeds, nodes, isNew, snapshotEveryEntries, snapshotEveryBytes, batchBytes);
+  }
+
   /** For a node with this much heap. */
   public static Setup of(Address self, List<Address> seeds, boolean isNew, long memoryBytes) {
     return new Setup(
-        self, seeds, isNew, 4096, Math.clamp(memoryBytes / 32, 1 << 20, 256 << 20), 1 << 20);
+        self,
+        seeds,
+        List.of(),
+        isNew,
+        4096,
+        Math.clamp(memoryBytes / 32, 1 << 20, 256 << 20),
+        1 << 20);
   }
 }

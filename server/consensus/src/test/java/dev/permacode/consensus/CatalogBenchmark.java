@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -134,6 +135,13 @@ final class CatalogBenchmark {
     return process.inputReader().readLine();
   }
 
+  private static void foundIfNew(Consensus log) {
+    while (log.leader().isEmpty()) {
+      log.found().exceptionally(_ -> false).join();
+      new SystemScheduler().sleep(Duration.ofMillis(25));
+    }
+  }
+
   private static void serve(Path folder, Address self, List<Address> seeds) throws IOException {
     try (NettyTransport transport = new NettyTransport(2);
         RaftConsensus log =
@@ -144,6 +152,7 @@ final class CatalogBenchmark {
                 new LocalDisk(Files.createDirectories(folder)),
                 new Counter())) {
       transport.listen(self, log);
+      Thread.ofVirtual().start(() -> foundIfNew(log));
       for (String command; (command = IO.readln()) != null; ) {
         IO.println(
             switch (command) {

@@ -9,6 +9,10 @@ import java.util.List;
  * How a node is set up.
  *
  * @param seeds the same list on every node; its first 1, 3 or 5 are the catalog's first voters
+ * @param allNodes every node that the cluster has or has had. With it, three voters that restart do
+ *     without a lost disk and need no {@code give-up}. A list that lacks a node can lose versions,
+ *     so it is empty unless {@code cluster start}, which sees every folder, gives it. See
+ *     journal/voters.md.
  * @param rack replicas of a shard are kept in different racks where that is possible
  * @param memoryBytes the heap that the node may use
  * @param repairAfter how long a node may be down before its replicas are rebuilt elsewhere
@@ -19,6 +23,7 @@ import java.util.List;
 public record NodeOptions(
     Address address,
     List<Address> seeds,
+    List<Address> allNodes,
     String rack,
     long memoryBytes,
     Duration repairAfter,
@@ -30,6 +35,7 @@ public record NodeOptions(
     return new NodeOptions(
         address,
         List.copyOf(seeds),
+        List.of(),
         "",
         Runtime.getRuntime().maxMemory(),
         Duration.ofMinutes(2),
@@ -47,33 +53,46 @@ public record NodeOptions(
     return initialVoters().contains(address);
   }
 
+  public NodeOptions withAllNodes(List<Address> value) {
+    return new NodeOptions(
+        address, seeds, value, rack, memoryBytes, repairAfter, abandonAfter, scrubEvery, fanOut);
+  }
+
   public NodeOptions withRack(String value) {
     return new NodeOptions(
-        address, seeds, value, memoryBytes, repairAfter, abandonAfter, scrubEvery, fanOut);
+        address,
+        seeds,
+        allNodes,
+        value,
+        memoryBytes,
+        repairAfter,
+        abandonAfter,
+        scrubEvery,
+        fanOut);
   }
 
   public NodeOptions withMemoryBytes(long value) {
     return new NodeOptions(
-        address, seeds, rack, value, repairAfter, abandonAfter, scrubEvery, fanOut);
+        address, seeds, allNodes, rack, value, repairAfter, abandonAfter, scrubEvery, fanOut);
   }
 
   public NodeOptions withRepairAfter(Duration value) {
     return new NodeOptions(
-        address, seeds, rack, memoryBytes, value, abandonAfter, scrubEvery, fanOut);
+        address, seeds, allNodes, rack, memoryBytes, value, abandonAfter, scrubEvery, fanOut);
   }
 
   public NodeOptions withAbandonAfter(Duration value) {
     return new NodeOptions(
-        address, seeds, rack, memoryBytes, repairAfter, value, scrubEvery, fanOut);
+        address, seeds, allNodes, rack, memoryBytes, repairAfter, value, scrubEvery, fanOut);
   }
 
   public NodeOptions withScrubEvery(Duration value) {
     return new NodeOptions(
-        address, seeds, rack, memoryBytes, repairAfter, abandonAfter, value, fanOut);
+        address, seeds, allNodes, rack, memoryBytes, repairAfter, abandonAfter, value, fanOut);
   }
 
   public NodeOptions withFanOut(int value) {
     return new NodeOptions(
-        address, seeds, rack, memoryBytes, repairAfter, abandonAfter, scrubEvery, value);
+        address, seeds, allNodes, rack, memoryBytes, repairAfter, abandonAfter, scrubEvery, value);
   }
 }

@@ -79,10 +79,11 @@ public final class NodeProcess implements AutoCloseable {
     Path catalogFolder = createDurably(folder.resolve("catalog"));
     Setup setup =
         Setup.of(
-            options.address(),
-            options.initialVoters(),
-            Membership.isNew(disk),
-            options.memoryBytes());
+                options.address(),
+                options.initialVoters(),
+                Membership.isNew(disk),
+                options.memoryBytes())
+            .withAllNodes(options.allNodes());
     Disk catalogDisk = new MappedDisk(catalogFolder, options.memoryBytes());
     Node node =
         new Node(

@@ -41,7 +41,7 @@ class PermissionsTest {
       "Describe Revision Latest ListVersions Locate Status Probe Encode Decode";
   private static final String LOADS = READS + " Begin Report Queue Withdraw Offer Resolve Bundle";
   private static final String ADMINISTERS =
-      LOADS + " Create Alter Drain Resume Upgrade Verify ListFiles CheckFile";
+      LOADS + " Create Alter Drain Init GiveUp Resume Upgrade Verify ListFiles CheckFile";
 
   private static final Map<Class<?>, Object> PLAIN_VALUES =
       Map.of(

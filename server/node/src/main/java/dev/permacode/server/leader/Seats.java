@@ -2,7 +2,9 @@ package dev.permacode.server.leader;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Deadline;
 import dev.permacode.core.protocol.Member;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,16 +29,23 @@ final class Seats {
   /** A node that could not take a seat is asked again only after the others. */
   private final Map<Address, Integer> timesAsked = new HashMap<>();
 
+  /** A voter that has moved is given this long to take its own seat back. */
+  private final Deadline vacancy;
+
   private CompletableFuture<Boolean> change = CompletableFuture.completedFuture(true);
 
   Seats(Office office, Pulses pulses, int wantedCount) {
     this.office = office;
     this.pulses = pulses;
     this.wantedCount = wantedCount;
+    this.vacancy = new Deadline(office.scheduler, Duration.ofSeconds(10));
   }
 
   /** Starts a change of voters if one is due and can be made. It does not wait for it. */
   void tend() {
+    if (office.consensus.voters().stream().noneMatch(this::isVacant)) {
+      vacancy.restart();
+    }
     var _ = begin(this::isLeaving);
   }
 
@@ -65,7 +74,14 @@ final class Seats {
   }
 
   private boolean isLeaving(Address voter) {
-    return voter.port() == 0 || office.catalog.memberAt(voter).filter(Member::draining).isPresent();
+    return voter.port() == 0
+        || (isVacant(voter) && vacancy.passed())
+        || office.catalog.memberAt(voter).filter(Member::draining).isPresent();
+  }
+
+  private boolean isVacant(Address voter) {
+    return office.catalog.memberAt(voter).isEmpty()
+        && office.consensus.absentVoters().contains(voter);
   }
 
   private synchronized Optional<CompletableFuture<Boolean>> begin(Predicate<Address> leaves) {

@@ -63,6 +63,7 @@ public final class Cluster implements Closeable {
   private final NettyTransport transport;
   private final Set<Class<?>> requestsSeen = ConcurrentHashMap.newKeySet();
   private final @Nullable Daemon gateway;
+  private final Operator operator;
   private int nodesMade;
 
   public Cluster(
@@ -111,6 +112,8 @@ public final class Cluster implements Closeable {
     }
     this.transport = new NettyTransport(1, credential("admin").map(Credential::read).orElse(null));
     this.gateway = has(Feature.GATEWAY) ? newGateway() : null;
+    Permacode console = connect(CLIENT_PLACES - 1, Duration.ofSeconds(15)).permacode;
+    this.operator = new Operator(console, size, recorder);
   }
 
   /**
@@ -299,6 +302,7 @@ public final class Cluster implements Closeable {
 
   @Override
   public void close() throws IOException {
+    operator.close();
     killAll();
     if (gateway != null) {
       gateway.kill();

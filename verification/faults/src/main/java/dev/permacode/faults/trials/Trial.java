@@ -1,6 +1,7 @@
 package dev.permacode.faults.trials;
 
 import dev.permacode.client.ClientOptions;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.NodeStatus;
@@ -87,12 +88,22 @@ public final class Trial {
 
   private void begin() throws IOException {
     cluster.mend();
+    recorder.expectSoon("the cluster is founded", this::found);
     awaitStatus(
         "the cluster starts",
         status -> status.nodes().stream().filter(NodeStatus::up).count() == cluster.nodes.size());
     workload.createDictionaries();
     audit.awaitProgress();
     startClients();
+  }
+
+  private String found() {
+    try {
+      probe.permacode.init();
+      return "";
+    } catch (PermacodeException notYet) {
+      return notYet.getMessage();
+    }
   }
 
   void startClients() {

@@ -82,6 +82,7 @@ class DiskTroubleTest {
       LogNode lost = cluster.chance.pick(cluster.voters());
       cluster.nodes.forEach(LogNode::losePower);
       lost.wipe();
+      cluster.tellOfAllNodes();
       cluster.nodes.forEach(LogNode::start);
       cluster.settle(3);
       return reached;

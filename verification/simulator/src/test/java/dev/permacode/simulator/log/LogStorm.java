@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** One seed: the catalog's log alone goes through rounds of faults, and must heal after each. */
 final class LogStorm {
@@ -27,6 +28,9 @@ final class LogStorm {
     this.chance = world.chance();
     this.size = chance.pickOf(3, 3, 3, 5);
     this.cluster = new LogCluster(world, size, 2, chance.pickOf(8, 32, 1000));
+    if (chance.oneIn(2)) {
+      cluster.tellOfAllNodes();
+    }
   }
 
   /** Throws the first violation, and otherwise returns how many commands were committed. */
@@ -46,6 +50,9 @@ final class LogStorm {
     while (victims.size() < size / 2) {
       victims.add(chance.pick(cluster.voters()));
     }
+    // Nothing else may need an operator: see journal/voters.md.
+    cluster.setOperator(
+        cluster.allNodes().isEmpty() && (size == 3 || Set.copyOf(victims).size() > 1));
     if (chance.oneIn(3)) {
       ambush(victims);
     } else if (chance.oneIn(4)) {
@@ -102,8 +109,7 @@ final class LogStorm {
     work(chance.millis(2, 50));
     cluster.cutOff(gone);
     cluster.network.setWeather(new Network.Weather(chance.pickOf(0, 20), 2, chance.pickOf(0, 10)));
-    Runnable drain =
-        () -> chance.pick(rest).log().ifPresent(log -> log.declareGone(gone.address()));
+    Runnable drain = () -> chance.pick(rest).log().ifPresent(log -> log.giveUp(gone.address()));
     for (int steps = chance.between(1, 12); steps > 0; steps--) {
       LogNode node = chance.pick(rest);
       if (chance.oneIn(2)) {

@@ -45,6 +45,16 @@ final class Stories {
     cluster.await("'" + words + "'", () -> node.waitingFor().contains(words));
   }
 
+  /** The voters that run must come to wait for this one alone, and are then told not to. */
+  static void giveUpOnly(LogCluster cluster, LogNode gone) {
+    for (LogNode node : cluster.nodes) {
+      if (!node.equals(gone) && node.process().isAlive()) {
+        awaitAdvice(cluster, node, "'permacode give-up " + gone.address() + "'");
+      }
+    }
+    cluster.nodes.forEach(node -> node.log().ifPresent(log -> log.giveUp(gone.address())));
+  }
+
   /** Delivers all that was held back, minutes after it was sent, and finds nothing harmed. */
   static void endWithLateLetters(LogCluster cluster, int voters) {
     cluster.settle(voters);

@@ -1,0 +1,57 @@
+package dev.permacode.client;
+
+import dev.permacode.client.routing.ClientContext;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Reply;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Tells nodes that have no leader what only an operator can know. Each first answers with a token,
+ * and heeds the word only once it carries that. So a copy that arrives late does nothing.
+ */
+final class OperatorsWord {
+  /** Time for every waiting voter to be asked, and for an election. */
+  private static final Duration TO_SETTLE = Duration.ofSeconds(6);
+
+  private final ClientContext context;
+  private final Function<long[], CatalogRequest<Reply.Heeded>> word;
+  private final Deadline deadline;
+  private long[] tokens = {};
+
+  OperatorsWord(ClientContext context, Function<long[], CatalogRequest<Reply.Heeded>> word) {
+    this.context = context;
+    this.word = word;
+    this.deadline = context.newDeadline();
+  }
+
+  void giveUntilLed() {
+    while (wantsToken(deadline.left())) {}
+  }
+
+  /** Returns whether a leader followed. It throws if there is none, and nobody took the word. */
+  boolean giveUntilTaken() {
+    if (!wantsToken(deadline.left())) {
+      return true;
+    }
+    try {
+      while (wantsToken(Collections.min(List.of(TO_SETTLE, deadline.left())))) {}
+      return true;
+    } catch (PermacodeException stillWaiting) {
+      stillWaiting.rethrowUnless(PermacodeException.Kind.UNAVAILABLE);
+      return false;
+    }
+  }
+
+  private boolean wantsToken(Duration timeout) {
+    long token = context.catalog().call(word.apply(tokens), timeout).token();
+    tokens = Arrays.copyOf(tokens, tokens.length + 1);
+    tokens[tokens.length - 1] = token;
+    return token != 0;
+  }
+}

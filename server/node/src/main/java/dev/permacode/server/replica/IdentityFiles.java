@@ -1,0 +1,74 @@
+package dev.permacode.server.replica;
+
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.NodeIdentity;
+import dev.permacode.storage.PackFile;
+import dev.permacode.storage.RecordFile;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Whose folder it is. Under a wrong id a node would delete its replicas, so the id is never
+ * guessed, and is kept twice: in a record, and in the name of an empty file, which has nothing to
+ * damage.
+ */
+final class IdentityFiles {
+  private static final String RECORD = "identity";
+  private static final Pattern LABEL = Pattern.compile("member-([0-9]{1,9})-of-([0-9a-f]{16})");
+
+  final RecordFile<NodeIdentity> record;
+  private final Disk disk;
+
+  IdentityFiles(Scheduler scheduler, Disk disk) {
+    this.disk = disk;
+    this.record = new RecordFile<>(scheduler, disk, RECORD, NodeIdentity.class);
+  }
+
+  static boolean isNew(Disk disk) {
+    return !disk.list().contains(RECORD) && labels(disk).isEmpty() && !hasStrings(disk);
+  }
+
+  private static boolean hasStrings(Disk disk) {
+    return disk.list().stream().anyMatch(name -> name.endsWith(PackFile.SUFFIX));
+  }
+
+  private static List<Matcher> labels(Disk disk) {
+    return disk.list().stream().map(LABEL::matcher).filter(Matcher::matches).toList();
+  }
+
+  NodeIdentity read() {
+    int unknown = hasStrings(disk) ? CatalogRequest.Join.FORGOTTEN_NODE : Envelope.ANY_NODE;
+    return record
+        .readOrFail()
+        .or(this::readLabel)
+        .orElse(new NodeIdentity(Envelope.ANY_CLUSTER, unknown, FormatLevel.OLDEST));
+  }
+
+  private Optional<NodeIdentity> readLabel() {
+    List<Matcher> labels = labels(disk);
+    if (labels.size() != 1) {
+      return Optional.empty();
+    }
+    long cluster = Long.parseUnsignedLong(labels.getFirst().group(2), 16);
+    int node = Integer.parseInt(labels.getFirst().group(1));
+    return Optional.of(new NodeIdentity(cluster, node, FormatLevel.OLDEST));
+  }
+
+  /** Writes whichever of the two says something else. */
+  void write(NodeIdentity identity) {
+    record.writeIfChanged(identity);
+    String label = "member-%d-of-%016x".formatted(identity.node(), identity.cluster());
+    List<String> present = labels(disk).stream().map(Matcher::group).toList();
+    if (!present.equals(List.of(label))) {
+      present.forEach(disk::delete);
+      disk.create(label).close();
+      disk.syncDirectory();
+    }
+  }
+}

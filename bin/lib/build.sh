@@ -114,7 +114,7 @@ train() (
     credential=$scratch/credentials/admin.pem
   fi
   if ! PERMACODE_LIB=$lib PERMACODE_RECORD_TO=$scratch PERMACODE_JAVA_OPTS='' PERMACODE_CREDENTIAL=$credential \
-    timeout --foreground 300 "$permacode" training-run &>"$scratch/log"; then
+    XDG_STATE_HOME=$scratch timeout --foreground 300 "$permacode" training-run &>"$scratch/log"; then
     echo "permacode: the training run failed, ending with:" >&2
     tail -n 20 "$scratch/log" >&2
     exit 1

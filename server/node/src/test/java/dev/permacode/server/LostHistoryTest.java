@@ -220,7 +220,9 @@ class LostHistoryTest {
     refused(Kind.HALTED, before::latest);
     refused(Kind.HALTED, () -> before.load(ids(400, 401)));
     Dictionary later = nodes.client(remembering).dictionary("users");
-    assertThat(later.latest().size()).isEqualTo(220);
+    assertThat(refused(Kind.HALTED, later::latest)).hasMessageContaining("lost version 2");
+    refused(Kind.HALTED, later::versions);
+    assertThat(later.at(2).size()).isEqualTo(220);
     assertThat(refused(Kind.HALTED, () -> later.load(ids(400, 401))))
         .hasMessageContaining("This client has seen a version 2");
 

@@ -1,7 +1,9 @@
 package dev.permacode.core.protocol;
 
 import dev.permacode.core.wire.Tag;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -56,6 +58,13 @@ public record Lineage(
   /** Whether the version is in this history, or was given up on an operator's word. */
   public boolean accountsFor(Head version) {
     return contains(version) || isResumedAfter(version.size());
+  }
+
+  /** Of the versions that this history doesn't account for, the one with the highest code. */
+  public Optional<Head> highestLostOf(List<Head> seen) {
+    return seen.stream()
+        .filter(version -> !accountsFor(version))
+        .max(Comparator.comparingLong(Head::size));
   }
 
   public long retired() {

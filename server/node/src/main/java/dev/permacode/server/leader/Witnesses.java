@@ -31,10 +31,7 @@ final class Witnesses {
 
   void hear(int node, List<Witnessed> seen) {
     try {
-      if (!lost.getOrDefault(node, List.of()).containsAll(unknown(seen))) {
-        office.barrier();
-      }
-      List<Witnessed> unknown = unknown(seen);
+      List<Witnessed> unknown = lostOf(node, seen);
       List<Closure> news =
           unknown.stream().filter(this::isNews).map(version -> closure(node, version)).toList();
       if (!news.isEmpty()) {
@@ -46,6 +43,16 @@ final class Witnesses {
       // Unable to tell, or to record it: either way this leader must not commit.
       office.leave();
     }
+  }
+
+  /** A version that is news may only have been committed since this leader last looked. */
+  private List<Witnessed> lostOf(int node, List<Witnessed> seen) {
+    List<Witnessed> suspects = unknown(seen);
+    if (lost.getOrDefault(node, List.of()).containsAll(suspects)) {
+      return suspects;
+    }
+    office.barrier();
+    return unknown(suspects);
   }
 
   private List<Witnessed> unknown(List<Witnessed> seen) {

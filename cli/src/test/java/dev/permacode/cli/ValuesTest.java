@@ -101,7 +101,7 @@ final class ValuesTest extends Workbench {
 
   @Test
   void noKindIsSetThatWouldGiveAKnownIdASecondCode() throws Exception {
-    loadAndCheck(List.of("8", "007"));
+    loadAndCheck(List.of("8", "7", "007"));
     run("alter", "--as", "integer").failed(1, "\"007\"", "unchanged");
     loadAndCheck(List.of("ann"));
   }

@@ -3,11 +3,12 @@ package dev.permacode.cli.commands;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
-import dev.permacode.core.values.ValueKind;
+import dev.permacode.core.values.Rule;
 import dev.permacode.pipeline.support.UsageException;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(description = "Make an empty dictionary.")
@@ -18,8 +19,7 @@ final class CreateCommand extends DictionaryCommand {
   @Option(names = "--replicas", paramLabel = "R", description = "Default: ${DEFAULT-VALUE}.")
   int replicas = DictionaryOptions.defaults().replicas();
 
-  @Option(names = "--as", paramLabel = "uuid|integer", description = AlterCommand.KIND_HELP)
-  ValueKind kind = ValueKind.BYTES;
+  @Mixin RuleOptions rule = new RuleOptions();
 
   @Option(names = "--test-seed", hidden = true)
   @Nullable Long seed;
@@ -47,7 +47,7 @@ final class CreateCommand extends DictionaryCommand {
             seed == null ? OptionalLong.empty() : OptionalLong.of(seed),
             hashBits,
             firstCode,
-            kind);
+            rule.applyTo(Rule.DEFAULT));
     Dictionary made = cluster.firstAnswer(() -> permacode.create(name, options));
     printer.print(
         new Report(name, made.identity(), made.shards(), made.replicas()),

@@ -4,18 +4,23 @@ import dev.permacode.client.load.Piece;
 import dev.permacode.client.load.Waves;
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
+import dev.permacode.client.values.Intake;
 import dev.permacode.core.protocol.Head;
 import java.util.List;
 
 /**
  * Encodes any number of rows at one version, in bounded memory: fill streams, {@link #finish}, then
- * read their codes. A string that is not in the version gets none.
+ * read their codes. A string that is not in the version gets none, and nor does an invalid one.
  */
 public final class BulkEncoder implements AutoCloseable {
+  private final Snapshot snapshot;
   private final Head version;
+  private final Intake intake;
   private final Waves waves;
 
-  BulkEncoder(ShardMap shardMap, Head version) {
+  BulkEncoder(ShardMap shardMap, Snapshot snapshot, Head version, Intake intake) {
+    this.snapshot = snapshot;
+    this.intake = intake;
     this.version = version;
     this.waves =
         new Waves(
@@ -28,12 +33,17 @@ public final class BulkEncoder implements AutoCloseable {
   }
 
   public RowStream newStream() {
-    return new RowStream(waves);
+    return newStream(Origin.UNNAMED);
+  }
+
+  public RowStream newStream(Origin origin) {
+    return new RowStream(waves, intake, origin);
   }
 
   /** Encodes what is left. Every stream must have ended. */
   public void finish() {
     waves.seal();
+    snapshot.check(intake.tally());
     waves.sendLastWave(false);
     waves.handOutCodes();
   }

@@ -1,14 +1,18 @@
 package dev.permacode.client;
 
 import dev.permacode.client.load.Run;
+import dev.permacode.client.read.Lookups;
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
+import dev.permacode.client.values.Intake;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.values.RowTally;
+import java.util.Optional;
 
 /**
  * Strings that go straight to the shards, for a load that another process commits. No call waits
@@ -21,10 +25,14 @@ public final class Contribution implements AutoCloseable {
   private final ShardMap shardMap;
   private final Router router;
   private final Run run;
+  private final Intake intake;
+  private final long rule;
   private volatile long attempt;
-  private boolean sent;
 
-  Contribution(ShardMap shardMap, Spool spool, Ticket ticket, boolean wantCodes) {
+  /** It is there once the last wave is sent. */
+  private volatile Optional<RowTally> tally = Optional.empty();
+
+  Contribution(ShardMap shardMap, Lookups lookups, Spool spool, Ticket ticket, boolean wantCodes) {
     if (!(ticket.state(shardMap.spec) instanceof LoadState.Open open)) {
       throw PermacodeException.invalid("The load has committed, and takes no more strings.");
     }
@@ -32,7 +40,10 @@ public final class Contribution implements AutoCloseable {
     this.router = Router.forBulk(shardMap);
     long id = shardMap.context.scheduler().randomLong();
     Run.Start start = new Run.Start(id, open.lineage().head(), false, wantCodes);
-    // First, so that the run reads values as the dictionary now does.
+    this.rule = open.values().rule().id();
+    this.intake =
+        new Snapshot(shardMap, lookups, open.lineage(), open.values(), ticket.reading())
+            .newIntake(true);
     follow(open);
     this.run = new Run(shardMap, router, spool, start, () -> attempt);
   }
@@ -44,12 +55,17 @@ public final class Contribution implements AutoCloseable {
   }
 
   public RowStream newStream() {
-    return new RowStream(run.waves);
+    return newStream(Origin.UNNAMED);
+  }
+
+  public RowStream newStream(Origin origin) {
+    return new RowStream(run.waves, intake, origin);
   }
 
   /** A receipt that only names this contribution. The writer will ask it to deliver. */
   public Receipt promise() {
-    return Receipt.of(new Receipt.Facts(run.id, Receipt.NOT_DELIVERED, 0, Strikes.NONE, 0));
+    return Receipt.of(
+        new Receipt.Facts(run.id, Receipt.NOT_DELIVERED, 0, Strikes.NONE, 0, rule, tally));
   }
 
   /** Sends whatever is not yet where the ticket wants it. Every stream must have ended. */
@@ -58,10 +74,10 @@ public final class Contribution implements AutoCloseable {
       return promise();
     }
     follow(open);
-    if (!sent) {
+    if (tally.isEmpty()) {
       run.waves.seal();
       run.waves.sendLastWave(true);
-      sent = true;
+      tally = Optional.of(intake.tally());
     }
     Deadline deadline = shardMap.context.newDeadline();
     while (true) {
@@ -70,7 +86,8 @@ public final class Contribution implements AutoCloseable {
       Layout layout = shardMap.layout();
       if (!run.resendAstray(attempt, strikes, layout)) {
         return Receipt.of(
-            new Receipt.Facts(run.id, attempt, strikes.routing(layout), strikes, revision));
+            new Receipt.Facts(
+                run.id, attempt, strikes.routing(layout), strikes, revision, rule, tally));
       } else if (deadline.passed()) {
         // Nodes keep failing in turn. The writer knows how long that may go on.
         return promise();
@@ -80,13 +97,14 @@ public final class Contribution implements AutoCloseable {
 
   /**
    * Makes the streams' codes readable, given a ticket from after the commit. Returns false, and no
-   * row has a code, if this was not committed and has strings that are not in the version.
+   * row has a code, if this was not committed and has strings that are not in the version, or read
+   * them by another rule.
    */
   public boolean fetchCodes(Ticket ticket) {
-    if (!sent || !(ticket.state(shardMap.spec) instanceof LoadState.Committed load)) {
+    if (tally.isEmpty() || !(ticket.state(shardMap.spec) instanceof LoadState.Committed load)) {
       throw new IllegalStateException("Codes come only after a delivery and the commit.");
     }
-    return run.fetchCodes(load);
+    return load.values().rule().id() == rule && run.fetchCodes(load);
   }
 
   /** Frees memory and temporary files, so read the codes first. What was delivered stays so. */

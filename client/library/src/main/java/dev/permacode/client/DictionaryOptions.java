@@ -1,5 +1,6 @@
 package dev.permacode.client;
 
+import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import java.util.OptionalLong;
 
@@ -10,37 +11,41 @@ import java.util.OptionalLong;
  * @param seed keys the hash; random if absent
  * @param hashBits fewer than 64 make strings collide
  * @param firstCode where the numbering starts
- * @param kind see {@link Dictionary#kind}
+ * @param rule see {@link Dictionary#alter}
  */
 public record DictionaryOptions(
-    int shards, int replicas, OptionalLong seed, int hashBits, long firstCode, ValueKind kind) {
+    int shards, int replicas, OptionalLong seed, int hashBits, long firstCode, Rule rule) {
 
   public static DictionaryOptions defaults() {
-    return new DictionaryOptions(0, 3, OptionalLong.empty(), Long.SIZE, 1, ValueKind.BYTES);
+    return new DictionaryOptions(0, 3, OptionalLong.empty(), Long.SIZE, 1, Rule.DEFAULT);
   }
 
   public DictionaryOptions withShards(int value) {
-    return new DictionaryOptions(value, replicas, seed, hashBits, firstCode, kind);
+    return new DictionaryOptions(value, replicas, seed, hashBits, firstCode, rule);
   }
 
   public DictionaryOptions withReplicas(int value) {
-    return new DictionaryOptions(shards, value, seed, hashBits, firstCode, kind);
+    return new DictionaryOptions(shards, value, seed, hashBits, firstCode, rule);
   }
 
   public DictionaryOptions withSeed(long value) {
     return new DictionaryOptions(
-        shards, replicas, OptionalLong.of(value), hashBits, firstCode, kind);
+        shards, replicas, OptionalLong.of(value), hashBits, firstCode, rule);
   }
 
   public DictionaryOptions withHashBits(int value) {
-    return new DictionaryOptions(shards, replicas, seed, value, firstCode, kind);
+    return new DictionaryOptions(shards, replicas, seed, value, firstCode, rule);
   }
 
   public DictionaryOptions withFirstCode(long value) {
-    return new DictionaryOptions(shards, replicas, seed, hashBits, value, kind);
+    return new DictionaryOptions(shards, replicas, seed, hashBits, value, rule);
   }
 
   public DictionaryOptions withKind(ValueKind value) {
+    return withRule(rule.withKind(value));
+  }
+
+  public DictionaryOptions withRule(Rule value) {
     return new DictionaryOptions(shards, replicas, seed, hashBits, firstCode, value);
   }
 

@@ -7,6 +7,7 @@ import dev.permacode.client.load.Waves;
 import dev.permacode.client.read.Lookups;
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
+import dev.permacode.client.values.Intake;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
@@ -15,12 +16,16 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.core.values.RowTally;
+import dev.permacode.core.values.Rule;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** One writer's run of a load: fill streams, {@link #commit}, then read their codes. */
 public final class Load implements AutoCloseable {
@@ -34,6 +39,7 @@ public final class Load implements AutoCloseable {
   private final Waves waves;
   private final Participation participation;
   private final Snapshot base;
+  private final Intake intake;
   private final boolean committedBefore;
   private final Map<String, Duration> phases = new LinkedHashMap<>();
   private long phaseStartNanos;
@@ -53,7 +59,18 @@ public final class Load implements AutoCloseable {
     this.run =
         new Run(shardMap, router, shardMap.context.newSpool(), start, participation::attempt);
     this.waves = run.waves;
-    this.base = new Snapshot(shardMap, lookups, participation.base);
+    try {
+      this.base =
+          new Snapshot(
+              shardMap, lookups, participation.base, participation.values, options.reading());
+      this.intake = base.newIntake(!committedBefore);
+      if (intake.needsSpellings() && options.part() == 0) {
+        base.survey();
+      }
+    } catch (RuntimeException | Error failure) {
+      close();
+      throw failure;
+    }
     var unused = participation.endedElsewhere.thenAccept(waves::fail);
     if (!committedBefore && options.parts() == 1) {
       run.chooseBaseIfLarge(new LargeLoadQueue(shardMap.context, participation)::awaitTurn);
@@ -70,6 +87,11 @@ public final class Load implements AutoCloseable {
     return base;
   }
 
+  /** The rule for values that this run applies, with its own reading. A rerun has its version's. */
+  public Rule rule() {
+    return base.rule();
+  }
+
   /**
    * Gives up because of something in the input. The load's other parts then fail within seconds,
    * with this reason, where {@link #close} alone leaves them waiting for this part to be run again.
@@ -80,7 +102,11 @@ public final class Load implements AutoCloseable {
   }
 
   public RowStream newStream() {
-    return new RowStream(waves);
+    return newStream(Origin.UNNAMED);
+  }
+
+  public RowStream newStream(Origin origin) {
+    return new RowStream(waves, intake, origin);
   }
 
   /**
@@ -99,9 +125,17 @@ public final class Load implements AutoCloseable {
 
     LoadState open =
         new LoadState.Open(
-            participation.attempt(), participation.base, router.choice.strikes(), revision, 0, "");
+            participation.attempt(),
+            participation.base,
+            router.choice.strikes(),
+            revision,
+            0,
+            "",
+            participation.values);
     return Ticket.of(
-        shardMap.spec, participation.committed().map(LoadState.class::cast).orElse(open));
+        shardMap.spec,
+        participation.committed().map(LoadState.class::cast).orElse(open),
+        options.reading());
   }
 
   /** Whether the id is committed with another run's strings, which may differ from these (R5). */
@@ -115,14 +149,15 @@ public final class Load implements AutoCloseable {
    */
   public LoadResult commit(Crew crew) {
     waves.seal();
+    RowTally tally = intake.tally();
     endPhase("read");
     try {
       if (!committedBefore) {
-        enlist(crew);
+        enlist(crew, tally);
         participation.announceSending();
       }
       waves.sendLastWave(!committedBefore);
-      awaitCommit(committedBefore ? Crew.NONE : crew);
+      awaitCommit(committedBefore ? Crew.NONE : crew, tally);
       endPhase("commit");
     } catch (RuntimeException | Error failure) {
       // A crew is the caller's code and may throw anything, before the commit or after it.
@@ -136,6 +171,7 @@ public final class Load implements AutoCloseable {
     Version version = committed.version();
     boolean complete;
     try {
+      requireOwnRule(committed.values().rule().id());
       complete = run.fetchCodes(committed);
     } catch (RuntimeException | Error failure) {
       throw unfinished(failure);
@@ -155,6 +191,7 @@ public final class Load implements AutoCloseable {
         version.version(),
         waves.rows(),
         waves.nulls(),
+        tally.invalid(),
         version.added(),
         version.size(),
         Arrays.stream(router.choice.strikes().counts()).sum(),
@@ -162,7 +199,7 @@ public final class Load implements AutoCloseable {
         Mark.of(shardMap.spec, committed.lineage()));
   }
 
-  private void awaitCommit(Crew crew) {
+  private void awaitCommit(Crew crew, RowTally tally) {
     deliverAstray(
         crew, participation.attempt(), router.choice.strikes().routing(shardMap.layout()));
     endPhase("join");
@@ -178,7 +215,7 @@ public final class Load implements AutoCloseable {
                     + waitingFor)
                 .strip());
       }
-      if (enlist(crew)) {
+      if (enlist(crew, tally)) {
         deadline.restart();
       }
       long attempt = participation.attempt();
@@ -204,13 +241,26 @@ public final class Load implements AutoCloseable {
   }
 
   /** Learns what the crew has learnt, and names its runs. Returns whether they have changed. */
-  private boolean enlist(Crew crew) {
+  private boolean enlist(Crew crew, RowTally own) {
     List<Receipt.Facts> receipts = crew.receipts().stream().map(Receipt::facts).toList();
     for (Receipt.Facts receipt : receipts) {
+      requireOwnRule(receipt.rule());
       router.choice.merge(receipt.strikes());
       shardMap.catchUpWith(receipt.revision());
     }
-    return participation.nameCrew(receipts.stream().mapToLong(Receipt.Facts::run).toArray());
+    List<RowTally> tallies =
+        Stream.concat(Stream.of(own), receipts.stream().flatMap(each -> each.tally().stream()))
+            .toList();
+    return participation.nameCrew(
+        receipts.stream().mapToLong(Receipt.Facts::run).toArray(),
+        tallies.size() > receipts.size() ? Optional.of(RowTally.sum(tallies)) : Optional.empty());
+  }
+
+  private void requireOwnRule(long id) {
+    if (id != participation.values.rule().id()) {
+      throw PermacodeException.invalid(
+          "The dictionary's rule for values was altered while the load's rows were being read.");
+    }
   }
 
   /** Calls on the contributions that are not where this routing wants them, if there are any. */

@@ -1,6 +1,7 @@
 package dev.permacode.client;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Reading;
 import java.util.UUID;
 
 /**
@@ -11,8 +12,10 @@ import java.util.UUID;
  * @param wantCodes whether the rows' codes will be read after the commit
  * @param listing a digest of the whole input, if each writer works out its own share of that; or
  *     else 0. The load commits only if every part gives the same.
+ * @param reading what this run adds to the dictionary's rule for values
  */
-public record LoadOptions(String id, int part, int parts, boolean wantCodes, long listing) {
+public record LoadOptions(
+    String id, int part, int parts, boolean wantCodes, long listing, Reading reading) {
   public LoadOptions {
     if (part < 0 || part >= parts) {
       throw PermacodeException.invalid(
@@ -21,7 +24,7 @@ public record LoadOptions(String id, int part, int parts, boolean wantCodes, lon
   }
 
   public LoadOptions(String id, int part, int parts, boolean wantCodes) {
-    this(id, part, parts, wantCodes, 0);
+    this(id, part, parts, wantCodes, 0, Reading.EXACT);
   }
 
   /** One writer, with a new random id. */
@@ -30,18 +33,22 @@ public record LoadOptions(String id, int part, int parts, boolean wantCodes, lon
   }
 
   public LoadOptions withId(String value) {
-    return new LoadOptions(value, part, parts, wantCodes, listing);
+    return new LoadOptions(value, part, parts, wantCodes, listing, reading);
   }
 
   public LoadOptions withPart(int index, int count) {
-    return new LoadOptions(id, index, count, wantCodes, listing);
+    return new LoadOptions(id, index, count, wantCodes, listing, reading);
   }
 
   public LoadOptions withWantCodes(boolean value) {
-    return new LoadOptions(id, part, parts, value, listing);
+    return new LoadOptions(id, part, parts, value, listing, reading);
   }
 
   public LoadOptions withListing(long value) {
-    return new LoadOptions(id, part, parts, wantCodes, value);
+    return new LoadOptions(id, part, parts, wantCodes, value, reading);
+  }
+
+  public LoadOptions withReading(Reading value) {
+    return new LoadOptions(id, part, parts, wantCodes, listing, value);
   }
 }

@@ -4,8 +4,9 @@ import java.time.Duration;
 import java.util.Map;
 
 /**
- * A committed load. The rows and nulls are this writer's; the rest is the whole load's.
+ * A committed load. The counts of rows are this writer's; the rest is the whole load's.
  *
+ * @param invalid the rows that got no code because they are not of the dictionary's kind
  * @param added the strings that got their code from this load
  * @param size the highest code in the version
  * @param strikes how often a node failed or lagged, so that its work went to another
@@ -17,6 +18,7 @@ public record LoadResult(
     long version,
     long rows,
     long nulls,
+    long invalid,
     long added,
     long size,
     int strikes,
@@ -24,7 +26,8 @@ public record LoadResult(
     Mark mark) {
 
   /** For a writer whose rows were read by its {@link Crew}. */
-  public LoadResult withRows(long allRows, long allNulls) {
-    return new LoadResult(loadId, version, allRows, allNulls, added, size, strikes, phases, mark);
+  public LoadResult withRows(long allRows, long allNulls, long allInvalid) {
+    return new LoadResult(
+        loadId, version, allRows, allNulls, allInvalid, added, size, strikes, phases, mark);
   }
 }

@@ -3,6 +3,7 @@ package dev.permacode.client;
 import dev.permacode.client.load.Chunk;
 import dev.permacode.client.load.ChunkBuilder;
 import dev.permacode.client.load.Waves;
+import dev.permacode.client.values.Intake;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayDeque;
@@ -19,6 +20,7 @@ public final class RowStream {
   private static final int MAX_GATHERED_BYTES = 1 << 20;
 
   private final Waves waves;
+  private final Intake.Source source;
   private final Queue<Chunk> chunks = new ArrayDeque<>();
 
   /** Small batches wait here: shapes are learnt from the first rows, and those must be enough. */
@@ -32,18 +34,19 @@ public final class RowStream {
   private long nulls;
   private boolean ended;
 
-  RowStream(Waves waves) {
+  RowStream(Waves waves, Intake intake, Origin origin) {
     this.waves = waves;
     waves.streamOpened();
+    this.source = intake.open(origin);
   }
 
-  /** Copies the rows, so the batch can be reused. Waits while memory is full. */
+  /** Applies the dictionary's rule to the rows, and copies them. Waits while memory is full. */
   public void add(Strings cells) {
     if (ended) {
       throw new IllegalStateException("The stream has ended.");
     }
-    Strings batch = waves.valuesOf(cells);
-    rows += batch.count();
+    rows += cells.count();
+    Strings batch = source.read(cells);
     nulls += batch.nullCount();
     if (gathered.count() == 0 && batch.count() >= Strings.STRIDE) {
       build(batch);
@@ -81,12 +84,22 @@ public final class RowStream {
     }
     if (!ended) {
       ended = true;
-      waves.streamEnded(rows, nulls);
+      waves.streamEnded(rows, nulls());
     }
   }
 
   public long rows() {
     return rows;
+  }
+
+  /** The rows that are null, or stand for a null. */
+  public long nulls() {
+    return nulls - invalid();
+  }
+
+  /** The rows that are not of the dictionary's kind. Like the nulls, they get no code. */
+  public long invalid() {
+    return source.invalid();
   }
 
   /**

@@ -2,27 +2,115 @@ package dev.permacode.client;
 
 import dev.permacode.client.read.Lookups;
 import dev.permacode.client.routing.ShardMap;
+import dev.permacode.client.values.Intake;
+import dev.permacode.client.values.ValueReader;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
+import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Cells;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.RowTally;
+import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.Ruling;
+import dev.permacode.core.values.Spelling;
+import dev.permacode.core.values.SpellingScan;
+import dev.permacode.core.values.Spellings;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 
 /** One version of a dictionary: all of it, and nothing later. Thread-safe. */
 public final class Snapshot {
+  private static final int BATCH = 8192;
+
   private final ShardMap shardMap;
   private final Lookups lookups;
   private final Lineage lineage;
   private final Head head;
+  private final RuleState state;
+  private final Reading own;
+  private final ValueReader reader;
 
-  Snapshot(ShardMap shardMap, Lookups lookups, Lineage lineage) {
+  Snapshot(ShardMap shardMap, Lookups lookups, Lineage lineage, RuleState state, Reading own) {
     this.shardMap = shardMap;
     this.lookups = lookups;
     this.lineage = lineage;
     this.head = lineage.head();
+    this.state = state;
+    this.own = own;
+    this.reader = new ValueReader(state.rule().with(own), lookups, lineage);
+  }
+
+  /** The rule by which it reads values, with its {@link #reading} if it has one. */
+  public Rule rule() {
+    return reader.rule();
+  }
+
+  /**
+   * This version, read with a run's own options. Unless they are exact, its {@link #bulkEncoder}
+   * refuses a second spelling of the dictionary's ids.
+   */
+  public Snapshot reading(Reading options) {
+    Snapshot changed = new Snapshot(shardMap, lookups, lineage, state, options);
+    changed.check(changed.newIntake(false).tally());
+    return changed;
+  }
+
+  /** This version under another snapshot's rule, for processes that must all read values alike. */
+  public Snapshot under(Rule rule) {
+    return new Snapshot(shardMap, lookups, lineage, state.withRule(rule), own);
+  }
+
+  Intake newIntake(boolean judged) {
+    return new Intake(reader, state.rule(), own, judged);
+  }
+
+  void check(RowTally encoded) {
+    Optional<String> refusal =
+        new Ruling(shardMap.spec.name(), state.rule(), state.spellings(), encoded).onEncode();
+    if (refusal.isPresent()) {
+      throw PermacodeException.invalid(refusal.get());
+    }
+  }
+
+  /** Tells the catalog the spellings of the strings that it knows nothing about. */
+  void survey() {
+    if (state.surveyed() >= count()) {
+      return;
+    }
+    AtomicReference<Spellings> all = new AtomicReference<>(Spellings.NONE);
+    readFrom(
+        state.surveyed(),
+        (codes, values) -> {
+          List<Spelling> found = new ArrayList<>();
+          new SpellingScan().scan(values, (spelling, row) -> found.add(spelling));
+          all.updateAndGet(known -> known.plus(found));
+        });
+    shardMap.context.ask(
+        new CatalogRequest.Survey(shardMap.spec.id(), head, state.surveyed(), all.get()));
+  }
+
+  /** Hands over its strings from an index on, with their codes, many batches at once. */
+  void readFrom(long first, BiConsumer<Codes, Strings> batches) {
+    shardMap
+        .context
+        .scheduler()
+        .parallel(
+            Math.toIntExact((Math.max(0, count() - first) + BATCH - 1) / BATCH),
+            batch -> {
+              long from = first + (long) batch * BATCH;
+              Codes codes = new Codes(codes(from, from + BATCH).toArray());
+              batches.accept(codes, decode(codes));
+            });
   }
 
   public long version() {
@@ -36,7 +124,7 @@ public final class Snapshot {
 
   /** How many strings it has. */
   public long count() {
-    return size() - firstCode() + 1 - lineage.retired();
+    return lineage.count(shardMap.spec);
   }
 
   /** The codes in use, rising: those from the one at index {@code from} up to {@code to}. */
@@ -64,14 +152,23 @@ public final class Snapshot {
     return shardMap.spec.firstCode();
   }
 
-  /** Each row's code; a null has none. Fails with {@code MISSING} if a string is not here. */
+  /**
+   * Each row's code; a null has none. Fails with {@code MISSING} if a string is not here, and with
+   * {@code INVALID} if it is not of the dictionary's kind.
+   */
   public Codes encode(Strings values) {
     return encode(values, Snapshot::atIndex, "");
   }
 
   /** Like {@link #encode(Strings)}, with the caller's words for {@link #missing}. */
-  public Codes encode(Strings values, IntFunction<String> place, String advice) {
-    Codes codes = find(values);
+  public Codes encode(Strings cells, IntFunction<String> place, String advice) {
+    Strings values =
+        values(
+            cells,
+            row -> {
+              throw invalid(Cells.of(cells, row), place.apply(row), advice);
+            });
+    Codes codes = lookups.encode(head, values);
     for (int row = 0; row < codes.count(); row++) {
       if (!codes.has(row) && !values.isNull(row)) {
         throw missing(place.apply(row), advice);
@@ -85,6 +182,14 @@ public final class Snapshot {
     return new PermacodeException(
         PermacodeException.Kind.MISSING,
         "The value at %s is not in %s. %s".formatted(place, this, advice).strip());
+  }
+
+  /** The failure for a cell, with a character for each byte, that is not of the rule's kind. */
+  public PermacodeException invalid(String cell, String place, String advice) {
+    return PermacodeException.invalid(
+        "The value %s, at %s, %s. %s"
+            .formatted(Cells.show(cell), place, rule().kind().whyNot(), advice)
+            .strip());
   }
 
   public boolean holds(long code) {
@@ -112,9 +217,19 @@ public final class Snapshot {
     return "index " + row;
   }
 
-  /** Each row's code, with none for a null or for a string that is not in this version. */
+  /**
+   * Each row's code, with none for a null, or for a value that is invalid or not in this version.
+   */
   public Codes find(Strings values) {
-    return lookups.encode(head, shardMap.reading().values(values));
+    return lookups.encode(head, values(values, invalid -> {}));
+  }
+
+  /**
+   * The strings that the cells stand for under its rule, which are the same list if none differs.
+   * The row of an invalid cell is told of, and is a null.
+   */
+  public Strings values(Strings cells, IntConsumer invalid) {
+    return reader.values(cells, invalid);
   }
 
   /**
@@ -146,7 +261,7 @@ public final class Snapshot {
 
   /** For more rows than fit in memory, or than are worth asking about a batch at a time. */
   public BulkEncoder bulkEncoder() {
-    return new BulkEncoder(shardMap, head);
+    return new BulkEncoder(shardMap, this, head, newIntake(!own.exact()));
   }
 
   @Override

@@ -3,21 +3,27 @@ package dev.permacode.client;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.LoadState;
+import dev.permacode.core.values.Reading;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.core.wire.Tag;
 import java.io.Serializable;
 
 /** How a load stands, as its writer tells its {@link Crew}. It holds no secret. */
 public record Ticket(byte[] bytes) implements Serializable {
-  private record Facts(@Tag(1) String dictionary, @Tag(2) LoadState state) {}
+  private record Facts(
+      @Tag(1) String dictionary, @Tag(2) LoadState state, @Tag(3) Reading reading) {}
 
-  static Ticket of(DictionarySpec spec, LoadState state) {
-    return new Ticket(Codec.encode(Facts.class, new Facts(spec.identity(), state)));
+  static Ticket of(DictionarySpec spec, LoadState state, Reading reading) {
+    return new Ticket(Codec.encode(Facts.class, new Facts(spec.identity(), state, reading)));
   }
 
   /** Whether the load has committed. Nothing more can be contributed then. */
   public boolean isCommitted() {
     return Codec.decode(Facts.class, bytes).state() instanceof LoadState.Committed;
+  }
+
+  Reading reading() {
+    return Codec.decode(Facts.class, bytes).reading();
   }
 
   LoadState state(DictionarySpec spec) {

@@ -18,11 +18,13 @@ import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
+import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Rule;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.core.wire.FormatLevel;
 import java.nio.file.Path;
@@ -39,9 +41,10 @@ class OutcomeTest {
   private static final DictionarySpec SPEC = new DictionarySpec(1, "users", 1, 1, 1, 64, 1);
   private static final Reply TROUBLE = new Reply.Failure(Kind.DISK_FULL, "A disk is full.");
   private static final Version VERSION = new Version(1, "id", 1, 1, 1, 1, 0);
+  private static final RuleState VALUES = RuleState.of(Rule.DEFAULT);
   private static final Reply COMMITTED =
       new LoadState.Committed(
-          VERSION, 7, new long[] {0}, Lineage.empty(SPEC).then(VERSION.head(), false));
+          VERSION, 7, new long[] {0}, Lineage.empty(SPEC).then(VERSION.head(), false), VALUES);
 
   @TempDir Path folder;
 
@@ -53,7 +56,7 @@ class OutcomeTest {
   private long withdrawnFrom;
 
   private static LoadState open(long attempt) {
-    return new LoadState.Open(attempt, Lineage.empty(SPEC), Strikes.NONE, 1, 0, "");
+    return new LoadState.Open(attempt, Lineage.empty(SPEC), Strikes.NONE, 1, 0, "", VALUES);
   }
 
   private static Reply noCode() {

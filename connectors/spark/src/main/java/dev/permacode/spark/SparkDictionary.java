@@ -112,7 +112,7 @@ public final class SparkDictionary {
         crew.requireAllIn(result);
       }
       Tally tally = passes.total();
-      return result.withRows(tally.rows(), tally.nulls());
+      return result.withRows(tally.rows(), tally.nulls(), 0);
     }
   }
 }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.strings.Strings;
 import java.util.HexFormat;
-import java.util.List;
 
 /**
  * A cell as a string with one character for each byte, so that patterns can look at any bytes and
@@ -13,10 +12,6 @@ import java.util.List;
  */
 public final class Cells {
   private static final int MOST_BYTES_SHOWN = 60;
-
-  /** What JSON, SQL, Python's bytes and Excel's formulas put before and after a string. */
-  private static final List<List<String>> QUOTES =
-      List.of(List.of("\"", "\""), List.of("'", "'"), List.of("b'", "'"), List.of("=\"", "\""));
 
   private Cells() {}
 
@@ -71,13 +66,37 @@ public final class Cells {
   }
 
   public static String unquoted(String cell) {
-    for (List<String> pair : QUOTES) {
-      int start = pair.get(0).length();
-      if (cell.length() > start && cell.startsWith(pair.get(0)) && cell.endsWith(pair.get(1))) {
-        return cell.substring(start, cell.length() - 1);
-      }
+    int quote = openingQuote(bytes(cell), 0, cell.length());
+    return quote == 0 ? cell : cell.substring(quote, cell.length() - 1);
+  }
+
+  /**
+   * The length of what JSON, SQL, Python's bytes or Excel's formulas put before a string, if these
+   * bytes are in such quotes; or else 0. One byte closes them.
+   */
+  static int openingQuote(byte[] bytes, int from, int to) {
+    int last = to - from < 2 ? 0 : bytes[to - 1];
+    if (last != '"' && last != '\'') {
+      return 0;
+    } else if (bytes[from] == last) {
+      return 1;
     }
-    return cell;
+    return to - from > 2 && bytes[from] == (last == '"' ? '=' : 'b') && bytes[from + 1] == last
+        ? 2
+        : 0;
+  }
+
+  /** Whether each byte that starts a character of UTF-8 is followed by as many as it says. */
+  static boolean isUtf8(byte[] bytes, int from, int to) {
+    int owed = 0;
+    for (int at = from; at < to; at++) {
+      int ones = Integer.numberOfLeadingZeros(~bytes[at] << 24);
+      if ((ones == 1) != (owed > 0) || ones > 4) {
+        return false;
+      }
+      owed = ones == 1 ? owed - 1 : Math.max(0, ones - 1);
+    }
+    return owed == 0;
   }
 
   /** For a message: cut short, and with nothing that a terminal would act on. */

@@ -3,6 +3,7 @@ package dev.permacode.core.values;
 import dev.permacode.core.strings.Strings;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -11,6 +12,20 @@ public final class Integers {
   private static final Pattern NUMBER =
       Pattern.compile(
           "[-+]?\\d{1,100}(?:\\.(?<fraction>\\d{0,100}))?(?<exponent>[eE]\\+?\\d{1,2})?");
+
+  /** From a spreadsheet or C, and from Java. Hex such as 12e45 has no sign and no point. */
+  private static final Pattern LARGE_FLOAT =
+      Pattern.compile("-?\\d(?:(?:[.,]\\d+)?[eE]\\+\\d\\d|\\.\\d+E(?:1[5-9]|[2-9]\\d))");
+
+  private static final Pattern PARTS =
+      Pattern.compile(
+          "(?<left> *+)(?<before>[^-\\d]*+)-?(?<digits>\\d++)(?<exponent>\\.\\d++E\\d++)?"
+              + "(?<after>(?:\\.0*+)?[^ .\\d]*+)(?<right> *+)");
+
+  static final int DIGITS_THAT_MAY_BE_ROUNDED = 16;
+
+  /** With more it gives a double an exponent. */
+  private static final int DIGITS_THAT_JAVA_PRINTS = 7;
 
   /** Above this a double holds only some integers, so one that passed through it may be another. */
   private static final int DOUBLE_BITS = 53;
@@ -45,7 +60,7 @@ public final class Integers {
     }
   }
 
-  static boolean isCanonical(byte[] bytes, int start, int length) {
+  static boolean isPlain(byte[] bytes, int start, int length) {
     int first = length > 0 && bytes[start] == '-' ? start + 1 : start;
     int end = start + length;
     for (int at = first; at < end; at++) {
@@ -56,18 +71,65 @@ public final class Integers {
     return first < end && (bytes[first] != '0' || length == 1);
   }
 
-  static boolean addCanonical(String cell, Strings into) {
-    Matcher number = NUMBER.matcher(Cells.unquoted(Cells.unpadded(cell)));
+  static Optional<String> standard(String cell) {
+    String text = Cells.unquoted(Cells.unpadded(cell));
+    if (isPlain(Cells.bytes(text), 0, text.length())) {
+      return Optional.of(text);
+    }
+    Matcher number = NUMBER.matcher(text);
     if (!number.matches()) {
-      return false;
+      return Optional.empty();
     }
     BigDecimal written = new BigDecimal(number.group());
     BigInteger whole = written.toBigInteger();
-    if (written.compareTo(new BigDecimal(whole)) != 0 || mayBeRounded(number, written, whole)) {
-      return false;
+    return written.compareTo(new BigDecimal(whole)) != 0 || mayBeRounded(number, written, whole)
+        ? Optional.empty()
+        : Optional.of(whole.toString());
+  }
+
+  /** For a cell that is no integer for sure: whether it is a large one that a float has held. */
+  static boolean looksRounded(String cell) {
+    return LARGE_FLOAT.matcher(cell).matches();
+  }
+
+  /** The form that an integer's cell has, if it has any. */
+  static Form formOf(String cell) {
+    Matcher parts = PARTS.matcher(cell);
+    if (!parts.matches()) {
+      return Form.STANDARD;
     }
-    Cells.add(whole.toString(), into);
-    return true;
+    String digits = parts.group("digits");
+    boolean asJava = parts.group("exponent") != null;
+    boolean padsLeft = !parts.group("left").isEmpty();
+    boolean pads = padsLeft || !parts.group("right").isEmpty();
+    return new Form(
+        parts.group("before"),
+        (asJava ? ".0" : "") + parts.group("after"),
+        digits.length() > 1 && digits.startsWith("0") ? digits.length() : 0,
+        asJava,
+        !pads ? 0 : padsLeft ? -cell.length() : cell.length());
+  }
+
+  static String write(String id, Form form) {
+    String sign = id.startsWith("-") ? "-" : "";
+    String digits = id.substring(sign.length());
+    String after = form.after();
+    if (form.capitals() && digits.length() > DIGITS_THAT_JAVA_PRINTS) {
+      String decimals = digits.substring(1).replaceFirst("(?<=.)0+$", "");
+      digits = digits.charAt(0) + "." + decimals + "E" + (digits.length() - 1);
+      after = after.substring(".0".length());
+    }
+    String text =
+        (sign.isEmpty() ? form.before() : form.before().replace("+", ""))
+            + sign
+            + "0".repeat(Math.max(0, form.digits() - digits.length()))
+            + digits
+            + after;
+    String spaces = " ".repeat(Math.max(0, Math.abs(form.width()) - text.length()));
+    text = form.width() < 0 ? spaces + text : text + spaces;
+    // An id that is too large for a float stays plain, so that it can be read again.
+    boolean mayBeLost = id.length() >= DIGITS_THAT_MAY_BE_ROUNDED && standard(text).isEmpty();
+    return mayBeLost ? id : text;
   }
 
   private static boolean mayBeRounded(Matcher number, BigDecimal written, BigInteger whole) {

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.permacode.core.Bytes;
 import dev.permacode.core.strings.Strings;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** The spellings of a UUID. */
 public final class Uuids {
@@ -18,8 +18,7 @@ public final class Uuids {
   /** A bit for each place of a hyphen in the canonical text. */
   private static final long HYPHENS = 1L << 8 | 1L << 13 | 1L << 18 | 1L << 23;
 
-  /** From RFC 9562, and from the ways in which MySQL and PostgreSQL print bytes. */
-  private static final List<String> PREFIXES = List.of("urn:uuid:", "0x", "\\x");
+  private static final String URN = "urn:uuid:";
 
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = ONES << 7;
@@ -40,68 +39,112 @@ public final class Uuids {
     }
   }
 
-  /** A word at a time, since a dictionary of UUIDs asks this of every row. */
-  static boolean isCanonical(byte[] bytes, int start, int length) {
-    return length == CHARACTERS
-        && (bytes[start + 8] == '-' && bytes[start + 13] == '-')
-        && (bytes[start + 18] == '-' && bytes[start + 23] == '-')
-        && digitsAt(bytes, start)
-                + digitsAt(bytes, start + 8)
-                + digitsAt(bytes, start + 16)
-                + digitsAt(bytes, start + 24)
-            == 28
-        && digitsAt(bytes, start + 28) == 8;
+  /** Whether it has hyphens, and no letter in the other case. Every row is asked, so by words. */
+  static boolean isText(byte[] bytes, int start, int length, boolean capitals) {
+    if (length != CHARACTERS) {
+      return false;
+    }
+    char a = capitals ? 'A' : 'a';
+    long wrong =
+        wrongAt(bytes, start, 0, a)
+            | wrongAt(bytes, start + 8, 0xFFL | 0xFFL << 40, a)
+            | wrongAt(bytes, start + 16, 0xFFL << 16 | 0xFFL << 56, a)
+            | wrongAt(bytes, start + 24, 0, a)
+            | wrongAt(bytes, start + 28, 0, a);
+    return wrong == 0;
   }
 
-  /** How many of eight bytes are hex digits in lower case. */
-  private static int digitsAt(byte[] bytes, int start) {
+  /** Not 0 unless eight bytes are hyphens where the mask has them, and hex digits elsewhere. */
+  private static long wrongAt(byte[] bytes, int start, long hyphens, char a) {
     long word = Bytes.getLong(bytes, start);
-    return Long.bitCount((within(word, '0', '9') | within(word, 'a', 'f')) & ~word & HIGH_BITS);
+    long digits = (within(word, '0', '9') | within(word, a, a + 5)) & ~word;
+    return (~digits & HIGH_BITS & ~hyphens) | ((word ^ '-' * ONES) & hyphens);
   }
 
   /** Sets the high bit of each byte whose low seven bits are in the range. */
-  private static long within(long word, char lowest, char highest) {
+  private static long within(long word, int lowest, int highest) {
     long low = word & ~HIGH_BITS;
     return (low + (0x80 - lowest) * ONES) & ~(low + (0x7F - highest) * ONES);
   }
 
-  static boolean addCanonical(Strings cells, int row, Strings into) {
-    String cell = Cells.of(cells, row);
-    // Byte 8 of a standard UUID has its top bit set, so 16 plain characters are something else.
-    if (cell.length() == BYTES && !Cells.isWithin(cell, ' ', '~')) {
-      add(cells.bytes(), cells.start(row), into);
-      return true;
+  /** Whether it has a UUID's length, with hyphens in their places and nowhere else. */
+  static boolean hasHyphens(byte[] bytes, int start, int length) {
+    long hyphens = 0;
+    for (int at = 0; length == CHARACTERS && at < length; at++) {
+      hyphens |= (bytes[start + at] == '-' ? 1L : 0) << at;
     }
-    String text = bare(cell);
-    boolean hyphens = text.length() == CHARACTERS;
-    if (!hyphens && text.length() != 2 * BYTES) {
-      return false;
+    return hyphens == HYPHENS;
+  }
+
+  /** Whether 16 bytes have a UUID's version and variant, or else are no text. */
+  static boolean isRaw(byte[] bytes, int start) {
+    int version = (bytes[start + 6] & 0xFF) >> 4;
+    boolean raw = version >= 1 && version <= 8 && (bytes[start + 8] & 0xC0) == 0x80;
+    for (int at = start; !raw && at < start + BYTES; at++) {
+      raw = bytes[at] >= 0 && bytes[at] < ' ';
     }
-    byte[] bytes = new byte[BYTES];
-    for (int at = 0, digits = 0; at < text.length(); at++) {
-      char next = text.charAt(at);
-      boolean hyphen = hyphens && (HYPHENS >> at & 1) != 0;
-      if (hyphen ? next != '-' : !HexFormat.isHexDigit(next)) {
-        return false;
-      } else if (!hyphen) {
-        int pair = digits++ / 2;
-        bytes[pair] = (byte) (bytes[pair] << 4 | HexFormat.fromHexDigit(next));
-      }
+    return raw || !Cells.isUtf8(bytes, start, start + BYTES);
+  }
+
+  /** The length of the prefix, or of the first of two braces, that these bytes start with; or 0. */
+  static int prefixLength(byte[] bytes, int from, int to) {
+    if (to - from <= URN.length()) {
+      return 0;
+    } else if (bytes[from] == '{') {
+      return bytes[to - 1] == '}' ? 1 : 0;
+    } else if (bytes[from + URN.length() - 1] == ':') {
+      return URN.equalsIgnoreCase(new String(bytes, from, URN.length(), US_ASCII))
+          ? URN.length()
+          : 0;
     }
-    add(bytes, 0, into);
-    return true;
+    // MySQL and PostgreSQL print bytes so.
+    return (bytes[from] == '0' || bytes[from] == '\\') && (bytes[from + 1] | ' ') == 'x' ? 2 : 0;
+  }
+
+  static Optional<String> standard(String cell) {
+    if (cell.length() == BYTES) {
+      byte[] raw = Cells.bytes(cell);
+      return isRaw(raw, 0)
+          ? Optional.of(hyphenated(HexFormat.of().formatHex(raw)))
+          : Optional.empty();
+    }
+    String text = bare(cell).toLowerCase(Locale.ROOT);
+    byte[] bytes = Cells.bytes(text.length() == 2 * BYTES ? hyphenated(text) : text);
+    return isText(bytes, 0, bytes.length, false) ? Optional.of(Cells.of(bytes)) : Optional.empty();
   }
 
   private static String bare(String cell) {
-    String text = Cells.unquoted(Cells.unpadded(cell)).toLowerCase(Locale.ROOT);
-    if (text.startsWith("{") && text.endsWith("}")) {
-      return text.substring(1, text.length() - 1);
+    String text = Cells.unquoted(Cells.unpadded(cell));
+    int prefix = prefixLength(Cells.bytes(text), 0, text.length());
+    return text.substring(prefix, text.length() - (prefix == 1 ? 1 : 0));
+  }
+
+  private static String hyphenated(String digits) {
+    StringBuilder text = new StringBuilder(CHARACTERS).append(digits);
+    return text.insert(20, '-').insert(16, '-').insert(12, '-').insert(8, '-').toString();
+  }
+
+  /** The form that a UUID's cell has, if it has any. */
+  static Form formOf(String cell) {
+    if (cell.length() == BYTES) {
+      return new Form("", "", BYTES, false, 0);
     }
-    for (String prefix : PREFIXES) {
-      if (text.startsWith(prefix)) {
-        return text.substring(prefix.length());
-      }
+    String id = bare(cell);
+    int start = cell.lastIndexOf(id);
+    return new Form(
+        cell.substring(0, start),
+        cell.substring(start + id.length()),
+        id.length() == CHARACTERS ? 0 : id.length(),
+        !id.equals(id.toLowerCase(Locale.ROOT)),
+        0);
+  }
+
+  static String write(String id, Form form) {
+    String text = form.digits() == 0 ? id : id.replace("-", "");
+    if (form.digits() == BYTES) {
+      byte[] raw = HexFormat.of().parseHex(text);
+      return isRaw(raw, 0) ? Cells.of(raw) : id;
     }
-    return text;
+    return form.before() + (form.capitals() ? text.toUpperCase(Locale.ROOT) : text) + form.after();
   }
 }

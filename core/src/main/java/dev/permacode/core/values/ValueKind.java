@@ -27,30 +27,29 @@ public enum ValueKind {
     throw PermacodeException.invalid("Values can be read as uuid, integer or bytes.");
   }
 
-  public boolean isCanonical(Strings cells, int row) {
+  /** Whether a value is of this kind, in {@link Form#STANDARD}. */
+  public boolean isStandard(Strings values, int row) {
     return switch (this) {
       case BYTES -> true;
-      case UUID -> Uuids.isCanonical(cells.bytes(), cells.start(row), cells.length(row));
-      case INTEGER -> Integers.isCanonical(cells.bytes(), cells.start(row), cells.length(row));
+      case UUID -> Uuids.isText(values.bytes(), values.start(row), values.length(row), false);
+      case INTEGER -> Integers.isPlain(values.bytes(), values.start(row), values.length(row));
     };
   }
 
-  /** Adds a cell's canonical text. Returns false, and adds nothing, if it spells none for sure. */
-  public boolean addCanonical(Strings cells, int row, Strings into) {
-    if (isCanonical(cells, row)) {
-      into.add(cells, row);
-      return true;
-    }
-    return this == UUID
-        ? Uuids.addCanonical(cells, row, into)
-        : Integers.addCanonical(Cells.of(cells, row), into);
+  /** The text in {@link Form#STANDARD} of one of {@link Cells}, if it spells an id for sure. */
+  public Optional<String> canonical(String cell) {
+    return switch (this) {
+      case BYTES -> Optional.of(cell);
+      case UUID -> Uuids.standard(cell);
+      case INTEGER -> Integers.standard(cell);
+    };
   }
 
-  /** The canonical text of one of {@link Cells}, if it has one. */
-  public Optional<String> canonical(String cell) {
-    Strings both = new Strings(2, 2 * cell.length());
-    Cells.add(cell, both);
-    return addCanonical(both, 0, both) ? Optional.of(Cells.of(both, 1)) : Optional.empty();
+  /** What to say of a value that is not of this kind. */
+  public String whyNot() {
+    return this == UUID
+        ? "is not a UUID"
+        : "is not an integer, or is one that may have lost digits as a floating-point number";
   }
 
   @Override

@@ -47,7 +47,7 @@ final class ReadingTest {
         Strings cells = new Strings();
         Cells.add(UUID.substring(0, at) + next + UUID.substring(at + 1), cells);
         String allowed = UUID.charAt(at) == '-' ? "-" : "0123456789abcdef";
-        assertThat(ValueKind.UUID.isCanonical(cells, 0)).isEqualTo(allowed.indexOf(next) >= 0);
+        assertThat(ValueKind.UUID.isStandard(cells, 0)).isEqualTo(allowed.indexOf(next) >= 0);
       }
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param heads the newest version of each of the topology's dictionaries
  * @param halted only from format 1, which closed all dictionaries at once
  * @param formerClusters the identities that the cluster had before it was copied or moved
+ * @param rules one for each dictionary, from format 3 on
  */
 public record CatalogSnapshot(
     @Tag(1) StoredTopology topology,
@@ -18,4 +19,5 @@ public record CatalogSnapshot(
     @Tag(4) List<Attempt> attempts,
     @Tag(5) String halted,
     @Tag(30) List<Closure> closures,
-    @Tag(10) long[] formerClusters) {}
+    @Tag(10) long[] formerClusters,
+    @Tag(55) List<RuleRecord> rules) {}

@@ -1,5 +1,6 @@
 package dev.permacode.records;
 
+import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.wire.Tag;
 
@@ -14,6 +15,11 @@ public enum StoredKind {
 
   public static StoredKind of(ValueKind kind) {
     return valueOf(kind.name());
+  }
+
+  /** Format 2 doesn't say whether bytes were asked for, so they count as never given. */
+  public Rule toRule() {
+    return this == BYTES ? Rule.DEFAULT : Rule.DEFAULT.withKind(toKind());
   }
 
   public ValueKind toKind() {

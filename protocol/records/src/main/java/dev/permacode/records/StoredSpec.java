@@ -3,7 +3,9 @@ package dev.permacode.records;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.wire.Tag;
 
-/** A {@link DictionarySpec} on disk. */
+/**
+ * A {@link DictionarySpec} on disk. Only in format 2 does it have a kind, which was the whole rule.
+ */
 public record StoredSpec(
     @Tag(1) long id,
     @Tag(2) String name,
@@ -22,11 +24,11 @@ public record StoredSpec(
         spec.replicas(),
         spec.hashBits(),
         spec.firstCode(),
-        StoredKind.of(spec.kind()));
+        StoredKind.BYTES);
   }
 
   public DictionarySpec toSpec() {
-    return new DictionarySpec(id, name, seed, shards, replicas, hashBits, firstCode, kind.toKind());
+    return new DictionarySpec(id, name, seed, shards, replicas, hashBits, firstCode);
   }
 
   /** Only the name: the seed must stay out of logs. */

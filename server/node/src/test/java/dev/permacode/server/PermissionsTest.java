@@ -39,7 +39,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PermissionsTest {
   private static final String READS =
       "Describe Revision Latest ListVersions Locate Status Probe Encode Decode";
-  private static final String LOADS = READS + " Begin Report Queue Withdraw Offer Resolve Bundle";
+  private static final String LOADS =
+      READS + " Begin Report Queue Survey Withdraw Offer Resolve Bundle";
   private static final String ADMINISTERS =
       LOADS + " Create Alter Drain Init GiveUp Resume Upgrade Verify ListFiles CheckFile";
 

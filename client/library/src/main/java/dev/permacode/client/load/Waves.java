@@ -10,7 +10,6 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.core.values.Reading;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,7 +37,6 @@ public final class Waves implements AutoCloseable {
   final Spool spool;
   volatile Runnable beforeLargeFirstWave = () -> {};
   private final ShardMap shardMap;
-  private final Reading reading;
   private final Scheduler scheduler;
   private final Router router;
   private final Frames frames;
@@ -74,7 +72,6 @@ public final class Waves implements AutoCloseable {
     long memory = shardMap.context.options().memoryBytes();
     int shards = shardMap.spec.shards();
     this.shardMap = shardMap;
-    this.reading = shardMap.reading();
     this.scheduler = shardMap.context.scheduler();
     this.router = router;
     this.frames = new Frames(shardMap.context, router);
@@ -157,16 +154,6 @@ public final class Waves implements AutoCloseable {
       throw e;
     }
     return chunk;
-  }
-
-  /** The cells as the dictionary holds them. One of another kind fails the whole run. */
-  public Strings valuesOf(Strings cells) {
-    try {
-      return reading.values(cells);
-    } catch (PermacodeException refusal) {
-      fail(refusal);
-      throw refusal;
-    }
   }
 
   /** Makes the streams fail, so that they read no more than a chunk in vain. */

@@ -11,7 +11,6 @@ import dev.permacode.core.protocol.RelayedCatalog;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.strings.KeyedHash;
-import dev.permacode.core.values.Reading;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,11 +41,6 @@ public final class ShardMap {
 
   public Topology topology() {
     return topology;
-  }
-
-  /** How every value is read. Unlike the rest of the spec, it can be altered. */
-  public Reading reading() {
-    return Reading.EXACT.withKind(layout().spec().kind());
   }
 
   public Layout layout() {

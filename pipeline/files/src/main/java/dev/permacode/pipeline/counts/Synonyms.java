@@ -1,9 +1,8 @@
 package dev.permacode.pipeline.counts;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.ValueKind;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -46,11 +45,9 @@ public record Synonyms(@Nullable ValueKind kind) {
     if (name == null) {
       return stem;
     }
-    Strings both = new Strings(2, 2 * name.length);
-    both.add(name, 0, name.length);
-    return kind.isCanonical(both, 0) || !kind.addCanonical(both, 0, both)
-        ? stem
-        : GroupName.stem(
-            Arrays.copyOfRange(both.bytes(), both.start(1), both.start(1) + both.length(1)));
+    return kind.canonical(Cells.of(name))
+        .filter(id -> !id.equals(Cells.of(name)))
+        .map(id -> GroupName.stem(Cells.bytes(id)))
+        .orElse(stem);
   }
 }

@@ -2,11 +2,10 @@ package dev.permacode.core.protocol;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.KeyedHash;
-import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.wire.Tag;
 import java.util.regex.Pattern;
 
-/** What a dictionary is created with. All but the kind is fixed from then on. */
+/** What a dictionary is created with. It is fixed from then on. */
 public record DictionarySpec(
     @Tag(1) long id,
     @Tag(2) String name,
@@ -14,8 +13,7 @@ public record DictionarySpec(
     @Tag(4) int shards,
     @Tag(5) int replicas,
     @Tag(6) int hashBits,
-    @Tag(7) long firstCode,
-    @Tag(8) ValueKind kind) {
+    @Tag(7) long firstCode) {
   public static final int MAX_SHARDS = 65_536;
   public static final int MAX_REPLICAS = 7;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
@@ -33,12 +31,6 @@ public record DictionarySpec(
     require(firstCode >= 1 && firstCode <= 1L << 62, "The first code is from 1 to 2^62.");
   }
 
-  /** For values of any bytes. */
-  public DictionarySpec(
-      long id, String name, long seed, int shards, int replicas, int hashBits, long firstCode) {
-    this(id, name, seed, shards, replicas, hashBits, firstCode, ValueKind.BYTES);
-  }
-
   private static void require(boolean condition, String message) {
     if (!condition) {
       throw PermacodeException.invalid(message);
@@ -46,11 +38,7 @@ public record DictionarySpec(
   }
 
   public DictionarySpec withShards(int count) {
-    return new DictionarySpec(id, name, seed, count, replicas, hashBits, firstCode, kind);
-  }
-
-  public DictionarySpec withKind(ValueKind value) {
-    return new DictionarySpec(id, name, seed, shards, replicas, hashBits, firstCode, value);
+    return new DictionarySpec(id, name, seed, count, replicas, hashBits, firstCode);
   }
 
   public KeyedHash hash() {

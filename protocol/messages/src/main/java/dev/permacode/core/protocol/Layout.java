@@ -1,6 +1,5 @@
 package dev.permacode.core.protocol;
 
-import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
 import java.util.List;
@@ -27,10 +26,6 @@ public record Layout(
 
   /** Node {@code to} is to replace node {@code from} as a holder of the shard. */
   public record Move(@Tag(1) int shard, @Tag(2) int from, @Tag(3) int to) {}
-
-  public Layout withKind(ValueKind kind) {
-    return new Layout(spec.withKind(kind), epoch, holders, moves, ring);
-  }
 
   public int[] holdersOf(int shard) {
     return Arrays.copyOfRange(holders, shard * spec.replicas(), (shard + 1) * spec.replicas());

@@ -71,6 +71,11 @@ public record Lineage(
     return resumptions.stream().mapToLong(Resumption::retired).sum();
   }
 
+  /** How many strings the head has. */
+  public long count(DictionarySpec spec) {
+    return head.size() - spec.emptyHead().size() - retired();
+  }
+
   public boolean isRetired(long code) {
     for (int i = 0; i < resumptions.size(); i++) {
       if (code > resumptions.get(i).sizeBefore() && code <= resumptions.get(i).size()) {

@@ -50,8 +50,14 @@ public final class Facts {
   /** The newest version, or none while it is empty. A catalog that lost history can't tell. */
   public Reply.Versions latest(long dictionary) {
     catalog.refuseIfClosed(dictionary);
-    long version = catalog.head(dictionary).version();
-    return versions(new CatalogRequest.ListVersions(dictionary, Math.max(1, version), version));
+    // Together, since a rule is fitted to the strings of the head.
+    return catalog.read(
+        dictionary,
+        log -> {
+          long head = log.head().version();
+          List<Version> newest = head == 0 ? List.of() : List.of(log.read(head).version());
+          return new Reply.Versions(newest, log.lineage(), log.rules.now());
+        });
   }
 
   public Reply.Versions versions(CatalogRequest.ListVersions request) {
@@ -64,14 +70,12 @@ public final class Facts {
       versions.add(record.version());
       entries += record.shards().length;
     }
-    Lineage lineage = catalog.lineage(request.dictionary());
-    return new Reply.Versions(
-        versions,
-        lineage.through(
-            versions.isEmpty()
-                ? catalog.read(request.dictionary(), log -> log.head(0))
-                : versions.getLast().head()),
-        catalog.topology().layout(request.dictionary()).spec().kind());
+    long last = versions.isEmpty() ? 0 : versions.getLast().version();
+    return catalog.read(
+        request.dictionary(),
+        log ->
+            new Reply.Versions(
+                versions, log.lineage().through(log.head(last)), log.rules.at(last)));
   }
 
   public Reply.Located locate(CatalogRequest.Locate request) {

@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.core.values.Rule;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.Command;
@@ -21,6 +22,9 @@ import java.util.function.Supplier;
 
 /** A dictionary's version records. They are paged from disk; only a few words each stay (R12). */
 final class VersionLog {
+  final RuleLog rules = new RuleLog();
+
+  private final DictionarySpec spec;
   private final Spool spool;
   private final List<Supplier<byte[]>> records = new ArrayList<>();
   private final long[] shardDigests;
@@ -30,7 +34,9 @@ final class VersionLog {
   private long[] digests = new long[16];
   private long[] loadIdHashes = new long[16];
 
-  VersionLog(DictionarySpec spec, Spool spool) {
+  VersionLog(DictionarySpec spec, Rule rule, Spool spool) {
+    rules.start(rule);
+    this.spec = spec;
     this.spool = spool;
     this.shardSizes = new long[spec.shards()];
     this.shardDigests = new long[spec.shards()];
@@ -49,6 +55,11 @@ final class VersionLog {
 
   Head head(long version) {
     return new Head(version, sizes[(int) version], digests[(int) version], lineage.eraOf(version));
+  }
+
+  /** How many strings one of its versions has. */
+  long count(Head version) {
+    return lineage.through(version).count(spec);
   }
 
   LongSummaryStatistics shardSizes() {
@@ -81,6 +92,9 @@ final class VersionLog {
             extended,
             commit.era(),
             0));
+    if (commit.values().spelled()) {
+      rules.survey(count(commit.parent()), count(head()), commit.values().spellings());
+    }
   }
 
   void append(VersionRecord record) {
@@ -118,7 +132,11 @@ final class VersionLog {
             record -> {
               Version version = record.version();
               return new LoadState.Committed(
-                  version, record.attempt(), record.runs(), lineage.through(version.head()));
+                  version,
+                  record.attempt(),
+                  record.runs(),
+                  lineage.through(version.head()),
+                  rules.at(version.version()));
             });
   }
 

@@ -41,10 +41,15 @@ final class Refusals {
   }
 
   synchronized void add(Writer writer, String reason) {
+    addForAll(
+        writer, "Part " + writer.part() + " refused its input, which ends the load. " + reason);
+  }
+
+  /** For a fault of the whole input, which this writer has been told of. */
+  synchronized void addForAll(Writer writer, String message) {
     if (meet(writer).isPresent()) {
       return;
     }
-    String message = "Part " + writer.part() + " refused its input, which ends the load. " + reason;
     standing.put(new Key(writer), new Refusal(message, scheduler.nanoTime(), new HashMap<>()));
     var _ = meet(writer);
     if (standing.size() > MOST_KEPT) {

@@ -6,7 +6,9 @@ import dev.permacode.core.protocol.CatalogRequest.Phase;
 import dev.permacode.core.protocol.CatalogRequest.Report;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.values.RowTally;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,6 +83,16 @@ final class Roster {
   synchronized Optional<long[]> runs() {
     return all(report -> report.phase() != Phase.READING) && disagreement().isEmpty()
         ? Optional.of(byPart.values().stream().flatMapToLong(Heard::runs).toArray())
+        : Optional.empty();
+  }
+
+  /** What these runs have read, if they are still the load's and have all said. */
+  synchronized Optional<RowTally> tally(long[] runs) {
+    return runs().filter(now -> Arrays.equals(now, runs)).isPresent()
+            && all(report -> report.tally().isPresent())
+        ? Optional.of(
+            RowTally.sum(
+                byPart.values().stream().flatMap(h -> h.report().tally().stream()).toList()))
         : Optional.empty();
   }
 

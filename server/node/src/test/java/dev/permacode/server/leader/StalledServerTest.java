@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Strikes;
 import dev.permacode.records.Attempt;
 import dev.permacode.server.ManualClock;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +53,9 @@ class StalledServerTest {
             Strikes.NONE,
             routing,
             false,
-            0),
+            0,
+            0,
+            Optional.empty()),
         layout);
     Attempt attempt = new Attempt(1, 1, "id", 1);
     return new StageRound(office, new Signal(clock), attempt, roster, new long[] {7});

@@ -1,0 +1,199 @@
+package dev.permacode.client;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Cells;
+import dev.permacode.core.values.Form;
+import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.ValueKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Fits a rule with a new kind to the strings that a dictionary holds, so that every id keeps its
+ * code. It finds their forms, and refuses if an id is held twice.
+ */
+final class KindAudit {
+  /** Each form but the first costs every row a lookup, which a few ids are not worth. */
+  private static final int MOST_STRAYS = 1000;
+
+  private static final int MOST_FORMS = 16;
+  private static final int TWINS_SHOWN = 20;
+
+  /** Of ids in one form, those that fit the fewest others: with letters, and then the shortest. */
+  private static final Comparator<String> MOST_TELLING =
+      Comparator.comparing((String id) -> id.equals(id.toUpperCase(Locale.ROOT)))
+          .thenComparingInt(id -> id.replace("-", "").length());
+
+  private final ValueKind kind;
+  private final List<Form> forms = new ArrayList<>();
+  private Rule rule;
+  private long checked;
+
+  KindAudit(Rule wanted) {
+    this.kind = wanted.kind();
+    this.rule = wanted;
+  }
+
+  /** The rule for this version. Of one that follows the last, it mostly reads only what is new. */
+  Rule fit(Snapshot version) {
+    boolean fits = misfits(version, checked, List.of(rule.forms().get(0))).count == 0;
+    if (!fits) {
+      forms.clear();
+      Misfits rest = misfits(version, 0, forms);
+      while (rest.count > 0 && (forms.isEmpty() || rest.count > MOST_STRAYS)) {
+        Optional<Form> next = rest.bestForm();
+        if (next.isEmpty() && rest.count <= MOST_STRAYS) {
+          break;
+        } else if (next.isEmpty() || forms.size() == MOST_FORMS) {
+          throw refusal(
+              "%s holds ids in more than %d forms, and more than %d others."
+                  .formatted(version, MOST_FORMS, MOST_STRAYS));
+        }
+        forms.add(next.get());
+        rest = misfits(version, 0, forms);
+      }
+      rule = rule.withForms(forms, rest.codes.stream().mapToLong(code -> code).toArray());
+    }
+    if (rule.forms().size() > 1 || rule.strays().length > 0) {
+      refuseTwins(version.under(rule.withNulls(List.of())), fits ? checked : 0);
+    }
+    checked = version.count();
+    return rule;
+  }
+
+  /** The ids, from an index on, that none of these forms writes. */
+  private Misfits misfits(Snapshot version, long from, List<Form> known) {
+    Misfits all = new Misfits();
+    boolean knowsStandard = known.contains(Form.STANDARD);
+    version.readFrom(
+        from,
+        (codes, values) -> {
+          Misfits some = new Misfits();
+          for (int row = 0; row < values.count(); row++) {
+            if (!knowsStandard || !kind.isStandard(values, row)) {
+              some.addUnlessIn(known, codes.get(row), Cells.of(values, row));
+            }
+          }
+          all.addAll(some);
+        });
+    return all;
+  }
+
+  private final class Misfits {
+    /** So many ids have one form. */
+    private record Group(long count, String telling) {
+      Group plus(Group other) {
+        return new Group(
+            count + other.count,
+            MOST_TELLING.compare(telling, other.telling) <= 0 ? telling : other.telling);
+      }
+    }
+
+    private final Map<Form, Group> groups = new HashMap<>();
+    private final SortedSet<Long> codes = new TreeSet<>();
+    private long count;
+
+    void addUnlessIn(List<Form> known, long code, String cell) {
+      Optional<String> id = kind.canonical(cell);
+      if (id.isPresent() && known.stream().noneMatch(f -> f.write(kind, id.get()).equals(cell))) {
+        Form.of(kind, cell, id.get())
+            .ifPresent(form -> groups.merge(form, new Group(1, id.get()), Group::plus));
+        if (++count <= MOST_STRAYS) {
+          codes.add(code);
+        }
+      }
+    }
+
+    synchronized void addAll(Misfits more) {
+      more.groups.forEach((form, group) -> groups.merge(form, group, Group::plus));
+      count += more.count;
+      if (count <= MOST_STRAYS) {
+        codes.addAll(more.codes);
+      }
+    }
+
+    /** The form that writes most of them. With five digits, it is also that of 12345. */
+    Optional<Form> bestForm() {
+      return groups.keySet().stream()
+          .max(
+              Comparator.comparingLong(this::idsWrittenBy)
+                  .thenComparing(Form.STANDARD::equals)
+                  .thenComparing(Form::toString));
+    }
+
+    private long idsWrittenBy(Form form) {
+      long ids = 0;
+      for (Map.Entry<Form, Group> each : groups.entrySet()) {
+        String id = each.getValue().telling;
+        ids +=
+            form.write(kind, id).equals(each.getKey().write(kind, id)) ? each.getValue().count : 0;
+      }
+      return ids;
+    }
+  }
+
+  /** Under the new rule a string reads as itself, unless another stands for the same id. */
+  private void refuseTwins(Snapshot version, long from) {
+    SortedMap<Long, String> shown = new TreeMap<>();
+    AtomicLong twins = new AtomicLong();
+    version.readFrom(
+        from,
+        (codes, values) -> {
+          Strings read = version.values(values, ofAnotherKind -> {});
+          for (int row = 0; row < read.count(); row++) {
+            if (!read.isNull(row) && !read.equal(row, values, row)) {
+              twins.incrementAndGet();
+              keepFirst(shown, codes.get(row), Cells.of(values, row));
+            }
+          }
+        });
+    if (twins.get() == 0) {
+      return;
+    }
+    Strings cells = new Strings();
+    shown.values().forEach(cell -> Cells.add(cell, cells));
+    Codes others = version.find(cells);
+    Strings otherCells = version.decode(others);
+    List<String> pairs = new ArrayList<>();
+    shown.forEach(
+        (code, cell) ->
+            pairs.add(
+                "%s (code %d) and %s (code %d)"
+                    .formatted(
+                        Cells.show(cell),
+                        code,
+                        Cells.show(Cells.of(otherCells, pairs.size())),
+                        others.get(pairs.size()))));
+    throw refusal(
+        "As %s, %d of the strings in %s would be an id that it holds under another code too: %s%s."
+            .formatted(
+                kind,
+                twins.get(),
+                version,
+                String.join("; ", pairs),
+                twins.get() > pairs.size() ? "; and more" : ""));
+  }
+
+  private synchronized void keepFirst(SortedMap<Long, String> shown, long code, String cell) {
+    shown.put(code, cell);
+    if (shown.size() > TWINS_SHOWN) {
+      shown.remove(shown.lastKey());
+    }
+  }
+
+  private static PermacodeException refusal(String reason) {
+    return PermacodeException.invalid(reason + " The dictionary is unchanged.");
+  }
+}

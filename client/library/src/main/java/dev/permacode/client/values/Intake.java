@@ -1,0 +1,130 @@
+package dev.permacode.client.values;
+
+import dev.permacode.client.Origin;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Cells;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.RowTally;
+import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.Spelling;
+import dev.permacode.core.values.SpellingScan;
+import dev.permacode.core.values.ValueKind;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies the rule to every row of one run, and keeps the run's {@link RowTally}. */
+public final class Intake {
+  /** A cell in more than this share of the invalid rows is sure to be counted. */
+  private static final int COUNTED_CELLS = 4096;
+
+  private record Row(Source source, long index, String cell) {
+    RowTally.Example example() {
+      return new RowTally.Example(cell, source.origin.place(index));
+    }
+  }
+
+  private record Count(Row example, long rows) {}
+
+  private final ValueReader reader;
+  private final boolean exact;
+  private final List<ValueKind> readAs;
+  private final boolean spells;
+  private final List<Source> sources = new ArrayList<>();
+  private final Map<String, Count> invalidCells = new LinkedHashMap<>();
+
+  /**
+   * For a reader that has the dictionary's rule with the run's own options.
+   *
+   * @param judged whether there will be a verdict, without which no spelling matters
+   */
+  public Intake(ValueReader reader, Rule dictionarys, Reading own, boolean judged) {
+    this.reader = reader;
+    this.exact = own.exact();
+    this.readAs = reader.rule().kind() == dictionarys.kind() ? List.of() : List.of(own.kind());
+    this.spells = judged && (!dictionarys.kindGiven() || !readAs.isEmpty());
+  }
+
+  /** Whether the verdict depends on the spellings that the dictionary holds. */
+  public boolean needsSpellings() {
+    return spells;
+  }
+
+  public synchronized Source open(Origin origin) {
+    Source source = new Source(origin);
+    sources.add(source);
+    return source;
+  }
+
+  /** Misra and Gries's count: when it is full, every cell gives up a row. */
+  private synchronized void countInvalid(Row row) {
+    if (invalidCells.size() == COUNTED_CELLS && !invalidCells.containsKey(row.cell)) {
+      invalidCells.replaceAll((cell, count) -> new Count(count.example, count.rows - 1));
+      invalidCells.values().removeIf(count -> count.rows == 0);
+    }
+    invalidCells.merge(row.cell, new Count(row, 1), (a, b) -> new Count(a.example, a.rows + 1));
+  }
+
+  /** Every stream must have ended. */
+  public synchronized RowTally tally() {
+    List<RowTally.Sighting> sightings = new ArrayList<>();
+    for (Source source : sources) {
+      source.firsts.forEach(
+          (spelling, row) ->
+              sightings.add(
+                  new RowTally.Sighting(spelling, source.excuses(spelling), row.example())));
+    }
+    return new RowTally(
+        sources.stream().mapToLong(source -> source.rows).sum(),
+        sources.stream().mapToLong(Source::invalid).sum(),
+        invalidCells.values().stream()
+            .map(count -> new RowTally.Invalid(count.example.example(), count.rows))
+            .toList(),
+        spells,
+        sightings,
+        readAs);
+  }
+
+  /** One stream's rows, for one thread at a time. */
+  public final class Source {
+    private final Origin origin;
+    private final SpellingScan spellings = new SpellingScan();
+    private final Map<Spelling, Row> firsts = new LinkedHashMap<>();
+    private long rows;
+    private long invalid;
+
+    private Source(Origin origin) {
+      this.origin = origin;
+    }
+
+    /** The next cells' values. They are the same list if none differs. */
+    public Strings read(Strings cells) {
+      Strings values =
+          reader.values(
+              cells,
+              row -> {
+                invalid++;
+                countInvalid(rowOf(cells, row));
+                origin.invalid(rows + row, Cells.of(cells, row));
+              });
+      if (spells) {
+        spellings.scan(values, (spelling, row) -> firsts.put(spelling, rowOf(cells, row)));
+      }
+      rows += cells.count();
+      return values;
+    }
+
+    private Row rowOf(Strings cells, int row) {
+      return new Row(this, rows + row, RowTally.startOf(Cells.of(cells, row)));
+    }
+
+    private boolean excuses(Spelling spelling) {
+      return exact || (spelling.isBlank() && !origin.blankMayBeNull());
+    }
+
+    public long invalid() {
+      return invalid;
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.permacode.core.values;
+
+import dev.permacode.core.Bytes;
+import dev.permacode.core.strings.Strings;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+
+/** Applies a {@link Rule} to cells: first the canonical text, then the nulls. Thread-safe. */
+public final class Canonizer {
+  private static final Form CAPITALS = new Form("", "", 0, true, 0);
+
+  private final Rule rule;
+  private final ValueKind kind;
+  private final boolean standard;
+  private final boolean capitalUuids;
+
+  /** Each in canonical text, if it is of the kind. */
+  private final byte[][] nulls;
+
+  public Canonizer(Rule rule) {
+    this.rule = rule;
+    this.kind = rule.kind();
+    this.standard = rule.forms().get(0).equals(Form.STANDARD);
+    this.capitalUuids = kind == ValueKind.UUID && rule.forms().get(0).equals(CAPITALS);
+    this.nulls =
+        rule.nulls().stream()
+            .map(Cells::ofText)
+            .map(cell -> Cells.bytes(canonical(cell).orElse(cell)))
+            .toArray(byte[][]::new);
+  }
+
+  /**
+   * The cells' values, which are the same list if none differs. A cell that is neither a null nor
+   * of the kind is <em>invalid</em>: its row is told of, and becomes a null.
+   */
+  public Strings values(Strings cells, IntConsumer invalid) {
+    int row = kind == ValueKind.BYTES && nulls.length == 0 ? cells.count() : nextToChange(cells, 0);
+    if (row == cells.count()) {
+      return cells;
+    }
+    Strings values = new Strings(cells.count(), cells.totalBytes());
+    values.addAll(cells, 0, row);
+    while (row < cells.count()) {
+      String cell = Cells.of(cells, row);
+      Optional<String> value = canonical(cell);
+      byte[] text = Cells.bytes(value.orElse(cell));
+      if (isNull(text, 0, text.length)) {
+        values.addNull();
+      } else if (value.isPresent()) {
+        values.add(text, 0, text.length);
+      } else {
+        invalid.accept(row);
+        values.addNull();
+      }
+      int next = nextToChange(cells, row + 1);
+      values.addAll(cells, row + 1, next);
+      row = next;
+    }
+    return values;
+  }
+
+  private Optional<String> canonical(String cell) {
+    return kind.canonical(cell).map(rule::write);
+  }
+
+  private int nextToChange(Strings cells, int from) {
+    byte[] bytes = cells.bytes();
+    int row = from;
+    while (row < cells.count()
+        && (isFinal(bytes, cells.start(row), cells.length(row)) || cells.isNull(row))) {
+      row++;
+    }
+    return row;
+  }
+
+  /** Knows only the commonest forms. Values in any other are written afresh. */
+  private boolean isFinal(byte[] bytes, int start, int length) {
+    boolean canonical =
+        switch (kind) {
+          case BYTES -> true;
+          case UUID ->
+              (standard || capitalUuids) && Uuids.isText(bytes, start, length, capitalUuids);
+          case INTEGER -> standard && Integers.isPlain(bytes, start, length);
+        };
+    return canonical && !isNull(bytes, start, length);
+  }
+
+  private boolean isNull(byte[] bytes, int start, int length) {
+    for (byte[] text : nulls) {
+      if (length == text.length && Bytes.equal(bytes, start, text, 0, length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.permacode.core.values;
+
+import dev.permacode.core.wire.Tag;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a {@link Ruling} needs to know of some rows. A load's is the sum of its runs'.
+ *
+ * @param commonest some of the invalid cells, the commonest first
+ * @param spelled whether all of the values were put to a {@link SpellingScan}
+ * @param readAs the kinds that runs gave for themselves, to a dictionary that holds bytes
+ */
+public record RowTally(
+    @Tag(1) long rows,
+    @Tag(2) long invalid,
+    @Tag(3) List<Invalid> commonest,
+    @Tag(4) boolean spelled,
+    @Tag(5) List<Sighting> sightings,
+    @Tag(6) List<ValueKind> readAs) {
+  private static final int MOST_INVALID_CELLS = 32;
+  private static final int MOST_BYTES_KEPT = 128;
+
+  /** A row, for a message: the start of its cell, and a place such as "a.csv, row 7". */
+  public record Example(@Tag(1) String cell, @Tag(2) String place) {
+    public Example {
+      cell = startOf(cell);
+    }
+  }
+
+  /** At least so many rows have this invalid cell. */
+  public record Invalid(@Tag(1) Example example, @Tag(2) long rows) {}
+
+  /** The first value with a spelling. One that is excused is recorded, but raises no doubt. */
+  public record Sighting(
+      @Tag(1) Spelling spelling, @Tag(2) boolean excused, @Tag(3) Example example) {}
+
+  public RowTally {
+    Map<String, Invalid> byCell = new LinkedHashMap<>();
+    for (Invalid each : commonest) {
+      byCell.merge(each.example.cell, each, (a, b) -> new Invalid(a.example, a.rows + b.rows));
+    }
+    commonest =
+        byCell.values().stream()
+            .sorted(Comparator.comparingLong(each -> -each.rows))
+            .limit(MOST_INVALID_CELLS)
+            .toList();
+    Set<List<Object>> seen = new HashSet<>();
+    Set<Spelling> prefixes = new HashSet<>();
+    sightings =
+        sightings.stream()
+            .filter(each -> seen.add(List.of(each.spelling, each.excused)))
+            .filter(
+                each ->
+                    each.spelling.family() != Spelling.Family.NUMBERED || isAmong(prefixes, each))
+            .toList();
+    readAs = readAs.stream().distinct().toList();
+  }
+
+  /** Once there are too many prefixes, more of them say nothing new. */
+  private static boolean isAmong(Set<Spelling> prefixes, Sighting sighting) {
+    if (prefixes.size() <= Spelling.MOST_PREFIXES) {
+      prefixes.add(sighting.spelling);
+    }
+    return prefixes.contains(sighting.spelling);
+  }
+
+  public static String startOf(String cell) {
+    return cell.substring(0, Math.min(cell.length(), MOST_BYTES_KEPT));
+  }
+
+  public static RowTally sum(List<RowTally> parts) {
+    List<Invalid> commonest = new ArrayList<>();
+    List<Sighting> sightings = new ArrayList<>();
+    List<ValueKind> readAs = new ArrayList<>();
+    long rows = 0;
+    long invalid = 0;
+    boolean spelled = true;
+    for (RowTally part : parts) {
+      rows += part.rows;
+      invalid += part.invalid;
+      spelled &= part.spelled || part.rows == 0;
+      commonest.addAll(part.commonest);
+      sightings.addAll(part.sightings);
+      readAs.addAll(part.readAs);
+    }
+    return new RowTally(rows, invalid, commonest, spelled, sightings, readAs);
+  }
+
+  public List<Spelling> spellings() {
+    return sightings.stream().map(Sighting::spelling).toList();
+  }
+}

@@ -1,0 +1,177 @@
+package dev.permacode.core.values;
+
+import dev.permacode.core.values.RowTally.Example;
+import dev.permacode.core.values.RowTally.Invalid;
+import dev.permacode.core.values.RowTally.Sighting;
+import dev.permacode.core.values.Spelling.Style;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Whether a dictionary's rule lets some rows in. Each refusal gives the command that settles it.
+ */
+public final class Ruling {
+  private static final int CELLS_SHOWN = 5;
+
+  private final String name;
+  private final Rule rule;
+  private final Spellings held;
+  private final RowTally tally;
+  private final Spellings all;
+
+  /** The first value of each spelling that is new, and not excused. */
+  private final List<Sighting> doubted;
+
+  /** For the dictionary of this name, which holds values in these spellings. */
+  public Ruling(String name, Rule rule, Spellings held, RowTally tally) {
+    this.name = name;
+    this.rule = rule;
+    this.held = held;
+    this.tally = tally;
+    this.all = held.plus(tally.spellings());
+    this.doubted =
+        tally.sightings().stream()
+            .filter(each -> !rule.kindGiven() && !each.excused())
+            .filter(each -> !held.all().contains(each.spelling()))
+            .toList();
+  }
+
+  /** Why the rows can't be loaded, if they can't. */
+  public Optional<String> onLoad() {
+    return ownKind().or(this::invalidRows).or(this::nullMarkers).or(this::rounded).or(this::rivals);
+  }
+
+  /** Why the rows would miss ids that the dictionary holds, if they may. */
+  public Optional<String> onEncode() {
+    return ownKind().or(this::rounded).or(this::rivals);
+  }
+
+  /** Why a load can't add so many strings, if it can't. */
+  public Optional<String> onAdding(long strings) {
+    return strings <= rule.maxNew()
+        ? Optional.empty()
+        : say(
+            "The load would add %,d strings, and '%s' allows a load %,d. If they are right, %s.",
+            strings, name, rule.maxNew(), run("--max-new " + strings));
+  }
+
+  /** Reading values as a kind respells them, so nothing excuses this. */
+  private Optional<String> ownKind() {
+    return tally.readAs().stream()
+        .flatMap(kind -> all.otherThanStandard(kind).stream())
+        .findFirst()
+        .flatMap(
+            other ->
+                say(
+                    "%s, which --as %s would spell otherwise, and so miss or give a second code."
+                        + " To let every id keep its code in any spelling, %s.",
+                    whoHas(other), other.kind(), run("--as " + other.kind())));
+  }
+
+  private Optional<String> invalidRows() {
+    if (rule.maxInvalid().allows(tally.invalid(), tally.rows())) {
+      return Optional.empty();
+    }
+    List<Invalid> shown = tally.commonest().stream().limit(CELLS_SHOWN).toList();
+    Example first = shown.get(0).example();
+    String nulls = asNulls(tally.commonest().stream().map(Invalid::example));
+    return say(
+        "%s %s. Invalid values are in %,d of %,d rows, and '%s' allows %s. The commonest: %s."
+            + " To give such rows a null code, %s.%s",
+        theValue(first),
+        (tally.readAs().isEmpty() ? rule.kind() : tally.readAs().get(0)).whyNot(),
+        tally.invalid(),
+        tally.rows(),
+        name,
+        rule.maxInvalid(),
+        shown.stream()
+            .map(each -> Cells.show(each.example().cell()) + " (" + each.rows() + ")")
+            .collect(Collectors.joining(", ")),
+        run("--max-invalid " + Fraction.roundedUp(tally.invalid(), tally.rows())),
+        nulls.isEmpty() ? "" : " To take the usual markers for nulls, " + run(nulls) + ".");
+  }
+
+  private Optional<String> nullMarkers() {
+    List<Example> markers =
+        doubted(Style.NULL_MARKER)
+            .filter(each -> !all.isChance(each.spelling()))
+            .map(Sighting::example)
+            .toList();
+    return markers.isEmpty()
+        ? Optional.empty()
+        : say(
+            "%s is how some tools write a null, and would get a code like any id. If it is a null,"
+                + " %s. If it is an id, %s.",
+            theValue(markers.get(0)), run(asNulls(markers.stream())), run("--as bytes"));
+  }
+
+  private Optional<String> rounded() {
+    return doubted(Style.ROUNDED)
+        .findFirst()
+        .flatMap(
+            found ->
+                say(
+                    "%s looks like an integer that has lost digits as a floating-point number, so"
+                        + " not even --as integer can read it. Export the column again, as text or"
+                        + " integers. If the value is right as it is, %s.",
+                    theValue(found.example()), run("--as bytes")));
+  }
+
+  /** From the last, since a load's first rows are more likely to be the right ones. */
+  private Optional<String> rivals() {
+    for (int i = doubted.size() - 1; i >= 0; i--) {
+      Spelling spelling = doubted.get(i).spelling();
+      Optional<Spelling> rival = all.rivalOf(spelling);
+      if (rival.isPresent()) {
+        return say(
+            "%s is %s, and one id could get two codes. %s. %s If each spelling is an id of its"
+                + " own, %s.",
+            theValue(doubted.get(i).example()),
+            spelling,
+            whoHas(rival.get()),
+            spelling.kind() == ValueKind.BYTES
+                ? "Correct the input."
+                : "To read every spelling as one id, " + run("--as " + spelling.kind()) + ".",
+            run("--as bytes"));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Stream<Sighting> doubted(Style style) {
+    return doubted.stream().filter(each -> each.spelling().style() == style);
+  }
+
+  private String whoHas(Spelling spelling) {
+    return tally.sightings().stream()
+        .filter(each -> each.spelling().equals(spelling) && !held.all().contains(spelling))
+        .findFirst()
+        .map(each -> "The input has %s (%s)".formatted(spelling, each.example().place()))
+        .orElse("'%s' holds %s".formatted(name, spelling));
+  }
+
+  private static String theValue(Example example) {
+    return example.place() + ": the value " + Cells.show(example.cell());
+  }
+
+  /** No marker has an apostrophe. */
+  private static String asNulls(Stream<Example> examples) {
+    return examples
+        .map(Example::cell)
+        .filter(cell -> NullMarkers.isOne(cell) && Cells.isText(cell))
+        .map(marker -> "--null '" + marker + "'")
+        .collect(Collectors.joining(" "));
+  }
+
+  private String run(String options) {
+    return "run `permacode alter " + name + " " + options + "`";
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is no dependency of the client.
+  private static Optional<String> say(String format, Object... arguments) {
+    return Optional.of(String.format(Locale.ROOT, format, arguments));
+  }
+}

@@ -1,0 +1,193 @@
+package dev.permacode.core.values;
+
+import dev.permacode.core.wire.Tag;
+import java.util.Locale;
+
+/**
+ * One trait of how a value is written, such as "a UUID, in upper case". A dictionary of any size
+ * has few. Two are <em>rivals</em> if one id could be written in both.
+ *
+ * @param size a count of digits or characters where one matters, and otherwise 0
+ * @param text a numbered id's prefix, or a null marker
+ */
+public record Spelling(
+    @Tag(1) Family family, @Tag(2) Style style, @Tag(3) int size, @Tag(4) String text) {
+  /** Stands for more prefixes than are kept: the values are names, and not numbered ids. */
+  static final Spelling MANY_PREFIXES = new Spelling(Family.NUMBERED, Style.MANY, 0, "");
+
+  /** Below the 26 letters, so that a counter in base 62 has too many before it has two cases. */
+  static final int MOST_PREFIXES = 16;
+
+  /** A kind of id. The names are stored. */
+  public enum Family {
+    @Tag(0)
+    TEXT("text"),
+    @Tag(1)
+    UUID("a UUID"),
+    @Tag(2)
+    INTEGER("an integer"),
+    /** Each length is a family of its own. */
+    @Tag(3)
+    HEX("a hexadecimal id"),
+    /** A prefix and a number, as in user_17. Each prefix is a family of its own. */
+    @Tag(4)
+    NUMBERED("an id"),
+    @Tag(5)
+    EMAIL("an e-mail address");
+
+    private final String one;
+
+    Family(String one) {
+      this.one = one;
+    }
+  }
+
+  /** The styles of an aspect are each other's alternatives. */
+  enum Aspect {
+    WRAPPING,
+    LAYOUT,
+    CASE,
+    ZEROS,
+    SIGN,
+    NOTATION,
+    ENCODING,
+    ACCENTS,
+    /** Of styles that have no alternative. */
+    NONE
+  }
+
+  /** The names are stored. */
+  public enum Style {
+    @Tag(0)
+    BARE(Aspect.WRAPPING, "with nothing around it"),
+    @Tag(1)
+    QUOTED(Aspect.WRAPPING, "in quotes"),
+    @Tag(2)
+    PADDED(Aspect.WRAPPING, "with padding"),
+    @Tag(3)
+    BRACED(Aspect.WRAPPING, "in braces"),
+    @Tag(4)
+    PREFIXED(Aspect.WRAPPING, "with a prefix"),
+    @Tag(5)
+    HYPHENS(Aspect.LAYOUT, "with hyphens"),
+    @Tag(6)
+    DIGITS(Aspect.LAYOUT, "as digits without hyphens"),
+    @Tag(7)
+    RAW(Aspect.LAYOUT, "as raw bytes"),
+    @Tag(8)
+    LOWER(Aspect.CASE, "in lower case"),
+    @Tag(9)
+    UPPER(Aspect.CASE, "in upper case"),
+    @Tag(10)
+    MIXED(Aspect.CASE, "in mixed case"),
+    @Tag(11)
+    PREFIX(Aspect.CASE, "that starts with %2$s"),
+    @Tag(12)
+    NO_ZEROS(Aspect.ZEROS, "of length %d without leading zeros"),
+    @Tag(13)
+    ZEROS(Aspect.ZEROS, "with leading zeros to length %d"),
+    @Tag(14)
+    UNSIGNED(Aspect.SIGN, "without a sign"),
+    @Tag(15)
+    SIGNED(Aspect.SIGN, "with a needless sign"),
+    @Tag(16)
+    WHOLE(Aspect.NOTATION, "without a point"),
+    @Tag(17)
+    FRACTION(Aspect.NOTATION, "as a float or a decimal of scale %d"),
+    @Tag(18)
+    EXPONENT(Aspect.NOTATION, "in scientific notation"),
+    @Tag(19)
+    UTF_8(Aspect.ENCODING, "in UTF-8"),
+    @Tag(20)
+    NOT_UTF_8(Aspect.ENCODING, "in an encoding other than UTF-8"),
+    @Tag(21)
+    COMPOSED(Aspect.ACCENTS, "with composed accents"),
+    @Tag(22)
+    SEPARATE(Aspect.ACCENTS, "with separate accents"),
+
+    // These are a doubt by themselves.
+    @Tag(23)
+    NULL_MARKER,
+    /** A float that may have lost digits. */
+    @Tag(24)
+    ROUNDED,
+
+    // These show that what looks like a spelling is chance.
+    /** Bytes that are no text, of which any may come first or last. */
+    @Tag(25)
+    BINARY,
+    /** An id in base 36 or 62, of which some spell hex, numbers and words of their length. */
+    @Tag(26)
+    CODE,
+    @Tag(27)
+    MANY,
+    /** Text without a digit, as a name or a country is. */
+    @Tag(28)
+    WORD,
+    @Tag(29)
+    NOT_A_WORD;
+
+    private final Aspect aspect;
+    private final String how;
+
+    Style() {
+      this(Aspect.NONE, "");
+    }
+
+    Style(Aspect aspect, String how) {
+      this.aspect = aspect;
+      this.how = how;
+    }
+  }
+
+  /** Whether it is that of the empty string, or of spaces alone. */
+  public boolean isBlank() {
+    return style == Style.NULL_MARKER && text.isBlank();
+  }
+
+  Aspect aspect() {
+    return style.aspect;
+  }
+
+  boolean isRivalOf(Spelling other) {
+    boolean alike =
+        family == other.family
+            && aspect() == other.aspect()
+            && (family != Family.HEX || size == other.size)
+            && text.equalsIgnoreCase(other.text);
+    return alike
+        && aspect() != Aspect.NONE
+        && !equals(other)
+        && !needsNoZerosIn(other)
+        && !other.needsNoZerosIn(this);
+  }
+
+  /** 12345 is also how it is written with zeros to five digits. */
+  private boolean needsNoZerosIn(Spelling other) {
+    return style == Style.NO_ZEROS && (other.style == Style.NO_ZEROS || size >= other.size);
+  }
+
+  /** The kind that reads all of this family's spellings as one. */
+  ValueKind kind() {
+    return switch (family) {
+      case UUID -> ValueKind.UUID;
+      case INTEGER -> ValueKind.INTEGER;
+      default -> ValueKind.BYTES;
+    };
+  }
+
+  /** Whether an id that is spelled so is not in {@link Form#STANDARD}. */
+  boolean differsFromStandard() {
+    return switch (style) {
+      case BARE, HYPHENS, LOWER, NO_ZEROS, UNSIGNED, WHOLE -> false;
+      default -> aspect() != Aspect.NONE;
+    };
+  }
+
+  /** Such as "a UUID in upper case". */
+  @Override
+  public String toString() {
+    String how = style.how.isEmpty() ? style + " %d %s" : style.how;
+    return family.one + " " + String.format(Locale.ROOT, how, size, text);
+  }
+}

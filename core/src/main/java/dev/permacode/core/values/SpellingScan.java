@@ -1,0 +1,324 @@
+package dev.permacode.core.values;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.permacode.core.Bytes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Spelling.Family;
+import dev.permacode.core.values.Spelling.Style;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Finds the {@link Spelling}s of values, and tells of each once. A value's spellings depend on its
+ * bytes alone. It sees every row of a load, so it allocates only for odd ones. Not thread-safe.
+ */
+public final class SpellingScan {
+  // Classes of bytes. A value's class is the union of its bytes'.
+  private static final int DIGIT = 1;
+  private static final int LOWER_HEX = 1 << 1;
+  private static final int UPPER_HEX = 1 << 2;
+  private static final int LOWER_REST = 1 << 3;
+  private static final int UPPER_REST = 1 << 4;
+  private static final int HYPHEN = 1 << 5;
+  private static final int JOINER = 1 << 6;
+  private static final int PUNCTUATION_OF_NUMBERS = 1 << 7;
+  private static final int AT = 1 << 8;
+  private static final int NOT_ASCII = 1 << 9;
+  private static final int CONTROL = 1 << 10;
+  private static final int OTHER = 1 << 11;
+  private static final int HEX = DIGIT | LOWER_HEX | UPPER_HEX;
+  private static final int LOWER = LOWER_HEX | LOWER_REST;
+  private static final int UPPER = UPPER_HEX | UPPER_REST;
+  private static final int SEPARATOR = HYPHEN | JOINER;
+  private static final short[] CLASSES = classesOfBytes();
+
+  private static final int STYLES = Style.values().length;
+
+  /** Longer values count as this long, which bounds the spellings that there can be. */
+  private static final int LONGEST = 128;
+
+  /** Shorter hex is as likely to be a word, or an id in another base. */
+  private static final int SHORTEST_HEX = 8;
+
+  /** From this length no id in base 62 is hex or a number by chance. */
+  private static final int BEYOND_CHANCE = 24;
+
+  private final BitSet seen = new BitSet();
+  private final Set<String> markers = new HashSet<>();
+  private final List<byte[]> prefixes = new ArrayList<>();
+  private final List<Spelling> news = new ArrayList<>();
+  private byte[] bytes = new byte[0];
+
+  /** The cases in which a bare UUID with hyphens and letters has been seen. */
+  private boolean knowsLowerUuids;
+
+  private boolean knowsUpperUuids;
+
+  /** Tells of each spelling that no earlier value had, with the first row that has it. */
+  public void scan(Strings values, ObjIntConsumer<Spelling> found) {
+    bytes = values.bytes();
+    for (int row = nextUnknown(values, 0);
+        row < values.count();
+        row = nextUnknown(values, row + 1)) {
+      if (!values.isNull(row)) {
+        spell(values.start(row), values.start(row) + values.length(row));
+      }
+      for (int i = 0; i < news.size(); i++) {
+        found.accept(news.get(i), row);
+      }
+      news.clear();
+    }
+  }
+
+  /** Passes over the commonest ids a word at a time. */
+  private int nextUnknown(Strings values, int from) {
+    int row = from;
+    while ((knowsLowerUuids || knowsUpperUuids)
+        && row < values.count()
+        && Uuids.isText(values.bytes(), values.start(row), values.length(row), !knowsLowerUuids)) {
+      row++;
+    }
+    return row;
+  }
+
+  private void spell(int start, int end) {
+    int from = start;
+    int to = end;
+    while (from < to && (bytes[from] & 0xFF) <= ' ') {
+      from++;
+    }
+    while (from < to && (bytes[to - 1] & 0xFF) <= ' ') {
+      to--;
+    }
+    if (end - start == Uuids.BYTES && Uuids.isRaw(bytes, start)) {
+      note(Family.UUID, Style.RAW, 0);
+      if (!Cells.isUtf8(bytes, start, end)) {
+        return;
+      }
+    }
+    if (from == to && within(classOf(start, end), OTHER)) {
+      noteMarker(start == end ? "" : " ");
+    } else if (from < to
+        && NullMarkers.mayBeOne(bytes, start, end)
+        && NullMarkers.isOne(cell(start, end))) {
+      noteMarker(cell(start, end));
+    } else {
+      int quote = Cells.openingQuote(bytes, from, to);
+      Style unquoted = to - from < end - start ? Style.PADDED : Style.BARE;
+      from += quote;
+      to -= quote > 0 ? 1 : 0;
+      int classes = classOf(from, to);
+      if (has(classes, CONTROL)) {
+        spellBinary(end - start);
+      } else if (!spellId(from, to, classes, quote > 0 ? Style.QUOTED : unquoted)) {
+        spellText(from, to, classes, quote > 0 ? Style.QUOTED : unquoted);
+      }
+    }
+  }
+
+  private void spellBinary(int length) {
+    note(Family.TEXT, Style.BINARY, 0);
+    if (2 * length >= SHORTEST_HEX) {
+      note(Family.HEX, Style.RAW, 2 * length);
+    }
+  }
+
+  /** Some values are both: 32 decimal digits are also a UUID. */
+  private boolean spellId(int from, int to, int classes, Style wrapping) {
+    boolean isInteger =
+        within(classes, HEX | HYPHEN | PUNCTUATION_OF_NUMBERS)
+            && has(classes, DIGIT)
+            && spellInteger(from, to, classes, wrapping);
+    int prefix = to - from < BEYOND_CHANCE ? 0 : Uuids.prefixLength(bytes, from, to);
+    if (prefix == 0) {
+      return spellHex(from, to, classes, wrapping) || isInteger;
+    }
+    boolean braced = bytes[from] == '{';
+    int end = braced ? to - 1 : to;
+    return spellHex(
+        from + prefix, end, classOf(from + prefix, end), braced ? Style.BRACED : Style.PREFIXED);
+  }
+
+  private boolean spellHex(int from, int to, int classes, Style wrapping) {
+    int length = to - from;
+    boolean hyphens = within(classes, HEX | HYPHEN) && Uuids.hasHyphens(bytes, from, length);
+    boolean isUuid = hyphens || (within(classes, HEX) && length == 2 * Uuids.BYTES);
+    boolean hasBoth = has(classes, DIGIT) && has(classes, LOWER | UPPER);
+    if (!isUuid && !(within(classes, HEX) && length >= SHORTEST_HEX && hasBoth)) {
+      return false;
+    }
+    Family family = isUuid ? Family.UUID : Family.HEX;
+    int size = isUuid ? 0 : length;
+    note(family, wrapping, size);
+    note(family, hyphens ? Style.HYPHENS : Style.DIGITS, size);
+    if (has(classes, LOWER | UPPER)) {
+      Style letters =
+          !has(classes, UPPER) ? Style.LOWER : has(classes, LOWER) ? Style.MIXED : Style.UPPER;
+      note(family, letters, size);
+      knowsLowerUuids |= hyphens && wrapping == Style.BARE && letters == Style.LOWER;
+      knowsUpperUuids |= hyphens && wrapping == Style.BARE && letters == Style.UPPER;
+    }
+    return true;
+  }
+
+  private boolean spellInteger(int from, int to, int classes, Style wrapping) {
+    int first = bytes[from] == '+' || bytes[from] == '-' ? from + 1 : from;
+    int point = classes == DIGIT ? to : endOfRun(first, to, '0', '9');
+    boolean whole = point == to;
+    boolean fraction = !whole && bytes[point] == '.' && endOfRun(point + 1, to, '0', '0') == to;
+    boolean exponent = has(classes, LOWER | UPPER) && has(classes, PUNCTUATION_OF_NUMBERS);
+    if (point == first || !(whole || fraction || exponent)) {
+      return false;
+    }
+    if ((exponent || (fraction && point - first >= Integers.DIGITS_THAT_MAY_BE_ROUNDED))
+        && ValueKind.INTEGER.canonical(cell(from, to)).isEmpty()) {
+      boolean rounded = fraction || Integers.looksRounded(cell(from, to));
+      if (rounded) {
+        note(Family.INTEGER, Style.ROUNDED, 0);
+      }
+      return rounded;
+    }
+    note(Family.INTEGER, wrapping, 0);
+    if (exponent) {
+      note(Family.INTEGER, Style.EXPONENT, 0);
+      return true;
+    }
+    note(Family.INTEGER, whole ? Style.WHOLE : Style.FRACTION, whole ? 0 : to - point - 1);
+    boolean zeros = bytes[first] == '0' && point - first > 1;
+    note(Family.INTEGER, zeros ? Style.ZEROS : Style.NO_ZEROS, point - first);
+    if (bytes[from] != '-' || endOfRun(first, point, '0', '0') == point) {
+      note(Family.INTEGER, first > from ? Style.SIGNED : Style.UNSIGNED, 0);
+    }
+    return true;
+  }
+
+  private void spellText(int from, int to, int classes, Style wrapping) {
+    note(Family.TEXT, wrapping, 0);
+    note(Family.TEXT, has(classes, DIGIT) ? Style.NOT_A_WORD : Style.WORD, 0);
+    if (has(classes, NOT_ASCII)) {
+      spellEncoding(from, to);
+    }
+    if (has(classes, AT) && has(classes, PUNCTUATION_OF_NUMBERS) && has(classes, LOWER | UPPER)) {
+      note(Family.EMAIL, has(classes, LOWER) ? Style.LOWER : Style.UPPER, 0);
+    } else if (has(classes, DIGIT) && within(classes, DIGIT | LOWER | UPPER | SEPARATOR)) {
+      spellCodeOrNumbered(from, to, classes);
+    }
+  }
+
+  private void spellEncoding(int from, int to) {
+    boolean utf8 = Cells.isUtf8(bytes, from, to);
+    note(Family.TEXT, utf8 ? Style.UTF_8 : Style.NOT_UTF_8, 0);
+    for (int at = from; utf8 && at < to; at++) {
+      // U+00C0 to U+00FF, and a combining mark after a vowel.
+      if (bytes[at] == (byte) 0xC3) {
+        note(Family.TEXT, Style.COMPOSED, 0);
+      } else if (bytes[at] == (byte) 0xCC
+          && at > from
+          && "aeiou".indexOf(bytes[at - 1] | ' ') >= 0) {
+        note(Family.TEXT, Style.SEPARATE, 0);
+      }
+    }
+  }
+
+  private void spellCodeOrNumbered(int from, int to, int classes) {
+    int digit = from;
+    while (CLASSES[bytes[digit]] != DIGIT) {
+      digit++;
+    }
+    int rest = classOf(digit, to);
+    boolean bothCases = has(classes, LOWER) && has(classes, UPPER);
+    if (has(rest, LOWER_REST | UPPER_REST)) {
+      // A damaged id of hex has a digit before a letter too, but has only one case.
+      if (to - from < SHORTEST_HEX || (bothCases && to - from < BEYOND_CHANCE)) {
+        note(Family.TEXT, Style.CODE, to - from);
+      }
+    } else if (rest == DIGIT
+        && has(CLASSES[bytes[from]], LOWER | UPPER)
+        && digit - from <= LONGEST
+        && (digit - from > 2 || has(CLASSES[bytes[digit - 1]], SEPARATOR))) {
+      notePrefix(from, digit);
+    }
+  }
+
+  private void notePrefix(int from, int to) {
+    if (prefixes.size() > Spelling.MOST_PREFIXES) {
+      return;
+    }
+    for (int i = 0; i < prefixes.size(); i++) {
+      byte[] known = prefixes.get(i);
+      if (known.length == to - from && Bytes.equal(bytes, from, known, 0, known.length)) {
+        return;
+      }
+    }
+    prefixes.add(Arrays.copyOfRange(bytes, from, to));
+    news.add(new Spelling(Family.NUMBERED, Style.PREFIX, 0, cell(from, to)));
+  }
+
+  private void noteMarker(String marker) {
+    if (markers.add(marker)) {
+      news.add(new Spelling(Family.TEXT, Style.NULL_MARKER, 0, marker));
+    }
+  }
+
+  private void note(Family family, Style style, int size) {
+    int bounded = Math.min(size, LONGEST);
+    int index = (family.ordinal() * STYLES + style.ordinal()) * (LONGEST + 1) + bounded;
+    if (!seen.get(index)) {
+      seen.set(index);
+      news.add(new Spelling(family, style, bounded, ""));
+    }
+  }
+
+  private String cell(int from, int to) {
+    return new String(bytes, from, to - from, ISO_8859_1);
+  }
+
+  private int endOfRun(int from, int to, char lowest, char highest) {
+    int at = from;
+    while (at < to && bytes[at] >= lowest && bytes[at] <= highest) {
+      at++;
+    }
+    return at;
+  }
+
+  private int classOf(int from, int to) {
+    byte[] text = bytes;
+    int classes = 0;
+    for (int at = from; at < to; at++) {
+      classes |= CLASSES[text[at] & 0xFF];
+    }
+    return classes;
+  }
+
+  private static boolean has(int classes, int any) {
+    return (classes & any) != 0;
+  }
+
+  private static boolean within(int classes, int allowed) {
+    return (classes & ~allowed) == 0;
+  }
+
+  private static short[] classesOfBytes() {
+    short[] classes = new short[256];
+    Arrays.fill(classes, 0, ' ', (short) CONTROL);
+    Arrays.fill(classes, ' ', 128, (short) OTHER);
+    Arrays.fill(classes, 128, 256, (short) NOT_ASCII);
+    Arrays.fill(classes, '0', '9' + 1, (short) DIGIT);
+    Arrays.fill(classes, 'a', 'g', (short) LOWER_HEX);
+    Arrays.fill(classes, 'A', 'G', (short) UPPER_HEX);
+    Arrays.fill(classes, 'g', 'z' + 1, (short) LOWER_REST);
+    Arrays.fill(classes, 'G', 'Z' + 1, (short) UPPER_REST);
+    classes['\t'] = classes['\n'] = classes['\r'] = OTHER;
+    classes['.'] = classes[','] = classes['+'] = PUNCTUATION_OF_NUMBERS;
+    classes['_'] = classes[':'] = JOINER;
+    classes['-'] = HYPHEN;
+    classes['@'] = AT;
+    return classes;
+  }
+}

@@ -1,0 +1,86 @@
+package dev.permacode.core.values;
+
+import dev.permacode.core.values.Spelling.Aspect;
+import dev.permacode.core.values.Spelling.Family;
+import dev.permacode.core.values.Spelling.Style;
+import dev.permacode.core.wire.Tag;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The spellings of a set of values. Those of a union are the union of its parts', so nothing that
+ * they tell depends on how rows were split among files, writers or loads.
+ */
+public record Spellings(@Tag(1) List<Spelling> all) {
+  public static final Spellings NONE = new Spellings(List.of());
+
+  public Spellings {
+    all = all.stream().distinct().toList();
+    if (all.contains(Spelling.MANY_PREFIXES)
+        || all.stream().filter(each -> each.family() == Family.NUMBERED).count()
+            > Spelling.MOST_PREFIXES) {
+      Stream<Spelling> rest = all.stream().filter(each -> each.family() != Family.NUMBERED);
+      all = Stream.concat(rest, Stream.of(Spelling.MANY_PREFIXES)).toList();
+    }
+  }
+
+  public Spellings plus(List<Spelling> more) {
+    return new Spellings(Stream.concat(all.stream(), more.stream()).toList());
+  }
+
+  /** Those that the others lack. */
+  public List<Spelling> beyond(Spellings others) {
+    return all.stream().filter(each -> !others.all.contains(each)).toList();
+  }
+
+  /** Another of these in which an id that has this spelling could be written. */
+  Optional<Spelling> rivalOf(Spelling one) {
+    return isChance(one)
+        ? Optional.empty()
+        : all.stream().filter(other -> other.isRivalOf(one) && !isChance(other)).findFirst();
+  }
+
+  /** A spelling of this kind's ids that reading them as the kind would change. */
+  Optional<Spelling> otherThanStandard(ValueKind kind) {
+    return all.stream()
+        .filter(each -> each.kind() == kind && each.differsFromStandard())
+        .findFirst();
+  }
+
+  /** Whether the other values show that one which looks so is an id like any of them. */
+  boolean isChance(Spelling one) {
+    if (one.style() == Style.NULL_MARKER) {
+      String marker = one.text();
+      return (marker.chars().allMatch(Character::isLetter) && hasCodes(marker.length()))
+          || (NullMarkers.WORDS.contains(marker) && areWords());
+    } else if (one.style() == Style.ZEROS) {
+      return hasCodes(one.size())
+          || has(other -> other.aspect() == Aspect.CASE && digitsOfHex(other) == one.size());
+    } else if (one.family() == Family.HEX && one.aspect() == Aspect.CASE) {
+      return hasCodes(one.size());
+    }
+    return one.family() == Family.TEXT && has(other -> other.style() == Style.BINARY);
+  }
+
+  private static int digitsOfHex(Spelling spelling) {
+    return spelling.family() == Family.UUID ? 2 * Uuids.BYTES : spelling.size();
+  }
+
+  private boolean hasCodes(int length) {
+    return has(other -> other.style() == Style.CODE && other.size() == length);
+  }
+
+  private boolean areWords() {
+    return has(other -> other.style() == Style.WORD)
+        && !has(
+            other ->
+                other.style() == Style.NOT_A_WORD
+                    || (other.family() != Family.TEXT && other.style() != Style.RAW));
+  }
+
+  private boolean has(Predicate<Spelling> test) {
+    return all.stream().anyMatch(test);
+  }
+}

@@ -40,6 +40,9 @@ public interface Disk {
     }
   }
 
+  /** When a file was last written to, in any unit. A rename keeps it. */
+  long modified(String name);
+
   /** Renames atomically, over any file of that name. Open files stay open. */
   void rename(String from, String to);
 

@@ -18,6 +18,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A real folder. Its files hold users' values, so only their owner can read them. */
@@ -71,6 +72,11 @@ public class LocalDisk implements Disk {
     } catch (IOException e) {
       throw failure(e);
     }
+  }
+
+  @Override
+  public long modified(String name) {
+    return io(() -> Files.getLastModifiedTime(folder.resolve(name)).to(TimeUnit.NANOSECONDS));
   }
 
   @Override

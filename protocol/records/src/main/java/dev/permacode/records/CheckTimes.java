@@ -8,6 +8,15 @@ import java.util.List;
  *
  * @param whole when all of them were; a file that is not listed counts from then
  */
-public record CheckTimes(@Tag(1) long whole, @Tag(2) List<Checked> files) {
+public record CheckTimes(
+    @Tag(1) long whole, @Tag(2) List<Checked> files, @Tag(3) List<Indexed> indexed) {
   public record Checked(@Tag(1) String name, @Tag(2) long at) {}
+
+  /**
+   * A pack file whose indexes are known to match their strings.
+   *
+   * @param modified its time of last change when that was known
+   * @param except the slabs of which it is not known, by their places in the file's directory
+   */
+  public record Indexed(@Tag(1) String name, @Tag(2) long modified, @Tag(3) List<Integer> except) {}
 }

@@ -9,14 +9,16 @@ public record StoredSlab(
     @Tag(3) long salt,
     @Tag(4) long length,
     @Tag(5) long contentsOffset,
-    @Tag(6) Source origin) {
+    @Tag(6) Source origin,
+    @Tag(7) long seal) {
 
   public sealed interface Source {}
 
   public record Staging(@Tag(1) long attempt, @Tag(2) long roster) {}
 
   @Tag(1)
-  public record FromLoad(@Tag(1) Staging id, @Tag(2) long checkedSize, @Tag(3) long digest)
+  public record FromLoad(
+      @Tag(1) Staging id, @Tag(2) long checkedSize, @Tag(3) long digest, @Tag(4) long checkedCount)
       implements Source {}
 
   @Tag(2)

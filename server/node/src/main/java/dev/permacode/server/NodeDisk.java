@@ -103,6 +103,11 @@ final class NodeDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public long modified(String name) {
+    return disk.modified(name);
+  }
+
+  @Override
   public void rename(String from, String to) {
     runUnlessClosed(() -> disk.rename(from, to));
   }

@@ -52,6 +52,11 @@ public final class Chain {
     return true;
   }
 
+  /** Whether every index has passed its check, so that it can prove a miss (R4). */
+  public boolean isChecked() {
+    return links.stream().allMatch(link -> link.slab().isChecked());
+  }
+
   Chain with(Link link) {
     List<Link> longer = new ArrayList<>(links);
     longer.add(link);

@@ -135,7 +135,7 @@ public final class ChainReader {
         return false;
       }
       slabs[i] = link.slab();
-      ordinals[i] = link.numbering().ordinalOf(codes[from + i]);
+      ordinals[i] = link.ordinalOf(codes[from + i]);
       if (ordinals[i] < 0) {
         return false;
       }
@@ -163,7 +163,7 @@ public final class ChainReader {
 
   /** Adds the code's string to a list, and returns whether the code is in the link. */
   boolean decode(Link link, long code, Strings into) {
-    int ordinal = link.numbering().ordinalOf(code);
+    int ordinal = link.ordinalOf(code);
     if (ordinal >= 0) {
       readerOf(link.slab()).read(ordinal, into);
     }

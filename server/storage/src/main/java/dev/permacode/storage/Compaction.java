@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
@@ -41,7 +40,7 @@ public final class Compaction {
       return false;
     }
     DictionarySpec spec = holdings.spec();
-    int threads = Math.ceilDiv(scheduler.parallelism(), 8);
+    int threads = PackWriter.threads(scheduler);
     LongConsumer beforeWork = chosen.size() < OVERDUE_FILES ? pace : _ -> {};
     try (PackWriter pack = new PackWriter(scheduler, disk, spec)) {
       scheduler.parallel(
@@ -51,16 +50,7 @@ public final class Compaction {
             beforeWork.accept(merges.get(i).stream().mapToLong(Link::liveBytes).sum());
             SlabMerger.merge(pack, merges.get(i));
           });
-      Consumer<List<Slab>> check =
-          slabs ->
-              scheduler.parallel(
-                  slabs.size(),
-                  threads,
-                  i -> {
-                    beforeWork.accept(slabs.get(i).header().length());
-                    SlabCheck.check(spec, Link.merged(slabs.get(i)));
-                  });
-      holdings.addMerged(pack.seal(file -> check.accept(file.slabs())).orElseThrow());
+      holdings.addMerged(pack.seal(file -> pack.checkMerged(file, beforeWork)).orElseThrow());
     }
     return true;
   }

@@ -262,6 +262,16 @@ public final class Holdings implements AutoCloseable {
     return unused;
   }
 
+  /** Checks the indexes that have yet to be, before a miss has to wait for that (R4). */
+  public void checkIndexes(int threads) {
+    List<Link> unchecked =
+        shards().stream()
+            .flatMap(shard -> shard.chain().links().stream())
+            .filter(link -> !link.slab().isChecked())
+            .toList();
+    scheduler.parallel(unchecked.size(), threads, i -> SlabCheck.require(spec, unchecked.get(i)));
+  }
+
   List<Slab> slabsInUse() {
     return shards().stream().flatMap(ShardHolding::slabs).toList();
   }

@@ -44,9 +44,27 @@ record IndexBlock(long offset, int count, long first, long last, long scale, int
     }
     long first = fingerprintOf(entries[0]);
     long last = fingerprintOf(entries[count - 1]);
+    return new IndexBlock(
+        offset,
+        count,
+        first,
+        last,
+        scaleOf(count, first, last),
+        countsUp ? ordinalOf(entries[0]) : -1);
+  }
+
+  private static long scaleOf(int count, long first, long last) {
     long filters = (long) Math.ceilDiv(count, ENTRIES_PER_LINE) * FILTERS_PER_LINE;
-    long scale = (filters << 32) / (last - first + 1);
-    return new IndexBlock(offset, count, first, last, scale, countsUp ? ordinalOf(entries[0]) : -1);
+    return (filters << 32) / (last - first + 1);
+  }
+
+  /** Whether it makes sense, so that every fingerprint in its bounds leads to one of its lines. */
+  boolean fitsBefore(long end) {
+    return count > 0
+        && first <= last
+        && scale == scaleOf(count, first, last)
+        && offset >= 0
+        && offset <= end - length();
   }
 
   byte[] encode(long[] entries) {

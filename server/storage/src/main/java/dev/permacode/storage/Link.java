@@ -1,7 +1,9 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.Digests;
 import dev.permacode.core.protocol.Head;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,14 +18,33 @@ record Link(Slab slab, long parentDigest, long digest, Head last, @Nullable Numb
     return new Link(slab, origin.parentDigest(), origin.digest(), origin.last(), null);
   }
 
-  /** For searching a staged slab alone: a string's "code" is its ordinal plus one. */
+  /** A staged slab as a shard of its own: a string's "code" is its ordinal plus one. */
   static Link numberedFromOne(Slab slab) {
     int count = slab.header().count();
-    return new Link(slab, 0, 0, new Head(0, count, 0), Spans.skipping(new BitSet(), count, 1));
+    long digest =
+        Digests.extendShard(0, 1, count, ((SlabHeader.Staged) slab.header().origin()).digest());
+    return new Link(slab, 0, digest, new Head(0, count, 0), Spans.skipping(new BitSet(), count, 1));
   }
 
   Numbering numbering() {
     return adopted != null ? adopted : slab.open().contents().spans();
+  }
+
+  long codeOf(int ordinal) {
+    try {
+      return numbering().codeOf(ordinal);
+    } catch (Numbering.Changed e) {
+      throw slab.markChanged();
+    }
+  }
+
+  /** The code's ordinal, or -1. */
+  int ordinalOf(long code) {
+    try {
+      return numbering().ordinalOf(code);
+    } catch (Numbering.Changed e) {
+      throw slab.markChanged();
+    }
   }
 
   /** The strings that have a code. */
@@ -32,6 +53,19 @@ record Link(Slab slab, long parentDigest, long digest, Head last, @Nullable Numb
       return slab.header().count();
     }
     return (int) (adopted.lastCode() - adopted.firstCode() + 1);
+  }
+
+  /** The strings that have a code up to {@code size}. */
+  int countThrough(long size) {
+    try {
+      return last.size() <= size ? count() : numbering().endThrough(size);
+    } catch (Numbering.Changed e) {
+      throw slab.markChanged();
+    }
+  }
+
+  static long countThrough(List<Link> links, long size) {
+    return links.stream().mapToLong(link -> link.countThrough(size)).sum();
   }
 
   /** The stored bytes, less the share of dropped strings. */

@@ -3,12 +3,14 @@ package dev.permacode.storage;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.records.CheckTimes;
 import dev.permacode.records.Frame;
 import dev.permacode.records.PackDirectory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -24,6 +26,7 @@ public final class PackFile {
   private final List<Disk.File> handles = new ArrayList<>();
   private volatile Disk.File file;
   private volatile long size;
+  private volatile long modified;
 
   PackFile(Disk disk, String name, Disk.File file) {
     this.disk = disk;
@@ -36,6 +39,7 @@ public final class PackFile {
   static PackFile open(Disk disk, String name, DictionarySpec spec) {
     PackFile pack = new PackFile(disk, name, disk.open(name));
     try {
+      pack.noteModified(disk.modified(name));
       PackDirectory directory = pack.directoryIn(pack.file);
       if (directory.dictionary() != spec.id() || directory.shards() != spec.shards()) {
         throw PermacodeException.damaged(name + " belongs to another dictionary.");
@@ -97,10 +101,35 @@ public final class PackFile {
     return List.copyOf(slabs);
   }
 
-  synchronized Slab add(SlabHeader header, long[] extents) {
-    Slab slab = new Slab(this, header, extents);
+  Slab add(SlabHeader header, long[] extents) {
+    return add(new Slab(this, header, extents));
+  }
+
+  synchronized Slab add(Slab slab) {
     slabs.add(slab);
     return slab;
+  }
+
+  void noteModified(long time) {
+    modified = time;
+  }
+
+  /** Which of its slabs have been checked, so that a restart need not read them all again. */
+  public synchronized CheckTimes.Indexed checks() {
+    return new CheckTimes.Indexed(
+        name,
+        modified,
+        IntStream.range(0, slabs.size()).filter(i -> !slabs.get(i).isChecked()).boxed().toList());
+  }
+
+  /** Takes an earlier process's word, unless the file has been written to since. */
+  public synchronized void recall(CheckTimes.Indexed earlier) {
+    if (earlier.modified() == modified) {
+      Set<Integer> except = Set.copyOf(earlier.except());
+      IntStream.range(0, slabs.size())
+          .filter(i -> !except.contains(i))
+          .forEach(i -> slabs.get(i).markChecked());
+    }
   }
 
   /** Reads through a faster handle from now on. The old one may still be in use. */

@@ -9,6 +9,7 @@ import dev.permacode.records.PackDirectory;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,9 +76,19 @@ public final class PackWriter implements AutoCloseable {
     return append(pages, pages.length);
   }
 
-  /** Enters a slab whose extents are all written. It can be read at once. */
-  public Slab add(SlabHeader header, long[] extents) {
-    return started().pack().add(header, extents);
+  /** Enters a copy whose extents are all written. Its builder checked it before letting it out. */
+  public Slab addCopy(SlabHeader header, long[] extents) {
+    return add(header, extents, Slab::markChecked);
+  }
+
+  /**
+   * Enters a slab whose extents are all written, unless the check throws. It can be read at once.
+   */
+  Slab add(SlabHeader header, long[] extents, Consumer<Slab> check) {
+    PackFile pack = started().pack();
+    Slab slab = new Slab(pack, header, extents);
+    check.accept(slab);
+    return pack.add(slab);
   }
 
   /** Makes the file and its name durable. Without a slab there is no file. */
@@ -85,9 +96,30 @@ public final class PackWriter implements AutoCloseable {
     return seal(_ -> {});
   }
 
-  /** As {@link #seal()}, for a file that will replace others: it must first read back whole. */
+  /** As {@link #seal()}, for repaired slabs: the file must first read back whole and right. */
   public Optional<PackFile> sealChecked() {
-    return seal(PackCheck::requireSound);
+    return seal(
+        file -> {
+          PackCheck.requireSound(file);
+          checkMerged(file, _ -> {});
+        });
+  }
+
+  /** The threads for going through slabs in the background. */
+  static int threads(Scheduler scheduler) {
+    return Math.ceilDiv(scheduler.parallelism(), 8);
+  }
+
+  /** {@code pace} hears how many bytes a thread is about to go through, and may hold it back. */
+  void checkMerged(PackFile file, LongConsumer pace) {
+    List<Slab> slabs = file.slabs();
+    scheduler.parallel(
+        slabs.size(),
+        threads(scheduler),
+        i -> {
+          pace.accept(slabs.get(i).header().length());
+          SlabCheck.require(spec, Link.merged(slabs.get(i)));
+        });
   }
 
   /** Names the file only if the check, which may read its slabs, doesn't throw. */
@@ -108,6 +140,7 @@ public final class PackWriter implements AutoCloseable {
     append(directory, directory.length);
     writing.file().sync();
     writing.pack().readThrough(disk.open(name + UNFINISHED));
+    writing.pack().noteModified(disk.modified(name + UNFINISHED));
     check.accept(writing.pack());
     disk.rename(name + UNFINISHED, name);
     disk.syncDirectory();

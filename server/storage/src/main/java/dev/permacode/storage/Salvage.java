@@ -52,7 +52,7 @@ public final class Salvage {
   private void readAhead(long firstCode, int count) {
     for (Link link : links) {
       try {
-        int ordinal = link.numbering().ordinalOf(firstCode);
+        int ordinal = link.ordinalOf(firstCode);
         if (ordinal >= 0) {
           link.slab().readBlocksAhead(ordinal, Math.min(count, PackedBlock.MAX_COUNT));
         }

@@ -155,12 +155,20 @@ final class Search {
       pages.run();
       for (Group group : groups) {
         if (group.from < group.to) {
-          stage.advance(this, readers.apply(group.link.slab()), group);
+          advance(stage, group);
         }
       }
     }
     groups.clear();
     count = 0;
+  }
+
+  private void advance(Stage stage, Group group) {
+    try {
+      stage.advance(this, readers.apply(group.link.slab()), group);
+    } catch (IndexOutOfBoundsException e) {
+      throw group.link.slab().markChanged();
+    }
   }
 
   private void wantIndex(Group group, long offset, int length) {
@@ -226,7 +234,7 @@ final class Search {
   }
 
   private void setCodes(SlabReader slab, Group group) {
-    Numbering numbering = group.link.numbering();
+
     for (int i = group.from, to = group.to; i < to; i++) {
       int index = indexes[i];
       // Now and then a string shares its fingerprint with others, which must all be tried.
@@ -234,7 +242,7 @@ final class Search {
           slab.holds(ordinals[i], strings, index)
               ? ordinals[i]
               : slab.find(strings, index, fingerprintOf(index));
-      long code = ordinal == SlabReader.ABSENT ? Codes.NONE : numbering.codeOf(ordinal);
+      long code = ordinal == SlabReader.ABSENT ? Codes.NONE : group.link.codeOf(ordinal);
       // Another slab of this batch may have given the code.
       codes[index] = Math.max(codes[index], code <= size ? code : Codes.NONE);
     }

@@ -4,14 +4,22 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 
-/** Stages one shard's candidates, which come distinct and in segment order. */
+/**
+ * Stages one shard's candidates, which come distinct and in segment order. Other replicas copy the
+ * segment as it is, so it is read back and checked, and its strings looked for again, first (R4).
+ */
 public final class SegmentWriter {
   private final DictionarySpec spec;
   private final KeyedHash hash;
   private final int shard;
   private final SlabWriter slab;
+  private final Map<Integer, byte[]> inMemory = new HashMap<>();
+  private int extents;
+  private boolean keptLast;
   private long digest;
 
   /** {@code keeper} is shown each extent in turn, and says whether it has kept the array. */
@@ -19,7 +27,17 @@ public final class SegmentWriter {
     this.spec = pack.spec();
     this.hash = spec.hash();
     this.shard = shard;
-    this.slab = new SlabWriter(pack, shard, keeper);
+    this.slab = new SlabWriter(pack, shard, extent -> keep(extent, keeper));
+  }
+
+  /** An array that is not kept is filled again, unless it is the last. */
+  private boolean keep(byte[] extent, Predicate<byte[]> keeper) {
+    if (!keptLast) {
+      inMemory.remove(extents - 1);
+    }
+    inMemory.put(extents++, extent);
+    keptLast = keeper.test(extent);
+    return keptLast;
   }
 
   /** Adds the first {@code count} chosen strings, and returns the first one's ordinal. */
@@ -46,10 +64,25 @@ public final class SegmentWriter {
     return first;
   }
 
-  public StagedSegment finish(StagingId id, long checkedSize) {
-    SlabHeader.Staged origin = new SlabHeader.Staged(id, checkedSize, digest);
+  /**
+   * Throws {@code DAMAGED} if the segment is not as it was meant to be, or the search finds one.
+   */
+  public StagedSegment finish(StagingId id, SecondSearch search) {
+    SlabHeader.Staged origin = new SlabHeader.Staged(id, search.size(), search.count(), digest);
     return slab.count() == 0
         ? StagedSegment.empty(spec, shard, origin)
-        : StagedSegment.of(spec, slab.finish(origin, Spans.NONE));
+        : StagedSegment.of(spec, slab.finish(origin, Spans.NONE, built -> check(built, search)));
+  }
+
+  private void check(Slab built, SecondSearch search) {
+    SlabCheck.check(
+        spec,
+        Link.numberedFromOne(ReadBack.of(built, inMemory)),
+        (strings, hashes, from, to, _) -> search.confirmMisses(strings, hashes, from, to));
+    SlabHeader.Staged claimed = (SlabHeader.Staged) built.header().origin();
+    if (claimed.checkedSize() != search.size() || claimed.checkedCount() != search.count()) {
+      throw built.markWrongIndex("claims another search than was made");
+    }
+    built.markChecked();
   }
 }

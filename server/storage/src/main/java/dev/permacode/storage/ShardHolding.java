@@ -56,14 +56,18 @@ public final class ShardHolding {
   }
 
   private synchronized Chain cutAtDamage() {
-    List<Link> links = chain.links();
     int sound = chain.soundLinks();
-    if (sound < links.size()) {
-      spares.addAll(links.subList(sound, links.size()));
-      chain = new Chain(links.subList(0, sound), sound == 0 ? empty : links.get(sound - 1).last());
-      behind = true;
+    if (sound < chain.links().size()) {
+      cutAfter(sound);
     }
     return chain;
+  }
+
+  private void cutAfter(int kept) {
+    List<Link> links = chain.links();
+    spares.addAll(links.subList(kept, links.size()));
+    chain = new Chain(links.subList(0, kept), kept == 0 ? empty : links.get(kept - 1).last());
+    behind = true;
   }
 
   /** The chain, if it holds every code of the version; otherwise an error, never a miss (R4). */
@@ -89,9 +93,11 @@ public final class ShardHolding {
     return doubted;
   }
 
-  /** Ends a doubt: what was worked out for the staged segments will be worked out again. */
+  /** Ends a doubt: all that was worked out from the files and the catalog will be again. */
   public synchronized void forgetRebases() {
     staged.replaceAll((_, segment) -> segment.afresh());
+    slabs().forEach(Slab::forgetContents);
+    cutAfter(chain.soundLinks());
     doubted = false;
   }
 

@@ -26,8 +26,26 @@ public final class Slab {
 
   private volatile boolean wrongIndex;
 
-  /** Soft, so that the heap does not grow with the dictionary (R12). */
-  private volatile @Nullable SoftReference<Opened> opened;
+  /** Whether it has passed a {@link SlabCheck}, here or on the node that it was copied from. */
+  private volatile boolean checked;
+
+  private final Cache cache = new Cache();
+  private final Cache secondCache = new Cache();
+
+  private final class Cache {
+    /** Soft, so that the heap does not grow with the dictionary (R12). */
+    volatile @Nullable SoftReference<Opened> opened;
+
+    Opened get() {
+      SoftReference<Opened> reference = opened;
+      Opened cached = reference == null ? null : reference.get();
+      if (cached == null) {
+        cached = readContents();
+        opened = new SoftReference<>(cached);
+      }
+      return cached;
+    }
+  }
 
   /** The contents, and the headers of those blocks of strings that have been read. */
   record Opened(Contents contents, AtomicReferenceArray<@Nullable PackedBlock> blocks) {
@@ -55,6 +73,14 @@ public final class Slab {
     return damaged;
   }
 
+  boolean isChecked() {
+    return checked;
+  }
+
+  void markChecked() {
+    checked = true;
+  }
+
   /** While this stays the same, no slab anywhere has been found damaged. */
   static long markings() {
     return MARKINGS.get();
@@ -69,18 +95,26 @@ public final class Slab {
   }
 
   Opened open() {
-    SoftReference<Opened> reference = opened;
-    Opened cached = reference == null ? null : reference.get();
-    if (cached == null) {
-      PageWindow window = new PageWindow();
-      window.moveTo(this);
-      int length = (int) (header.length() - header.contentsOffset());
-      int start = window.show(header.contentsOffset(), length);
-      Contents contents = Contents.read(new ByteReader(window.bytes(), start, start + length));
-      cached = new Opened(contents, new AtomicReferenceArray<>(contents.blockOffsets().length));
-      opened = new SoftReference<>(cached);
-    }
-    return cached;
+    return cache.get();
+  }
+
+  /** A copy of its own for a {@link SecondSearch}, so that no one bit misleads both searches. */
+  Opened openAgain() {
+    return secondCache.get();
+  }
+
+  void forgetContents() {
+    cache.opened = null;
+    secondCache.opened = null;
+  }
+
+  private Opened readContents() {
+    PageWindow window = new PageWindow();
+    window.moveTo(this);
+    int length = (int) (header.length() - header.contentsOffset());
+    int start = window.show(header.contentsOffset(), length);
+    Contents contents = Contents.read(new ByteReader(window.bytes(), start, start + length));
+    return new Opened(contents, new AtomicReferenceArray<>(contents.blockOffsets().length));
   }
 
   /** Reads a page and its checksum, and checks it. */
@@ -165,12 +199,20 @@ public final class Slab {
 
   PermacodeException markWrongStrings() {
     wrongStrings = true;
-    return markDamaged("does not match the catalog's digest");
+    checked = false;
+    return markDamaged("has strings that do not match their digest");
   }
 
   PermacodeException markWrongIndex(String fault) {
     wrongIndex = true;
+    checked = false;
     return markDamaged(fault);
+  }
+
+  /** For when what is kept of it in memory makes no sense. */
+  PermacodeException markChanged() {
+    forgetContents();
+    return markWrongIndex("has changed in memory");
   }
 
   PermacodeException markDamaged(String fault) {

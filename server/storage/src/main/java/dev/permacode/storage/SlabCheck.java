@@ -1,35 +1,89 @@
 package dev.permacode.storage;
 
 import dev.permacode.core.Digests;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
+import java.util.List;
+import java.util.function.Supplier;
 
-/** Rereads a committed slab whole: its strings against its digest, and its index against them. */
+/**
+ * Rereads a slab whole: its strings against its digest, and its index against them. A checksum says
+ * only that a page is as it was sealed, so no index proves a miss until it has passed this (R4).
+ */
 public final class SlabCheck {
   private final DictionarySpec spec;
   private final Link link;
-  private final Numbering numbering;
+  private final Slab slab;
+
   private final Spans segments;
   private final SegmentProof proof;
+  private final SlabReader index;
   private int segment;
-  private long entrySum;
-  private long misencoded = Codes.NONE;
+  private int stringsRead;
+  private int blocksRead;
+  private long entriesRead;
+  private long lastEntry = -1;
+  private boolean indexIsSound = true;
+
+  /** A term for the entry that each string should have, less one for each entry that there is. */
+  private long balance;
 
   private SlabCheck(DictionarySpec spec, Link link) {
     this.spec = spec;
     this.link = link;
-    this.numbering = link.numbering();
+    this.slab = link.slab();
+
     this.segments = segmentsOf(link);
-    this.proof = new SegmentProof(spec, link.slab().header().shard(), link.parentDigest());
+    this.proof = new SegmentProof(spec, slab.header().shard(), link.parentDigest());
+    this.index = new SlabReader(slab);
   }
 
-  /** Throws {@code DAMAGED}, and marks the slab, if anything is wrong. */
-  static void check(DictionarySpec spec, Link link) {
-    SlabCheck check = new SlabCheck(spec, link);
-    SlabScan.all(link.slab(), spec.hash(), check::addStrings);
+  /** Checks a slab unless it has passed already. Whoever else needs it meanwhile waits. */
+  static void require(DictionarySpec spec, Link link) {
+    Slab slab = link.slab();
+    if (!slab.isChecked()) {
+      synchronized (slab) {
+        if (slab.isDamaged()) {
+          throw PermacodeException.unavailable(
+              "Shard " + slab.header().shard() + " is being repaired.");
+        } else if (!slab.isChecked()) {
+          check(spec, link, (_, _, _, _, _) -> {});
+        }
+      }
+    }
+  }
+
+  /**
+   * Throws {@code DAMAGED}, and marks the slab, if anything is wrong.
+   *
+   * @param visitor is shown the strings on the way
+   */
+  static void check(DictionarySpec spec, Link link, SlabScan.Visitor visitor) {
+    Slab slab = link.slab();
+    SlabCheck check = parsing(slab, () -> new SlabCheck(spec, link));
+    SlabScan scan = new SlabScan(slab, spec.hash(), 0, slab.header().count());
+    while (parsing(slab, () -> check.takeNext(scan))) {
+      scan.show(visitor);
+    }
     check.finish();
+  }
+
+  /** Bytes that are wrong under a sound checksum can trip their reader in any way. */
+  private static <T> T parsing(Slab slab, Supplier<T> reading) {
+    try {
+      return reading.get();
+    } catch (RuntimeException e) {
+      // A file that could not be read says nothing of what it holds.
+      if (e instanceof PermacodeException known
+          && (known.kind() == Kind.UNAVAILABLE || slab.isDamaged())) {
+        throw e;
+      }
+      throw slab.markWrongStrings();
+    }
   }
 
   /**
@@ -38,40 +92,51 @@ public final class SlabCheck {
    */
   public static long verify(DictionarySpec spec, Chain chain, long size) {
     ChainReader reader = new ChainReader(spec.shards());
-    long[] verified = {0};
-    for (Link link : chain.between(0, size)) {
-      SlabCheck check = new SlabCheck(spec, link);
-      SlabScan.all(
-          link.slab(),
-          spec.hash(),
+    List<Link> links = chain.between(0, size);
+    links.forEach(link -> require(spec, link));
+    for (Link link : links) {
+      long[] misencoded = {Codes.NONE};
+      check(
+          spec,
+          link,
           (strings, hashes, from, to, first) -> {
-            check.addStrings(strings, hashes, from, to, first);
-            long[] codes = new long[to];
-            reader.encode(chain, size, strings, hashes, from, to, codes);
-            verified[0] += check.compareCodes(codes, first, size);
+            long[] encoded = new long[to];
+            reader.encode(chain, size, strings, hashes, from, to, encoded);
+            for (int i = from; i < to; i++) {
+              long code = link.codeOf(first + i);
+              if (code != Codes.NONE && code <= size && encoded[i] != code) {
+                misencoded[0] = code;
+              }
+            }
           });
-      check.finish();
-    }
-    return verified[0];
-  }
-
-  private int compareCodes(long[] encoded, int firstOrdinal, long size) {
-    int compared = 0;
-    for (int i = 0; i < encoded.length; i++) {
-      long code = numbering.codeOf(firstOrdinal + i);
-      if (code != Codes.NONE && code <= size) {
-        compared++;
-        misencoded = encoded[i] != code ? code : misencoded;
+      if (misencoded[0] != Codes.NONE) {
+        throw link.slab()
+            .markWrongIndex("has a string that doesn't encode to its code " + misencoded[0]);
       }
     }
-    return compared;
+    return Link.countThrough(links, size);
+  }
+
+  /** Takes a block of strings, and as much of the index, so that a slab is read once, in order. */
+  private boolean takeNext(SlabScan scan) {
+    boolean more = scan.next();
+    if (more) {
+      scan.show(this::addStrings);
+    }
+    List<IndexBlock> blocks = index.contents().index();
+    while (indexIsSound
+        && blocksRead < blocks.size()
+        && (!more || entriesRead + blocks.get(blocksRead).count() <= stringsRead)) {
+      indexIsSound = isSound(blocks.get(blocksRead++));
+    }
+    return more;
   }
 
   private void addStrings(Strings strings, long[] hashes, int from, int to, int firstOrdinal) {
     for (int i = from; i < to; i++) {
       int ordinal = firstOrdinal + i;
       long fingerprint = KeyedHash.placeInRange(hashes[i], spec.shards());
-      entrySum += Digests.mix(IndexBlock.entry(fingerprint, ordinal));
+      balance += Digests.mix(IndexBlock.entry(fingerprint, ordinal));
       if (segment < segments.count() && isNumbered(ordinal)) {
         proof.add(strings, i, hashes[i]);
         if (ordinal + 1 == segments.ordinals()[segment] + segments.lengths()[segment]) {
@@ -79,12 +144,13 @@ public final class SlabCheck {
         }
       }
     }
+    stringsRead += to - from;
   }
 
   private boolean isNumbered(int ordinal) {
     return link.adopted() == null
         ? ordinal >= segments.ordinals()[segment]
-        : numbering.codeOf(ordinal) != Codes.NONE;
+        : link.count() == slab.header().count() || link.codeOf(ordinal) != Codes.NONE;
   }
 
   /** A merged slab has a span for each segment; a staged one is one segment, drops and all. */
@@ -98,40 +164,35 @@ public final class SlabCheck {
     return whole.build();
   }
 
-  /** The strings first: if they are right, a repair can rebuild the rest from them. */
-  private void finish() {
-    if (!proof.proves(link.digest())) {
-      throw link.slab().markWrongStrings();
+  /** Whether the entries rise between the block's bounds, and its filters lead to each. */
+  private boolean isSound(IndexBlock block) {
+    if (!block.fitsBefore(slab.header().contentsOffset())) {
+      return false;
     }
-    if (!indexMatches()) {
-      throw link.slab().markWrongIndex("has an index that does not match its strings");
+    slab.readAhead(block.offset(), block.length());
+    boolean sound = IndexBlock.fingerprintOf(index.entry(block, 0)) == block.first();
+    for (int number = 0; sound && number < block.count(); number++) {
+      long entry = index.entry(block, number);
+      long fingerprint = IndexBlock.fingerprintOf(entry);
+      sound = entry > lastEntry && fingerprint <= block.last();
+      long range = sound ? index.passFilter(block, fingerprint) : 0;
+      long end = range >>> Integer.SIZE;
+      sound = Integer.toUnsignedLong((int) range) <= number && number < end && end <= block.count();
+      lastEntry = entry;
+      balance -= Digests.mix(entry);
     }
-    if (misencoded != Codes.NONE) {
-      throw link.slab()
-          .markWrongIndex("has a string that doesn't encode to its code " + misencoded);
-    }
+    entriesRead += block.count();
+    return sound && IndexBlock.fingerprintOf(lastEntry) == block.last();
   }
 
-  private boolean indexMatches() {
-    SlabReader reader = new SlabReader(link.slab());
-    long previous = -1;
-    long sum = 0;
-    for (IndexBlock block : reader.contents().index()) {
-      link.slab().readAhead(block.offset(), block.length());
-      for (int number = 0; number < block.count(); number++) {
-        long entry = reader.entry(block, number);
-        long fingerprint = IndexBlock.fingerprintOf(entry);
-        if (entry <= previous || fingerprint < block.first() || fingerprint > block.last()) {
-          return false;
-        }
-        long range = reader.passFilter(block, fingerprint);
-        if (number < (int) range || number >= (int) (range >>> 32)) {
-          return false;
-        }
-        previous = entry;
-        sum += Digests.mix(entry);
-      }
+  /** The strings first: if they are right, a repair can rebuild the rest from them. */
+  private void finish() {
+    if (segment < segments.count() || !proof.proves(link.digest())) {
+      throw slab.markWrongStrings();
     }
-    return sum == entrySum;
+    if (!indexIsSound || balance != 0) {
+      throw slab.markWrongIndex("has an index that does not match its strings");
+    }
+    slab.markChecked();
   }
 }

@@ -1,5 +1,7 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.Digests;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.records.StoredHead;
@@ -10,9 +12,10 @@ import dev.permacode.records.StoredSlab;
  *
  * @param count the strings stored, which are numbered from 0 by their <em>ordinal</em>
  * @param length the bytes in its pages; the {@link Contents} lie at {@code contentsOffset}, last
+ * @param seal a digest of all the rest, and of how its builder hashed; formats 1 and 2 have 0
  */
 public record SlabHeader(
-    int shard, int count, long salt, long length, long contentsOffset, Origin origin) {
+    int shard, int count, long salt, long length, long contentsOffset, Origin origin, long seal) {
 
   /** Where a slab's strings came from. */
   public sealed interface Origin {}
@@ -21,8 +24,10 @@ public record SlabHeader(
    * One load's candidates in segment order, without codes.
    *
    * @param checkedSize none of them has a code this low (R6)
+   * @param checkedCount how many strings with such codes its builder found in the shard
    */
-  public record Staged(StagingId id, long checkedSize, long digest) implements Origin {}
+  public record Staged(StagingId id, long checkedSize, long checkedCount, long digest)
+      implements Origin {}
 
   /** Whole committed segments, which take the shard from one digest to another. */
   public record Merged(long parentDigest, long digest, Head last) implements Origin {}
@@ -34,6 +39,7 @@ public record SlabHeader(
               new Staged(
                   new StagingId(load.id().attempt(), load.id().roster()),
                   load.checkedSize(),
+                  load.checkedCount(),
                   load.digest());
           case StoredSlab.FromMerge merge ->
               new Merged(merge.parentDigest(), merge.digest(), merge.last().toHead());
@@ -44,19 +50,61 @@ public record SlabHeader(
         stored.salt(),
         stored.length(),
         stored.contentsOffset(),
-        origin);
+        origin,
+        stored.seal());
   }
 
   public StoredSlab stored() {
     StoredSlab.Source source =
         switch (origin) {
-          case Staged(StagingId id, long checkedSize, long digest) ->
+          case Staged(StagingId id, long checkedSize, long checkedCount, long digest) ->
               new StoredSlab.FromLoad(
-                  new StoredSlab.Staging(id.attempt(), id.roster()), checkedSize, digest);
+                  new StoredSlab.Staging(id.attempt(), id.roster()),
+                  checkedSize,
+                  digest,
+                  checkedCount);
           case Merged(long parentDigest, long digest, Head last) ->
               new StoredSlab.FromMerge(parentDigest, digest, StoredHead.of(last));
         };
-    return new StoredSlab(shard, count, salt, length, contentsOffset, source);
+    return new StoredSlab(shard, count, salt, length, contentsOffset, source, seal);
+  }
+
+  static SlabHeader sealed(
+      DictionarySpec spec,
+      int shard,
+      int count,
+      long salt,
+      long length,
+      long contentsOffset,
+      Origin origin) {
+    long digest =
+        Digests.fold(
+            spec.seed(),
+            spec.hashBits(),
+            spec.shards(),
+            shard,
+            count,
+            salt,
+            length,
+            contentsOffset);
+    long seal =
+        switch (origin) {
+          case Staged it ->
+              Digests.fold(
+                  digest,
+                  it.id().attempt(),
+                  it.id().roster(),
+                  it.checkedSize(),
+                  it.checkedCount(),
+                  it.digest());
+          case Merged it -> Digests.fold(digest, it.parentDigest(), it.digest());
+        };
+    return new SlabHeader(shard, count, salt, length, contentsOffset, origin, seal | 1);
+  }
+
+  /** The seal is made before a new slab is checked, so it carries that check to other nodes. */
+  public boolean hasSealOf(DictionarySpec spec) {
+    return seal == sealed(spec, shard, count, salt, length, contentsOffset, origin).seal;
   }
 
   long pages() {

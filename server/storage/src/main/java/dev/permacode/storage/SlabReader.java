@@ -5,6 +5,7 @@ import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /** Finds and reads strings in one slab at a time. Fastest in rising order. Not thread-safe. */
 final class SlabReader {
@@ -18,19 +19,25 @@ final class SlabReader {
   private final PageWindow offsets = new PageWindow();
   private final PageWindow data = new PageWindow();
   private final Strings stored = new Strings(1, 128);
+  private final Function<Slab, Slab.Opened> opener;
   private Slab slab;
   private Slab.Opened opened;
   private int stringBlock;
 
   SlabReader(Slab slab) {
+    this(slab, Slab::open);
+  }
+
+  SlabReader(Slab slab, Function<Slab, Slab.Opened> opener) {
+    this.opener = opener;
     this.slab = slab;
-    this.opened = slab.open();
+    this.opened = opener.apply(slab);
     rewind();
   }
 
   SlabReader moveTo(Slab next) {
     if (next != slab) {
-      opened = next.open();
+      opened = opener.apply(next);
       slab = next;
       rewind();
     }

@@ -4,32 +4,63 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 
-/** Reads a slab's strings and their hashes a block at a time. */
+/** Reads a range of a slab's strings, and hashes them, a block at a time. */
 final class SlabScan {
   /** Takes a block whose strings {@code from} to {@code to} are in the range that was asked for. */
   interface Visitor {
     void visit(Strings strings, long[] hashes, int from, int to, int firstOrdinal);
   }
 
-  private SlabScan() {}
+  private final SlabReader reader;
+  private final KeyedHash hash;
+  private final int count;
+  private final int fromOrdinal;
+  private final int toOrdinal;
+  private final Strings keys = new Strings(0, 0);
+  private final Strings strings = new Strings(0, 0);
+  private long[] hashes = new long[0];
+  private int nextBlock;
+  private int first;
+  private int end;
+
+  SlabScan(Slab slab, KeyedHash hash, int fromOrdinal, int toOrdinal) {
+    this.reader = new SlabReader(slab);
+    this.hash = hash;
+    this.count = slab.header().count();
+    this.fromOrdinal = fromOrdinal;
+    this.toOrdinal = toOrdinal;
+  }
 
   static void all(Slab slab, KeyedHash hash, Visitor visitor) {
     range(slab, hash, 0, slab.header().count(), visitor);
   }
 
   static void range(Slab slab, KeyedHash hash, int fromOrdinal, int toOrdinal, Visitor visitor) {
-    SlabReader reader = new SlabReader(slab);
+    SlabScan scan = new SlabScan(slab, hash, fromOrdinal, toOrdinal);
+    while (scan.next()) {
+      scan.show(visitor);
+    }
+  }
+
+  /** Reads the range's next block, if there is one. */
+  boolean next() {
     int[] firsts = reader.contents().blockOrdinals();
-    Strings strings = new Strings();
-    for (int block = 0; block < firsts.length && firsts[block] < toOrdinal; block++) {
-      int end = block + 1 < firsts.length ? firsts[block + 1] : slab.header().count();
+    while (nextBlock < firsts.length && firsts[nextBlock] < toOrdinal) {
+      int block = nextBlock++;
+      first = firsts[block];
+      end = nextBlock < firsts.length ? firsts[nextBlock] : count;
       if (end > fromOrdinal) {
         strings.clear();
-        PackedBlock.unpack(reader.block(block), strings);
-        int first = firsts[block];
-        int from = Math.max(fromOrdinal, first) - first;
-        visitor.visit(strings, hash.ofAll(strings), from, Math.min(toOrdinal, end) - first, first);
+        PackedBlock.unpack(reader.block(block), keys, strings);
+        hashes = hash.ofAll(strings);
+        return true;
       }
     }
+    return false;
+  }
+
+  void show(Visitor visitor) {
+    int from = Math.max(fromOrdinal, first) - first;
+    visitor.visit(strings, hashes, from, Math.min(toOrdinal, end) - first, first);
   }
 }

@@ -7,6 +7,7 @@ import dev.permacode.core.strings.Strings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -100,6 +101,11 @@ final class SlabWriter {
   }
 
   Slab finish(SlabHeader.Origin origin, Spans spans) {
+    return finish(origin, spans, _ -> {});
+  }
+
+  /** Enters the slab in the file only if the check, which may read it, doesn't throw. */
+  Slab finish(SlabHeader.Origin origin, Spans spans, Consumer<Slab> check) {
     flushStrings();
     flushEntries();
     long contentsOffset = length;
@@ -111,14 +117,15 @@ final class SlabWriter {
                 index,
                 spans)
             .encode());
-    SlabHeader header = new SlabHeader(shard, written, salt, length, contentsOffset, origin);
+    SlabHeader header =
+        SlabHeader.sealed(pack.spec(), shard, written, salt, length, contentsOffset, origin);
     write(new byte[(int) (-length & (Pages.DATA_BYTES - 1))]);
     int pagesLeft = (int) (header.pages() % Pages.PER_EXTENT);
     if (pagesLeft > 0) {
       extent = Arrays.copyOf(extent, pagesLeft * Pages.STORED_BYTES);
       var _ = appendExtent();
     }
-    return pack.add(header, extents.build().toArray());
+    return pack.add(header, extents.build().toArray(), check);
   }
 
   private void write(byte[] bytes) {

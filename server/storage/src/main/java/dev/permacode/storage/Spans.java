@@ -6,10 +6,33 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Stretches of a slab's ordinals that have consecutive codes. Both rise. */
-public record Spans(int[] ordinals, int[] lengths, long[] codes) implements Numbering {
+/**
+ * Stretches of a slab's ordinals that have consecutive codes. Both rise.
+ *
+ * @param sums a checksum of each stretch, which is not stored
+ */
+public record Spans(int[] ordinals, int[] lengths, long[] codes, long[] sums) implements Numbering {
   static final Spans NONE = new Builder().build();
-  static final int BITS_EACH = 2 * Integer.SIZE + Long.SIZE;
+  static final int BITS_EACH = 2 * Integer.SIZE + 2 * Long.SIZE;
+
+  Spans(int[] ordinals, int[] lengths, long[] codes) {
+    this(ordinals, lengths, codes, new long[codes.length]);
+    Arrays.setAll(sums, this::sumOf);
+  }
+
+  private long sumOf(int span) {
+    return codes[span] + ordinals[span] + lengths[span];
+  }
+
+  /** A search that ends between two sound stretches went right, whatever else it passed. */
+  private int sound(int span) {
+    for (int i = Math.max(0, span); i <= span + 1 && i < sums.length; i++) {
+      if (sums[i] != sumOf(i)) {
+        throw new Changed();
+      }
+    }
+    return span;
+  }
 
   /** Numbers the ordinals below {@code count} that are not dropped, from {@code firstCode} on. */
   static Spans skipping(BitSet dropped, int count, long firstCode) {
@@ -31,17 +54,18 @@ public record Spans(int[] ordinals, int[] lengths, long[] codes) implements Numb
 
   @Override
   public long firstCode() {
-    return codes[0];
+    return codes[sound(0)];
   }
 
   @Override
   public long lastCode() {
-    return codes[count() - 1] + lengths[count() - 1] - 1;
+    int last = sound(count() - 1);
+    return codes[last] + lengths[last] - 1;
   }
 
   @Override
   public long codeOf(int ordinal) {
-    int span = floor(Arrays.binarySearch(ordinals, ordinal));
+    int span = sound(floor(Arrays.binarySearch(ordinals, ordinal)));
     return span >= 0 && ordinal - ordinals[span] < lengths[span]
         ? codes[span] + (ordinal - ordinals[span])
         : Codes.NONE;
@@ -49,7 +73,7 @@ public record Spans(int[] ordinals, int[] lengths, long[] codes) implements Numb
 
   @Override
   public int ordinalOf(long code) {
-    int span = floor(Arrays.binarySearch(codes, code));
+    int span = sound(floor(Arrays.binarySearch(codes, code)));
     return span >= 0 && code - codes[span] < lengths[span]
         ? ordinals[span] + (int) (code - codes[span])
         : -1;
@@ -57,7 +81,7 @@ public record Spans(int[] ordinals, int[] lengths, long[] codes) implements Numb
 
   @Override
   public int endThrough(long code) {
-    int span = floor(Arrays.binarySearch(codes, code));
+    int span = sound(floor(Arrays.binarySearch(codes, code)));
     return span < 0 ? 0 : ordinals[span] + (int) Math.min(lengths[span], code - codes[span] + 1);
   }
 

@@ -34,6 +34,8 @@ public final class StagedSegment {
   /** No string with a higher code is dropped. It is ahead only if a rebase failed halfway. */
   private long attemptedSize;
 
+  private boolean searchCounted;
+
   private StagedSegment(DictionarySpec spec, SlabHeader header, @Nullable Slab slab) {
     this.spec = spec;
     this.header = header;
@@ -50,7 +52,7 @@ public final class StagedSegment {
 
   /** A shard with no candidates has nothing to store. */
   public static StagedSegment empty(DictionarySpec spec, int shard, SlabHeader.Staged origin) {
-    return new StagedSegment(spec, new SlabHeader(shard, 0, 0, 0, 0, origin), null);
+    return new StagedSegment(spec, SlabHeader.sealed(spec, shard, 0, 0, 0, 0, origin), null);
   }
 
   /** The same candidates with nothing dropped yet, unless the catalog has confirmed the drops. */
@@ -84,11 +86,25 @@ public final class StagedSegment {
       throw PermacodeException.unavailable("Shard " + header.shard() + " is at another version.");
     }
     attemptedSize = size;
+    if (slab != null && !searchCounted) {
+      checkedSize = isSearchWhole(chain) ? checkedSize : 0;
+      searchCounted = true;
+    }
     if (slab != null && size > checkedSize) {
       dropRivals(slab, chain.between(checkedSize, size), size);
     }
     checkedSize = size;
     return new Acknowledgement(header.shard(), count, digest);
+  }
+
+  /**
+   * Whether the builder's chain had as many strings as this one. Both of its searches went by that
+   * chain, so if it lacked a link this replica must do the whole search itself.
+   */
+  private boolean isSearchWhole(Chain chain) {
+    long size = origin().checkedSize();
+    return header.seal() == 0
+        || Link.countThrough(chain.between(0, size), size) == origin().checkedCount();
   }
 
   /** Scans the smaller side and probes the larger, so a backfill pays little for a small rival. */

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Files in arrays, which a test may damage. For one thread. */
 final class MemoryDisk implements Disk {
@@ -15,6 +16,7 @@ final class MemoryDisk implements Disk {
   private static final class Content {
     byte[] bytes = new byte[0];
     int size;
+    long modified;
     final BitSet cached = new BitSet();
   }
 
@@ -31,6 +33,9 @@ final class MemoryDisk implements Disk {
   /** Changes what is written from now on, as a faulty disk would. */
   boolean garbleWrites;
 
+  /** May change the array, as faulty memory would. */
+  Consumer<byte[]> beforeWrite = _ -> {};
+
   Runnable afterRename = () -> {};
 
   byte[] bytesOf(String name) {
@@ -40,6 +45,7 @@ final class MemoryDisk implements Disk {
   /** Changes a file in place, under any who have it open. */
   void put(String name, byte[] bytes) {
     Content content = files.computeIfAbsent(name, _ -> new Content());
+    content.modified++;
     content.bytes = bytes.clone();
     content.size = bytes.length;
   }
@@ -78,6 +84,11 @@ final class MemoryDisk implements Disk {
       throw PermacodeException.unavailable("There is no " + name + ".");
     }
     return new Handle(files.get(name));
+  }
+
+  @Override
+  public long modified(String name) {
+    return files.get(name).modified;
   }
 
   @Override
@@ -145,6 +156,7 @@ final class MemoryDisk implements Disk {
 
     @Override
     public void write(long position, byte[] from, int offset, int length) {
+      beforeWrite.accept(from);
       content.size = Math.max(content.size, (int) position + length);
       if (content.bytes.length < content.size) {
         content.bytes = Arrays.copyOf(content.bytes, 2 * content.size);

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.permacode.core.strings.Codes;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +35,61 @@ class NumberingTest {
       assertNumbers(Spans.skipping(dropped, count, FIRST_CODE), kept);
       Numbering survivors = new Survivors(dropped, count, FIRST_CODE);
       assertThat(dropped.stream().mapToLong(survivors::codeOf)).allMatch(c -> c == Codes.NONE);
+    }
+  }
+
+  @Test
+  void noBitThatFlipsInEitherFormGivesAWrongAnswer() throws IllegalAccessException {
+    BitSet dropped = new BitSet();
+    new Random(1).ints(8, 0, 1100).forEach(dropped::set);
+    Numbering right = Spans.skipping(dropped, 1100, FIRST_CODE);
+    for (Numbering numbering :
+        List.of(
+            Spans.skipping(dropped, 1100, FIRST_CODE), new Survivors(dropped, 1100, FIRST_CODE))) {
+      for (Field field : numbering.getClass().getDeclaredFields()) {
+        field.setAccessible(true);
+        Object words = field.get(numbering);
+        int width = words instanceof long[] ? Long.SIZE : Integer.SIZE;
+        for (int bit = 0;
+            field.getType().isArray() && bit < width * Array.getLength(words);
+            bit++) {
+          flip(words, bit);
+          assertThat(refusals(numbering, right))
+              .as("%s, bit %d", field.getName(), bit)
+              .isPositive();
+          flip(words, bit);
+        }
+      }
+    }
+  }
+
+  private static void flip(Object words, int bit) {
+    if (words instanceof long[] longs) {
+      longs[bit / Long.SIZE] ^= 1L << (bit % Long.SIZE);
+    } else {
+      ((int[]) words)[bit / Integer.SIZE] ^= 1 << (bit % Integer.SIZE);
+    }
+  }
+
+  /** Every answer that is not refused must be right. */
+  private static long refusals(Numbering numbering, Numbering right) {
+    return IntStream.iterate(0, i -> i < 1100, i -> i + 23)
+            .filter(
+                i ->
+                    isRefused(() -> numbering.codeOf(i), right.codeOf(i))
+                        || isRefused(
+                            () -> numbering.ordinalOf(FIRST_CODE + i),
+                            right.ordinalOf(FIRST_CODE + i)))
+            .count()
+        + (isRefused(numbering::lastCode, right.lastCode()) ? 1 : 0);
+  }
+
+  private static boolean isRefused(LongSupplier answer, long expected) {
+    try {
+      assertThat(answer.getAsLong()).isEqualTo(expected);
+      return false;
+    } catch (Numbering.Changed refused) {
+      return true;
     }
   }
 

@@ -49,6 +49,11 @@ final class TestReplica {
 
   /** Stages what this disk lacks of the load. */
   void stage(Reference.Load load) {
+    stage(load, this);
+  }
+
+  /** As if copied from the server, on whose chain the strings are found to be new. */
+  void stage(Reference.Load load, TestReplica server) {
     try (PackWriter pack = new PackWriter(scheduler, disk, spec)) {
       List<StagedSegment> segments = new ArrayList<>();
       for (ShardHolding holding : holdings.shards()) {
@@ -58,11 +63,16 @@ final class TestReplica {
           SegmentWriter writer = new SegmentWriter(pack, holding.shard(), _ -> false);
           int[] all = IntStream.range(0, hashes.length).toArray();
           writer.addChosen(strings, hashes, all, all.length);
-          segments.add(writer.finish(load.id(), load.base().size()));
+          segments.add(writer.finish(load.id(), server.secondSearch(holding.shard(), load.base())));
         }
       }
       holdings.addStaged(pack.seal(), segments);
     }
+  }
+
+  SecondSearch secondSearch(int shard, Head version) {
+    ShardHolding holding = holdings.shard(shard);
+    return new SecondSearch(spec, holding, holding.chain(), version.size());
   }
 
   Acknowledgement rebase(Reference.Load load, int shard) {
@@ -73,7 +83,7 @@ final class TestReplica {
   /** Commits the values as one version, held by these replicas. */
   static void load(Collection<String> values, TestReplica... replicas) {
     Reference.Load load = replicas[0].reference.begin(values);
-    List.of(replicas).forEach(replica -> replica.stage(load));
+    List.of(replicas).forEach(replica -> replica.stage(load, replicas[0]));
     replicas[0].reference.commit(load);
     List.of(replicas).forEach(TestReplica::follow);
   }

@@ -4,6 +4,9 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.records.CheckTimes;
 import dev.permacode.records.CheckTimes.Checked;
+import dev.permacode.records.CheckTimes.Indexed;
+import dev.permacode.storage.Holdings;
+import dev.permacode.storage.PackFile;
 import dev.permacode.storage.RecordFile;
 import java.time.Duration;
 import java.time.Instant;
@@ -15,7 +18,8 @@ import java.util.TreeMap;
 
 /**
  * When each of a node's files was last checked. It is kept on the disk, so that a restart neither
- * puts the scrub off nor makes it begin again. Losing it costs only an early scrub.
+ * puts the scrub off nor makes it begin again. Losing it costs only an early scrub, and a new check
+ * of every index.
  */
 final class CheckLog {
   private static final long NEVER = 0;
@@ -24,6 +28,7 @@ final class CheckLog {
   private final Duration period;
   private final RecordFile<CheckTimes> file;
   private final Map<String, Long> checked = new TreeMap<>();
+  private final Map<String, Indexed> indexed = new TreeMap<>();
   private long whole;
   private long distrustedBefore;
 
@@ -31,8 +36,9 @@ final class CheckLog {
     this.scheduler = scheduler;
     this.period = period;
     this.file = new RecordFile<>(scheduler, disk, "checks", CheckTimes.class);
-    CheckTimes saved = file.read().orElse(new CheckTimes(NEVER, List.of()));
+    CheckTimes saved = file.read().orElse(new CheckTimes(NEVER, List.of(), List.of()));
     this.whole = saved.whole();
+    saved.indexed().forEach(each -> indexed.put(each.name(), each));
     saved.files().forEach(each -> checked.put(each.name(), each.at()));
   }
 
@@ -79,6 +85,23 @@ final class CheckLog {
     checked.keySet().retainAll(names);
   }
 
+  /** Tells files that have just been opened which of their indexes have been checked (R4). */
+  void recall(Holdings holdings) {
+    holdings.files().forEach(pack -> indexed(pack.name()).ifPresent(pack::recall));
+  }
+
+  private synchronized Optional<Indexed> indexed(String name) {
+    return Optional.ofNullable(indexed.get(name));
+  }
+
+  void noteIndexes(Holdings holdings) {
+    List<Indexed> known = holdings.files().stream().map(PackFile::checks).toList();
+    synchronized (this) {
+      indexed.keySet().removeIf(name -> name.startsWith(holdings.spec().identity()));
+      known.forEach(each -> indexed.put(each.name(), each));
+    }
+  }
+
   /** A restart forgets which slabs are damaged, so their files are saved as never checked. */
   void save(Collection<String> damaged) {
     file.writeIfChanged(toSave(damaged));
@@ -88,6 +111,8 @@ final class CheckLog {
     Map<String, Long> times = new TreeMap<>(checked);
     damaged.forEach(name -> times.put(name, NEVER));
     return new CheckTimes(
-        whole, times.entrySet().stream().map(e -> new Checked(e.getKey(), e.getValue())).toList());
+        whole,
+        times.entrySet().stream().map(e -> new Checked(e.getKey(), e.getValue())).toList(),
+        List.copyOf(indexed.values()));
   }
 }

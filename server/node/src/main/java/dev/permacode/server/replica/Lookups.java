@@ -5,6 +5,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.PackedCodes;
@@ -12,6 +13,8 @@ import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Chain;
 import dev.permacode.storage.ChainReader;
+import dev.permacode.storage.Holdings;
+import dev.permacode.storage.SecondSearch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,10 +32,14 @@ final class Lookups {
 
   private final DictionarySpec spec;
   private final KeyedHash hash;
+  private final KeyedHash secondHash;
+  private final Holdings holdings;
   private final Proof proof;
 
-  Lookups(DictionarySpec spec, Proof proof) {
-    this.spec = spec;
+  Lookups(Holdings holdings, Proof proof) {
+    this.holdings = holdings;
+    this.spec = holdings.spec();
+    this.secondHash = spec.hash();
     this.hash = spec.hash();
     this.proof = proof;
   }
@@ -67,9 +74,27 @@ final class Lookups {
         parts.add(new ChainReader.Part(chain, size, from, to));
       }
       reader.encode(parts, size, strings, hashes, codes);
+      confirmMisses(encode.at(), strings, codes);
       answers.add(PackedCodes.pack(codes));
     }
     return new Reply.Blocks(answers);
+  }
+
+  /** A miss is worked out twice (R4). A hit is its own proof. */
+  private void confirmMisses(Head version, Strings strings, long[] codes) {
+    Strings misses = new Strings(0, 0);
+    for (int i = 0; i < codes.length; i++) {
+      if (codes[i] == Codes.NONE) {
+        misses.add(strings, i);
+      }
+    }
+    long[] hashes = secondHash.ofAll(misses);
+    for (int from = 0, to; from < hashes.length; from = to) {
+      to = endOfShard(hashes, from);
+      int shard = spec.shardOf(hashes[from]);
+      new SecondSearch(spec, holdings.shard(shard), proof.proven(shard, version), version.size())
+          .confirmMisses(misses, hashes, from, to);
+    }
   }
 
   private int endOfShard(long[] hashes, int from) {

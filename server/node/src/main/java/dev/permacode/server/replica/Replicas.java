@@ -13,11 +13,13 @@ import java.util.stream.Collectors;
 /** This node's replica of each dictionary, opened when it is first needed. */
 final class Replicas implements AutoCloseable {
   private final Machine machine;
+  private final CheckLog checks;
   private final Map<Long, Replica> open = new ConcurrentSkipListMap<>();
   private final Permits opening;
   private volatile boolean stopping;
 
-  Replicas(Machine machine) {
+  Replicas(Machine machine, CheckLog checks) {
+    this.checks = checks;
     this.machine = machine;
     this.opening = new Permits(machine.scheduler(), 1);
   }
@@ -65,7 +67,7 @@ final class Replicas implements AutoCloseable {
 
   private Replica open(long dictionary) {
     ifOpen(dictionary).filter(this::isOutdated).ifPresent(this::close);
-    Replica opened = open.computeIfAbsent(dictionary, id -> new Replica(machine, id));
+    Replica opened = open.computeIfAbsent(dictionary, id -> new Replica(machine, checks, id));
     if (stopping) {
       opened.stopTakingLoads();
     }

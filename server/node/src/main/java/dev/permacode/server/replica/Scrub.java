@@ -68,6 +68,7 @@ final class Scrub {
                 holdings().flatMap(each -> itemsOf(each, PackFile::hasChangedSize)))
             .toList(),
         item -> item.check().apply(Scrub::atFullSpeed).ifPresent(Scrub::report));
+    holdings().forEach(log::noteIndexes);
     log.save(
         holdings()
             .flatMap(each -> each.files().stream())

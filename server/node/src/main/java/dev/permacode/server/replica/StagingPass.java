@@ -196,7 +196,7 @@ final class StagingPass {
       if (!cancelled.isDone()) {
         BuiltExtents.Keeper keeper = load.built.newKeeper();
         SegmentWriter writer = new SegmentWriter(pack, shard, keeper);
-        StagedSegment segment = merge.stage(id, writer);
+        StagedSegment segment = merge.stage(id, writer, shards.holdings.shard(shard));
         keeper.finish(segment.header());
         written.put(shard, segment);
         toBuild.decrementAndGet();
@@ -273,6 +273,9 @@ final class StagingPass {
       Map<Integer, List<Long>> copied,
       Map<Integer, SlabHeader> headers) {
     SlabHeader header = SlabHeader.of(Codec.decode(StoredSlab.class, extent.header()));
+    if (!header.hasSealOf(shards.spec)) {
+      throw PermacodeException.damaged("A copy of shard " + header.shard() + " has a bad seal.");
+    }
     List<Long> positions = copied.get(header.shard());
     if (positions == null
         || positions.size() != extent.number()
@@ -288,7 +291,7 @@ final class StagingPass {
     positions.add(pack.appendCopy(header, extent.number(), extent.pages()));
     if (positions.size() == header.extents()) {
       long[] extents = positions.stream().mapToLong(Long::longValue).toArray();
-      written.put(header.shard(), StagedSegment.of(shards.spec, pack.add(header, extents)));
+      written.put(header.shard(), StagedSegment.of(shards.spec, pack.addCopy(header, extents)));
       copied.remove(header.shard());
     }
   }

@@ -12,6 +12,9 @@ final class Inode {
   byte[] bytes = {};
   int size;
 
+  /** Tells what was written, as a time would. Rot leaves it as it was. */
+  long modified;
+
   /** Never changed in place, so copies of a disk can share it. */
   byte[] synced = {};
 
@@ -23,6 +26,7 @@ final class Inode {
     inode.bytes = synced.clone();
     inode.size = synced.length;
     inode.synced = synced;
+    inode.modified = Arrays.hashCode(synced);
     return inode;
   }
 
@@ -37,6 +41,7 @@ final class Inode {
 
   void sync() {
     synced = uncached();
+    modified = Arrays.hashCode(synced);
     dirty.clear();
   }
 

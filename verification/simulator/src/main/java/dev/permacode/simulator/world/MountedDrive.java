@@ -73,6 +73,12 @@ final class MountedDrive implements Disk {
   }
 
   @Override
+  public long modified(String name) {
+    begin("stat", name, () -> {});
+    return find(name).modified;
+  }
+
+  @Override
   public File create(String name) {
     beginChange("create", name, () -> {});
     if (drive.files.containsKey(folder + name)) {

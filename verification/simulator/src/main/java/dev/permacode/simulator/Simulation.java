@@ -7,6 +7,7 @@ import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.faults.Nemesis;
 import dev.permacode.simulator.workload.AmnesiaDrill;
 import dev.permacode.simulator.workload.DeadFileDrill;
+import dev.permacode.simulator.workload.FlippedBitDrill;
 import dev.permacode.simulator.workload.MinorityDrill;
 import dev.permacode.simulator.workload.OddReplicaDrill;
 import dev.permacode.simulator.workload.OldPulseDrill;
@@ -96,6 +97,10 @@ final class Simulation {
     }
     if (chance.oneIn(8)) {
       OddReplicaDrill.run(workload);
+    }
+    if (chance.oneIn(4)) {
+      FlippedBitDrill.run(workload);
+      heal();
     }
     if (chance.oneIn(8)) {
       ScrubDrill.run(workload);

@@ -42,6 +42,18 @@ record Plant(String name, String command, Edit... edits) {
               new Edit(
                   "storage.Slab", "!Pages.isSound(into, start, header.salt(), page)", "false")),
           new Plant(
+              "R4 a miss is worked out once",
+              new Edit("storage.SecondSearch", "if (found) {", "if (false) {")),
+          new Plant(
+              "R4 a new index is let out whatever its check says",
+              new Edit(
+                  "storage.SlabCheck",
+                  "if (!indexIsSound || balance != 0) {",
+                  "if ((!indexIsSound || balance != 0) && link.last().version() > 0) {")),
+          new Plant(
+              "R4 an index that was found on disk proves a miss unchecked",
+              new Edit("storage.Slab", "return checked;", "return true;")),
+          new Plant(
               "R5 a lost piece reads as empty",
               new Edit(
                   "server.replica.Candidates",

@@ -10,7 +10,9 @@ import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.world.SimProcess;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +20,15 @@ import org.jspecify.annotations.Nullable;
  * in a version that is already committed (R2).
  */
 public final class OneCodeEach extends Check {
+  private final Set<String> mayBeMissed = new HashSet<>();
+
   OneCodeEach(Cluster cluster) {
     super(cluster);
+  }
+
+  /** An offer's miss is only the first search's word, so a fault that is aimed at it may show. */
+  public void allowFalseMissesInOffersOf(String value) {
+    mayBeMissed.add(value);
   }
 
   @Override
@@ -31,19 +40,24 @@ public final class OneCodeEach extends Check {
                 from,
                 offer.base(),
                 offer.pieces().stream().map(NodeRequest.Piece::strings).toList(),
-                answers);
-        case NodeRequest.Encode encode -> checkBlocks(from, encode.at(), encode.blocks(), answers);
+                answers,
+                mayBeMissed);
+        case NodeRequest.Encode encode ->
+            checkBlocks(from, encode.at(), encode.blocks(), answers, Set.of());
         default -> {}
       }
     }
   }
 
-  private void checkBlocks(SimProcess node, Head at, List<byte[]> blocks, List<byte[]> answers) {
+  private void checkBlocks(
+      SimProcess node, Head at, List<byte[]> blocks, List<byte[]> answers, Set<String> excused) {
     for (int block = 0; block < blocks.size(); block++) {
       Strings strings = PackedBlock.unpack(blocks.get(block));
       long[] codes = PackedCodes.unpack(answers.get(block), strings.count());
       for (int row = 0; row < codes.length; row++) {
-        checkCode(node, at.version(), strings.text(row), codes[row]);
+        if (codes[row] != Codes.NONE || !excused.contains(strings.text(row))) {
+          checkCode(node, at.version(), strings.text(row), codes[row]);
+        }
       }
     }
   }

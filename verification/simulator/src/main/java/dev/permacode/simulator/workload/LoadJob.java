@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +32,14 @@ final class LoadJob {
   private final Cluster cluster;
   private final Chance chance;
   private final String id;
+  private final Supplier<List<@Nullable String>> source;
   private final int parts;
   private final boolean inputChanges;
   private final boolean givesUp;
   private final BitSet settled = new BitSet();
 
-  LoadJob(Workload workload, String id) {
+  LoadJob(Workload workload, String id, Supplier<List<@Nullable String>> source) {
+    this.source = source;
     this.workload = workload;
     this.cluster = workload.cluster;
     this.chance = cluster.chance;
@@ -56,7 +59,7 @@ final class LoadJob {
 
   void start() {
     for (int part = 0; part < parts; part++) {
-      List<@Nullable String> rows = workload.values.rows();
+      List<@Nullable String> rows = source.get();
       launch(chance.millis(1, 300), part, rows, true);
       if (chance.oneIn(5)) {
         launch(chance.millis(1, 3_000), part, again(rows), false);
@@ -65,7 +68,7 @@ final class LoadJob {
   }
 
   private List<@Nullable String> again(List<@Nullable String> rows) {
-    return inputChanges ? workload.values.rows() : rows;
+    return inputChanges ? source.get() : rows;
   }
 
   private void launch(Duration delay, int part, List<@Nullable String> rows, boolean needed) {

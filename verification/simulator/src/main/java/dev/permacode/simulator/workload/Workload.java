@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +95,11 @@ public final class Workload {
   }
 
   LoadJob newJob() {
-    jobs.add(new LoadJob(this, "load-" + (jobs.size() + 1)));
+    return newJob(values::rows);
+  }
+
+  LoadJob newJob(Supplier<List<@Nullable String>> input) {
+    jobs.add(new LoadJob(this, "load-" + (jobs.size() + 1), input));
     return jobs.getLast();
   }
 

@@ -31,6 +31,14 @@ public final class Drive {
   /** Told of each operation and its file, before it happens. It may kill the process. */
   BiConsumer<String, String> beforeOperation = (operation, name) -> {};
 
+  /**
+   * Sees the process's own copy of what it has just read or is about to write, and may change it.
+   */
+  public interface Memory {
+    void pass(String operation, byte[] bytes, int offset, int length);
+  }
+
+  Memory memory = (_, _, _, _) -> {};
   long freeBytes = ROOMY_BYTES;
   private int errorPercent;
   private @Nullable DiskError nextError;
@@ -65,6 +73,10 @@ public final class Drive {
 
   public void beforeOperation(BiConsumer<String, String> watcher) {
     beforeOperation = watcher;
+  }
+
+  public void inMemory(Memory fault) {
+    memory = fault;
   }
 
   public List<String> names() {

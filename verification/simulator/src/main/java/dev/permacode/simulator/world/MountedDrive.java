@@ -168,10 +168,12 @@ final class MountedDrive implements Disk {
       }
       System.arraycopy(
           cached ? inode.bytes : inode.uncached(), (int) position, into, offset, length);
+      drive.memory.pass("read", into, offset, length);
     }
 
     @Override
     public void write(long position, byte[] from, int offset, int length) {
+      drive.memory.pass("write", from, offset, length);
       beginChange("write", name, () -> store(position, from, offset, length / 2));
       store(position, from, offset, length);
     }

@@ -72,6 +72,29 @@ final class ArrowSchema {
     return notes;
   }
 
+  /** The type of the column or field of that name, if it is one of integers. */
+  static @Nullable Int integerTypeOf(String base64, String name) {
+    try {
+      return integerTypeOf(schemaIn(unframed(base64)).fieldsVector(), name);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException notUnderstood) {
+      return null;
+    }
+  }
+
+  private static @Nullable Int integerTypeOf(Field.@Nullable Vector fields, String name) {
+    Int found = null;
+    for (int i = 0; found == null && fields != null && i < fields.length(); i++) {
+      Field field = fields.get(i);
+      String prefix = field.name() + ".";
+      if (name.equals(field.name()) && field.typeType() == Type.Int) {
+        found = (Int) field.type(new Int());
+      } else if (name.startsWith(prefix)) {
+        found = integerTypeOf(field.childrenVector(), name.substring(prefix.length()));
+      }
+    }
+    return found;
+  }
+
   /** Gives a note's new value, or null to leave it as it is. It is given null if there is none. */
   private interface Note {
     @Nullable String change(@Nullable String old);

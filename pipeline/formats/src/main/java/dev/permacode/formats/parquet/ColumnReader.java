@@ -10,7 +10,6 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnReader implements AutoCloseable {
   private final Source source;
   private final SchemaElement column;
+  private final int presentLevel;
   private final Iterator<Section.Chunk> chunks;
   private final LongConsumer progress;
   private final RangeReader file;
@@ -41,9 +41,10 @@ final class ColumnReader implements AutoCloseable {
   private long rowsBefore;
 
   /** {@code progress} hears of each page's number of rows. */
-  ColumnReader(Source source, SchemaElement column, Section section, LongConsumer progress) {
+  ColumnReader(Source source, Footer.Column chosen, Section section, LongConsumer progress) {
     this.source = source;
-    this.column = column;
+    column = chosen.element();
+    presentLevel = chosen.optionalLevels();
     this.progress = progress;
     chunks = section.chunks().iterator();
     rowsBefore = section.firstRow();
@@ -53,11 +54,11 @@ final class ColumnReader implements AutoCloseable {
   /** How many rows the current run has left, starting a run if need be; 0 at the section's end. */
   int run() {
     if (rowsInRun == 0 && (rowsAfterRun > 0 || nextDataPage())) {
-      int present = presence == null ? 1 : presence.next();
-      if (present > 1) {
+      int level = presence == null ? 0 : presence.next();
+      if (level > presentLevel) {
         throw BadData.damaged("a row is neither null nor not null");
       }
-      nullRun = present == 0;
+      nullRun = level < presentLevel;
       rowsInRun = presence == null ? rowsAfterRun : 1 + presence.skipRepeats(rowsAfterRun - 1);
       rowsAfterRun -= rowsInRun;
     }
@@ -184,7 +185,10 @@ final class ColumnReader implements AutoCloseable {
     }
     rowsAfterPage -= rows;
     rowsAfterRun = rows;
-    presence = isOptional() ? new HybridDecoder(levels, 1) : null;
+    presence =
+        isOptional()
+            ? new HybridDecoder(levels, Integer.SIZE - Integer.numberOfLeadingZeros(presentLevel))
+            : null;
     encoding = valueEncoding;
     encodedValues = page;
     values = null;
@@ -192,7 +196,7 @@ final class ColumnReader implements AutoCloseable {
   }
 
   private boolean isOptional() {
-    return column.repetition_type == FieldRepetitionType.OPTIONAL;
+    return presentLevel > 0;
   }
 
   @Override

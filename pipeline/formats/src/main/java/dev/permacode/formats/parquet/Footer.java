@@ -3,11 +3,14 @@ package dev.permacode.formats.parquet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.permacode.formats.Source;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -24,8 +27,14 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
   private static final String ENCRYPTED_MAGIC = "PARE";
   private static final int TAIL_BYTES = Integer.BYTES + MAGIC.length();
 
-  /** A column, and the position in each row group of its first chunk. */
-  record Column(SchemaElement element, int chunkIndex) {}
+  /**
+   * A column, or a field of a struct.
+   *
+   * @param name such as {@code user.id}
+   * @param chunkIndex the position in each row group of its first chunk
+   * @param optionalLevels how many of it and the structs around it may be null
+   */
+  record Column(String name, SchemaElement element, int chunkIndex, int optionalLevels) {}
 
   static Footer read(Source source) {
     try (RangeReader file = new RangeReader(source)) {
@@ -40,7 +49,45 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
   }
 
   List<String> names() {
-    return columns.stream().map(column -> column.element().name).toList();
+    return columns.stream().map(Column::name).toList();
+  }
+
+  /** The columns, and the fields of those structs that lead to the name. */
+  List<Column> columnsTowards(String name) {
+    return walk(Objects.requireNonNull(metadata.schema), name);
+  }
+
+  private static List<Column> walk(List<SchemaElement> schema, String wanted) {
+    record Parent(String prefix, int optionalLevels) {}
+    Parent elsewhere = new Parent("", -1);
+    // One entry for each element that is still to come.
+    Deque<Parent> parents = new ArrayDeque<>();
+    List<Column> columns = new ArrayList<>();
+    int leaves = 0;
+    for (int i = 0; i < schema.size(); i++) {
+      SchemaElement element = schema.get(i);
+      Parent parent = i == 0 ? elsewhere : parents.poll();
+      if (parent == null || element.num_children >= schema.size() - i - parents.size()) {
+        throw BadData.damaged("its schema is not a tree");
+      }
+      Parent own = i == 0 ? new Parent("", 0) : elsewhere;
+      if (parent.optionalLevels >= 0) {
+        int levels =
+            parent.optionalLevels
+                + (element.repetition_type == FieldRepetitionType.OPTIONAL ? 1 : 0);
+        String name = parent.prefix + element.name;
+        columns.add(new Column(name, element, leaves, levels));
+        if (element.repetition_type != FieldRepetitionType.REPEATED
+            && wanted.regionMatches(true, 0, name + ".", 0, name.length() + 1)) {
+          own = new Parent(name + ".", levels);
+        }
+      }
+      for (int child = 0; child < element.num_children; child++) {
+        parents.push(own);
+      }
+      leaves += i > 0 && element.num_children <= 0 && element.isSetType() ? 1 : 0;
+    }
+    return columns;
   }
 
   /** Where a chunk's first page is. Some writers give offset 0 for "no dictionary". */
@@ -88,27 +135,11 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
       throw encrypted();
     }
     List<SchemaElement> schema = Objects.requireNonNull(metadata.schema);
-    List<Column> columns = new ArrayList<>();
-    int leaves = 0;
-    long unseenDescendants = 0;
-    for (int i = 1; i < schema.size(); i++) {
-      SchemaElement element = schema.get(i);
-      if (unseenDescendants == 0) {
-        columns.add(new Column(element, leaves));
-      } else {
-        unseenDescendants--;
-      }
-      if (element.num_children > 0) {
-        unseenDescendants += element.num_children;
-      } else if (element.isSetType()) {
-        leaves++;
-      }
-    }
-    if (schema.isEmpty()
-        || unseenDescendants != 0
-        || schema.getFirst().num_children != columns.size()) {
+    if (schema.isEmpty()) {
       throw BadData.damaged("its schema is not a tree");
     }
+    List<Column> columns = walk(schema, "");
+    long leaves = schema.stream().skip(1).filter(e -> e.num_children <= 0 && e.isSetType()).count();
     metadata.row_groups.removeIf(group -> group.num_rows == 0);
     if (metadata.num_rows == 0) {
       // An early Rust writer left it so. The chunks and their pages must still agree.

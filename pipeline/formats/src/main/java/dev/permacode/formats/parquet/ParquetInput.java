@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParquetInput implements Input {
   private final Source source;
-  private final SchemaElement column;
+  private final Footer.Column column;
   private final ValueText text;
   private final List<Section> sections;
   private final Map<String, String> marks;
@@ -41,13 +40,15 @@ final class ParquetInput implements Input {
   ParquetInput(Source source, @Nullable String name, ReadOptions options) {
     this.source = source;
     Footer footer = Footer.read(source);
-    Footer.Column chosen = footer.columns().get(Columns.choose(source, footer.names(), name));
-    column = chosen.element();
+    List<Footer.Column> columns = name == null ? footer.columns() : footer.columnsTowards(name);
+    column =
+        columns.get(
+            Columns.choose(source, columns.stream().map(Footer.Column::name).toList(), name));
     marks = FooterMarks.read(footer);
     rows = footer.metadata().num_rows;
     try {
-      text = ValueText.of(column, options);
-      sections = Section.of(footer, chosen);
+      text = ValueText.of(footer, column, options);
+      sections = Section.of(footer, column);
     } catch (BadData e) {
       throw source.invalid(e.problem());
     }
@@ -55,12 +56,12 @@ final class ParquetInput implements Input {
 
   @Override
   public String columnName() {
-    return column.name;
+    return column.name();
   }
 
   @Override
   public String newColumnName(NewColumn kind, Layout layout) {
-    return kind.nameFor(column.name);
+    return kind.nameFor(column.name());
   }
 
   @Override
@@ -123,7 +124,7 @@ final class ParquetInput implements Input {
     Footer footer = Footer.read(source);
     source.checkUnchanged();
     if (layout == Layout.WHOLE_TABLE) {
-      Columns.checkAbsent(source, footer.names(), kind.nameFor(column.name));
+      Columns.checkAbsent(source, footer.names(), kind.nameFor(column.name()));
       try (RangeReader file = new RangeReader(source)) {
         ChunkLengths.mend(footer, file);
         // Fails if a column's type is newer than the library, which then can't write it.
@@ -153,7 +154,7 @@ final class ParquetInput implements Input {
     FileMetaData original = footerFor(kind, layout);
     boolean whole = layout == Layout.WHOLE_TABLE;
     TableWriter table = whole ? new TableWriter(to.out(), original) : new TableWriter(to.out());
-    TableWriter.Column added = table.addColumn(kind.nameFor(column.name), kind);
+    TableWriter.Column added = table.addColumn(kind.nameFor(column.name()), kind);
     Iterator<RowGroup> groups = original.row_groups.iterator();
     List<SectionPages> pagesOfSections =
         IntStream.range(0, sections.size())

@@ -53,12 +53,8 @@ record Section(long firstRow, List<Section.Chunk> chunks) {
     return sections;
   }
 
-  /** The statistics say more than the list, which has the dictionary page's encoding too. */
+  /** By the chunk's counts of pages. Its list won't do: some writers give a fixed one, or none. */
   private static Set<Encoding> encodingsOf(ColumnMetaData chunk) {
-    if (chunk.encodings.isEmpty() && !chunk.isSetEncoding_stats()) {
-      // The first releases of parquet-mr listed none.
-      return EnumSet.allOf(Encoding.class);
-    }
     Set<Encoding> encodings = EnumSet.noneOf(Encoding.class);
     if (chunk.isSetEncoding_stats()) {
       chunk.encoding_stats.stream()
@@ -66,11 +62,6 @@ record Section(long firstRow, List<Section.Chunk> chunks) {
           .forEach(pages -> encodings.add(pages.encoding));
     }
     if (encodings.isEmpty()) {
-      // The library gives null for an encoding that is newer than it.
-      chunk.encodings.stream().filter(Objects::nonNull).forEach(encodings::add);
-    }
-    if (encodings.isEmpty()) {
-      // The first releases of parquet-java listed none.
       return EnumSet.allOf(Encoding.class);
     }
     // Writers mix up these two names for one encoding.

@@ -8,33 +8,40 @@ import dev.permacode.formats.Columns;
 import dev.permacode.formats.ReadOptions;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import org.apache.arrow.flatbuf.Int;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns what a page stores into the value that the dictionary sees.
  *
  * @param scale a decimal's digits after the point
+ * @param refusal what to say of a column that has no one text, if it turns out to hold a value.
+ *     pandas gives a column of nothing but nulls the type of doubles.
  */
-record ValueText(ValueType type, int scale) {
-  static final ValueText BYTES = new ValueText(ValueType.BYTES, 0);
+record ValueText(ValueType type, int scale, @Nullable String refusal) {
+  static final ValueText BYTES = new ValueText(ValueType.BYTES, 0, null);
 
   /** A decimal of 76 digits, the most that writers allow, takes 32 bytes. */
   private static final int MOST_DECIMAL_BYTES = 64;
 
+  private static final int WIDE_INTEGER_BYTES = 16;
+
   /** Refuses a column that has no one text, unless the options say which is meant. */
-  static ValueText of(SchemaElement column, ReadOptions options) {
-    ValueType type = ValueType.of(column);
+  static ValueText of(Footer footer, Footer.Column column, ReadOptions options) {
+    ValueType type = typeOf(footer, column);
     boolean decimal = type == ValueType.DECIMAL || type == ValueType.WIDE_DECIMAL;
-    int scale = decimal ? ValueType.scaleOf(column) : 0;
-    String name = "the column " + Columns.show(column.name);
+    int scale = decimal ? ValueType.scaleOf(column.element()) : 0;
+    String name = "the column " + Columns.show(column.name());
     boolean floats = type == ValueType.FLOAT || type == ValueType.DOUBLE;
     if ((floats || scale > 0) && options.kind().get() != ValueKind.INTEGER) {
-      throw new BadData(
-          name
-              + (floats
-                  ? " holds floating-point numbers"
-                  : " holds decimals with a scale of " + scale)
-              + ", which have no one text. If they are whole numbers, use --as integer.");
+      String held = floats ? "floating-point numbers" : "decimals with a scale of " + scale;
+      return new ValueText(
+          type,
+          scale,
+          "%s holds %s, which have no one text. If they are whole numbers, use --as integer."
+              .formatted(name, held));
     }
     if (type == ValueType.JSON
         && !options.framing().unquotesJson()
@@ -47,7 +54,23 @@ record ValueText(ValueType type, int scale) {
       }
       return BYTES;
     }
-    return new ValueText(type, scale);
+    return new ValueText(type, scale, null);
+  }
+
+  private static ValueType typeOf(Footer footer, Footer.Column column) {
+    SchemaElement element = column.element();
+    ValueType type = ValueType.of(element);
+    if (type != ValueType.BYTES
+        || element.type != Type.FIXED_LEN_BYTE_ARRAY
+        || element.type_length != WIDE_INTEGER_BYTES) {
+      return type;
+    }
+    String arrow = StoredSchemas.asMap(footer.metadata().key_value_metadata).get(ArrowSchema.KEY);
+    Int integer = arrow == null ? null : ArrowSchema.integerTypeOf(arrow, column.name());
+    if (integer == null) {
+      return type;
+    }
+    return integer.isSigned() ? ValueType.SIGNED_128 : ValueType.UNSIGNED_128;
   }
 
   void add(Values value, Strings into) {
@@ -75,6 +98,7 @@ record ValueText(ValueType type, int scale) {
       case WIDE_DECIMAL -> addWideDecimal(value, into);
       case FLOAT -> addWhole(Float.intBitsToFloat((int) value.number), Float.PRECISION, into);
       case DOUBLE -> addWhole(Double.longBitsToDouble(value.number), Double.PRECISION, into);
+      case SIGNED_128, UNSIGNED_128 -> addWideInteger(value, into);
       case UNSIGNED_32 -> Integers.addUnsigned(value.number & 0xFFFF_FFFFL, into);
       case UNSIGNED_64 -> Integers.addUnsigned(value.number, into);
       default -> Integers.addSigned(value.number, into);
@@ -97,30 +121,41 @@ record ValueText(ValueType type, int scale) {
     }
   }
 
-  private void addWhole(BigInteger unscaled, Strings into) {
-    try {
-      into.add(new BigDecimal(unscaled, scale).toBigIntegerExact().toString());
-    } catch (ArithmeticException _) {
-      throw notWhole();
+  private void addWideInteger(Values value, Strings into) {
+    byte[] highFirst = new byte[WIDE_INTEGER_BYTES];
+    for (int i = 0; i < highFirst.length; i++) {
+      highFirst[i] = value.bytes[value.start + highFirst.length - 1 - i];
     }
+    boolean signed = type == ValueType.SIGNED_128;
+    into.add((signed ? new BigInteger(highFirst) : new BigInteger(1, highFirst)).toString());
   }
 
-  /** NaN is given as its name, so that --null can say whether it is a null. */
-  private static void addWhole(double number, int precisionBits, Strings into) {
-    if (Double.isNaN(number)) {
-      into.add("NaN");
-    } else if (Math.abs(number) >= 1L << precisionBits) {
-      throw new BadData(
-          "the value is too large for its floating-point type, and may have lost its last digits."
-              + " Write the column again from the ids, as integers or strings.");
+  /** A fraction is given as its text, which is an invalid value as it is in any other format. */
+  private void addWhole(BigInteger unscaled, Strings into) {
+    checkHasText();
+    into.add(new BigDecimal(unscaled, scale).stripTrailingZeros().toPlainString());
+  }
+
+  /**
+   * NaN is given as its name, which may stand for a null. A number that may have lost its last
+   * digits gets a text that is no integer's.
+   */
+  private void addWhole(double number, int precisionBits, Strings into) {
+    if (!Double.isNaN(number)) {
+      checkHasText();
+    }
+    if (Math.abs(number) >= 1L << precisionBits) {
+      into.add("about " + number);
     } else if (number != Math.rint(number)) {
-      throw notWhole();
+      into.add(Double.toString(number));
     } else {
       Integers.addSigned((long) number, into);
     }
   }
 
-  private static BadData notWhole() {
-    return new BadData("the value is not a whole number. Check --column.");
+  private void checkHasText() {
+    if (refusal != null) {
+      throw new BadData(refusal);
+    }
   }
 }

@@ -22,7 +22,10 @@ enum ValueType {
   /** A decimal with a scale, stored as an integer. */
   DECIMAL,
   /** A decimal of any scale, in big-endian two's complement of any length. */
-  WIDE_DECIMAL;
+  WIDE_DECIMAL,
+  /** Polars' widest integers, in 16 bytes from the lowest. Only Arrow's schema tells of them. */
+  SIGNED_128,
+  UNSIGNED_128;
 
   /** A decimal has no more digits than this. */
   private static final int MOST_SCALE = 76;
@@ -31,7 +34,8 @@ enum ValueType {
     if (column.num_children > 0
         || !column.isSetType()
         || column.repetition_type == FieldRepetitionType.REPEATED) {
-      throw refuse(column, "is nested (a list, map or struct)");
+      throw refuse(
+          column, "is nested (a list, map or struct; name a struct's field as in user.id)");
     }
     if (!column.isSetRepetition_type()
         || (column.type == Type.FIXED_LEN_BYTE_ARRAY && column.type_length < 1)) {

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.flatbuffers.FlatBufferBuilder;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
@@ -21,16 +22,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Type;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
@@ -100,8 +109,37 @@ class DamageTest {
     changeFooter(footer -> footer.num_rows = 0);
     changeFooter(footer -> firstChunk(footer).setEncodings(List.of()).unsetEncoding_stats());
     assertThat(readValues(file, "id")).isEqualTo(IDS);
+    // As Parquet.Net did, whatever its pages were.
+    changeFooter(footer -> firstChunk(footer).setEncodings(List.of(Encoding.BIT_PACKED)));
+    assertThat(readValues(file, "id")).isEqualTo(IDS);
     changeFooter(footer -> footer.num_rows = 301);
     assertThatThrownBy(() -> open(file, "id")).hasMessageContaining("don't add up");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void arrowsSchemaSaysWhenSixteenBytesAreAnInteger(boolean signed) throws IOException {
+    List<String> cells = List.of("\1\1" + "\0".repeat(14), "\377".repeat(16));
+    write(file, "required fixed_len_byte_array(16) id", cells, builder -> builder);
+    assertThat(readValues(file, "id")).isEqualTo(cells);
+
+    FlatBufferBuilder arrow = new FlatBufferBuilder();
+    int type = Int.createInt(arrow, 128, signed);
+    int[] fields = {
+      Field.createField(arrow, arrow.createString("id"), true, Type.Int, type, 0, 0, 0)
+    };
+    int schema =
+        Schema.createSchema(arrow, (short) 0, Schema.createFieldsVector(arrow, fields), 0, 0);
+    arrow.finish(Message.createMessage(arrow, (short) 4, MessageHeader.Schema, schema, 0, 0));
+    byte[] message = arrow.sizedByteArray();
+    ByteBuffer framed = ByteBuffer.allocate(8 + message.length).order(ByteOrder.LITTLE_ENDIAN);
+    String text =
+        Base64.getEncoder()
+            .encodeToString(framed.putInt(-1).putInt(message.length).put(message).array());
+    changeFooter(
+        footer -> footer.addToKey_value_metadata(new KeyValue(ArrowSchema.KEY).setValue(text)));
+    assertThat(readValues(file, "id"))
+        .containsExactly("257", signed ? "-1" : "340282366920938463463374607431768211455");
   }
 
   @Test

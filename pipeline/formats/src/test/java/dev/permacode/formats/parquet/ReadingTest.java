@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.crypto.FileEncryptionProperties;
@@ -216,7 +217,7 @@ class ReadingTest {
       })
   void refusesOtherTypes(String value, String cause) throws Exception {
     duck(file, "COPY (SELECT " + value + " AS id) TO $");
-    assertThatThrownBy(() -> open(file, "id"))
+    assertThatThrownBy(() -> readValues(file, "id"))
         .isInstanceOf(PermacodeException.class)
         .hasMessageContainingAll("ids.parquet", "\"id\"", cause);
   }
@@ -231,19 +232,43 @@ class ReadingTest {
   @ValueSource(strings = {"DECIMAL(38, 10)", "DECIMAL(18, 2)", "DECIMAL(9, 1)", "DOUBLE", "FLOAT"})
   void wholeNumbersOfOtherTypesAreIntegersOnRequest(String type) throws Exception {
     duck(file, "COPY (SELECT unnest([5, NULL, -16777215, 0])::" + type + " AS id) TO $");
-    assertThatThrownBy(() -> open(file, "id")).hasMessageContaining("--as integer");
+    assertThatThrownBy(() -> readValues(file, "id")).hasMessageContaining("--as integer");
     assertThat(readValues(file, "id", "--as integer")).containsExactly("5", null, "-16777215", "0");
     duck(file, "COPY (SELECT unnest([5, 1.5])::" + type + " AS id) TO $");
-    assertThatThrownBy(() -> readValues(file, "id", "--as integer"))
-        .hasMessageContaining("row 2: the value is not a whole number");
+    assertThat(readValues(file, "id", "--as integer")).containsExactly("5", "1.5");
+    duck(file, "COPY (SELECT NULL::" + type + " AS id) TO $");
+    assertThat(readValues(file, "id")).containsExactly((String) null);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"16777217::FLOAT", "9007199254740993::DOUBLE", "'-inf'::DOUBLE"})
-  void refusesNumbersThatMayHaveLostDigits(String value) throws Exception {
+  void aNumberThatMayHaveLostDigitsIsNoInteger(String value) throws Exception {
     duck(file, "COPY (SELECT " + value + " AS id) TO $");
-    assertThatThrownBy(() -> readValues(file, "id", "--as integer"))
-        .hasMessageContainingAll("row 1", "lost its last digits");
+    assertThat(readValues(file, "id", "--as integer"))
+        .singleElement()
+        .asString()
+        .startsWith("about ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"V1", "V2"})
+  void aFieldOfAStructIsAColumn(String version) throws Exception {
+    duck(
+        file,
+        """
+        COPY (SELECT [i] AS l, CASE WHEN i % 5 > 0 THEN {'tags': [i], 'device':
+          CASE WHEN i % 7 > 0 THEN {'n': i, 'id': CASE WHEN i % 3 > 0 THEN 'u' || i END} END} END
+          AS "User", i AS id FROM range(3000) t(i)) TO $"""
+            + " (PARQUET_VERSION %s)".formatted(version));
+    assertThat(readValues(file, "user.device.id"))
+        .isEqualTo(
+            IntStream.range(0, 3000)
+                .mapToObj(i -> i % 5 > 0 && i % 7 > 0 && i % 3 > 0 ? "u" + i : null)
+                .toList());
+    assertThatThrownBy(() -> open(file, "User.id")).hasMessageContaining("\"User.device\"");
+    assertThatThrownBy(() -> open(file, "User.tags.list")).hasMessageContaining("nested");
+    assertThatThrownBy(() -> open(file, "User.tags.list.element"))
+        .hasMessageContaining("no column");
   }
 
   @Test

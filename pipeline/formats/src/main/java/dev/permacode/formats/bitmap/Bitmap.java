@@ -3,12 +3,15 @@ package dev.permacode.formats.bitmap;
 import dev.permacode.core.PermacodeException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * A set of unsigned 64-bit numbers, in Roaring's containers. A container has the members that share
  * a key, which is their top 48 bits: as a sorted list of their low bits or, if that is longer, as
  * 65,536 bits. All lie end to end in one array, as in a file, because most have only a few members.
+ * A bitmap that was read may have shorter containers of runs, so that it is no larger than its
+ * file.
  */
 public final class Bitmap {
   static final int LOW_BITS = 16;
@@ -71,10 +74,23 @@ public final class Bitmap {
     return Union.of(parts);
   }
 
+  Bitmap withoutRuns() {
+    return IntStream.range(0, containers).anyMatch(this::isRuns) ? Union.copyOf(this) : this;
+  }
+
   /** Adds a container after the others, and returns where the caller is to put its data. */
   int append(long key, int count) {
+    return append(key, count, Math.min(count, FULL_LENGTH));
+  }
+
+  /** Whether it is pairs of a first member and a last. */
+  boolean isRuns(int container) {
+    return starts[container + 1] - starts[container] < Math.min(counts[container], FULL_LENGTH);
+  }
+
+  int append(long key, int count, int length) {
     int start = starts[containers];
-    int end = start + Math.min(count, FULL_LENGTH);
+    int end = start + length;
     if (containers == keys.length || end > data.length) {
       reserve(1, end - start);
     }
@@ -90,7 +106,7 @@ public final class Bitmap {
     reserve(to - from, length);
     System.arraycopy(other.data, other.starts[from], data, starts[containers], length);
     for (int i = from; i < to; i++) {
-      append(other.keys[i], other.counts[i]);
+      append(other.keys[i], other.counts[i], other.starts[i + 1] - other.starts[i]);
     }
   }
 
@@ -140,7 +156,14 @@ public final class Bitmap {
     long[] members = new long[counts[container]];
     long base = keys[container] << LOW_BITS;
     int start = starts[container];
-    if (members.length <= FULL_LENGTH) {
+    if (isRuns(container)) {
+      for (int run = start, found = 0; run < starts[container + 1]; run += 2) {
+        for (int low = data[run]; low <= data[run + 1]; low++) {
+          members[found++] = base | low;
+        }
+      }
+      return members;
+    } else if (members.length <= FULL_LENGTH) {
       Arrays.setAll(members, i -> base | data[start + i]);
       return members;
     }

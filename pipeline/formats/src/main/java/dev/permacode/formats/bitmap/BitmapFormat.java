@@ -58,7 +58,8 @@ public enum BitmapFormat {
     return of(fileName) == null ? fileName : fileName.substring(0, fileName.lastIndexOf('.'));
   }
 
-  public byte[] write(Bitmap bitmap) {
+  public byte[] write(Bitmap members) {
+    Bitmap bitmap = members.withoutRuns();
     ByteBuffer out =
         switch (this) {
           case ROARING -> writePortable(bitmap);

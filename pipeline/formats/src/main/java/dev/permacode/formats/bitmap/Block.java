@@ -24,7 +24,9 @@ final class Block {
 
   void add(Bitmap bitmap, int container) {
     int start = bitmap.starts[container];
-    if (bitmap.counts[container] <= FULL_LENGTH) {
+    if (bitmap.isRuns(container)) {
+      addRuns(bitmap.data, start, bitmap.starts[container + 1]);
+    } else if (bitmap.counts[container] <= FULL_LENGTH) {
       addList(bitmap.data, start, bitmap.starts[container + 1]);
     } else {
       addBits(bitmap.data, start);
@@ -52,8 +54,14 @@ final class Block {
     hasBits = true;
   }
 
+  void addRuns(char[] runs, int from, int to) {
+    for (int run = from; run < to; run += 2) {
+      addRun(runs[run], runs[run + 1]);
+    }
+  }
+
   /** From {@code first} to {@code last}, both included. */
-  void addRun(int first, int last) {
+  private void addRun(int first, int last) {
     for (int word = first >>> 4; word <= last >>> 4; word++) {
       int from = Math.max(0, first - word * Character.SIZE);
       int to = Math.min(Character.SIZE, last + 1 - word * Character.SIZE);

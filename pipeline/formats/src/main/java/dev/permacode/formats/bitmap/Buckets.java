@@ -183,18 +183,26 @@ final class Buckets {
   }
 
   private static void addRuns(ByteBuffer in, long key, int count, Bitmap into) throws IOException {
-    Block block = new Block();
+    char[] runs = new char[2 * in.getChar()];
     int found = 0;
-    for (int left = in.getChar(), last = -1; left > 0; left--) {
+    for (int run = 0, last = -1; run < runs.length; run += 2) {
       int first = in.getChar();
       require(first > last);
       last = first + in.getChar();
       require(last <= Character.MAX_VALUE);
-      block.addRun(first, last);
+      runs[run] = (char) first;
+      runs[run + 1] = (char) last;
       found += last - first + 1;
     }
     require(found == count);
-    block.moveTo(into, key);
+    if (runs.length < Math.min(count, FULL_LENGTH)) {
+      int start = into.append(key, count, runs.length);
+      System.arraycopy(runs, 0, into.data, start, runs.length);
+    } else {
+      Block block = new Block();
+      block.addRuns(runs, 0, runs.length);
+      block.moveTo(into, key);
+    }
   }
 
   static void require(boolean holds) throws IOException {

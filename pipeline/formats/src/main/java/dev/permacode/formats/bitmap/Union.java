@@ -51,6 +51,11 @@ final class Union {
     return union;
   }
 
+  /** Like any union that is worked out, it has no runs. */
+  static Bitmap copyOf(Bitmap bitmap) {
+    return new Union(new Bitmap[] {bitmap}, 0).mergeUpTo(END);
+  }
+
   /** Cuts the keys by those of the part that has most. The last number is the end. */
   private static long[] rangeStarts(Bitmap[] parts) {
     Bitmap widest = parts[0];

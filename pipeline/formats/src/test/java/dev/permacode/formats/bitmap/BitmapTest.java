@@ -68,6 +68,18 @@ final class BitmapTest {
     }
   }
 
+  @Test
+  void runsTakeNoMoreMemoryThanTheirFile() throws IOException {
+    long[] numbers = LongStream.range(1, 500_000).filter(n -> n % 30_000 > 9).toArray();
+    byte[] file = writtenByTheLibrary(numbers);
+    Bitmap read = read(file, BitmapFormat.ROARING);
+
+    assertThat(Character.BYTES * read.data.length).isLessThan(file.length);
+    assertThat(read.members().toArray()).isEqualTo(numbers);
+    assertThat(copy(read, BitmapFormat.ROARING).members().toArray()).isEqualTo(numbers);
+    assertThat(Bitmap.union(List.of(read, Bitmap.of(1, 10))).count()).isEqualTo(numbers.length + 1);
+  }
+
   private static byte[] writtenByTheLibrary(long[] numbers) throws IOException {
     Roaring64NavigableMap bitmap = Roaring64NavigableMap.bitmapOf(numbers);
     bitmap.runOptimize();

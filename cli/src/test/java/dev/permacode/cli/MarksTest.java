@@ -35,7 +35,7 @@ final class MarksTest extends Workbench {
   private String fromAnotherHistory() throws IOException {
     Source source = new Source(folder.resolve(FILE));
     Mark mark = Mark.parse(Formats.open(source, "code").marks().get("code"));
-    Mark other = new Mark(mark.dictionary(), 1, 2, List.of(new Mark.Era(7, 1)));
+    Mark other = new Mark(mark.dictionary(), 1, 2, ",0000000000000007@1");
     try (OutputStream out = Files.newOutputStream(folder.resolve("other.parquet"))) {
       SpareCores cores = new SpareCores(new SystemScheduler(), 0);
       Formats.copyMarked(source, "code", new Destination(out, cores, other.toString()));

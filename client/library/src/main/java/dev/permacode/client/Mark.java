@@ -3,17 +3,17 @@ package dev.permacode.client;
 import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 
 /**
  * Says which dictionary, and which history of it, some codes are from. Keep it with the codes.
@@ -25,71 +25,47 @@ import java.util.stream.Stream;
  *
  * @param dictionary its {@linkplain Dictionary#identity identity}
  * @param size the version's highest code, or 0 if that is not known
- * @param eras those that have begun by the version. Versions before the first are in era 0.
+ * @param eras those that have begun by the version, as in {@link #toString}. Versions before the
+ *     first are in era 0.
  */
-public record Mark(String dictionary, long version, long size, List<Era> eras)
+public record Mark(String dictionary, long version, long size, String eras)
     implements Serializable {
   /** The name under which files and columns keep a mark's {@linkplain #toString text}. */
   public static final String KEY = MarkKeys.OF_COLUMN;
 
-  private static final int ABRIDGED_ERAS = 12;
-
-  /** Stands for all the eras that an abridged mark leaves out. Leaders draw only odd ids. */
-  private static final long LEFT_OUT = Long.MIN_VALUE;
-
-  private static final String LEFT_OUT_TEXT = "...";
-
   private static final Pattern HEAD = Pattern.compile("([0-9a-f]{16}):([0-9]{1,18}):([0-9]{1,19})");
-  private static final Pattern ERA = Pattern.compile("([0-9a-f]{16}|\\.{3})@([0-9]{1,18})");
-
-  public record Era(long id, long firstVersion) implements Serializable {}
 
   public Mark {
-    eras = List.copyOf(eras);
+    Eras.check(eras, version);
+    eras = eras.intern();
   }
 
   static Mark of(DictionarySpec spec, Lineage lineage) {
-    return new Mark(
-        spec.identity(),
-        lineage.head().version(),
-        lineage.head().size(),
-        lineage.eras().stream().map(era -> new Era(era.id(), era.firstVersion())).toList());
+    Head head = lineage.head();
+    return new Mark(spec.identity(), head.version(), head.size(), Eras.of(lineage.eras()));
   }
 
   /** For codes that release 0.1.0 gave, which had no eras. An unknown version is 0. */
   public static Mark ofFirstRelease(String dictionary, long version) {
-    return new Mark(dictionary, version, 0, List.of());
+    return new Mark(dictionary, version, 0, "");
   }
 
   /** Reads what {@link #toString} wrote. Fails with {@code INVALID} on anything else. */
   public static Mark parse(String text) {
-    String[] parts = text.split(",", -1);
+    Matcher head = HEAD.matcher(text);
     try {
-      Matcher head = match(HEAD, parts[0]);
-      long version = Long.parseLong(head.group(2));
-      List<Era> eras = new ArrayList<>();
-      for (int i = 1; i < parts.length; i++) {
-        Matcher era = match(ERA, parts[i]);
-        long first = Long.parseLong(era.group(2));
-        if (first > version || first <= (i == 1 ? 0 : eras.get(i - 2).firstVersion())) {
-          throw new IllegalArgumentException();
-        }
-        boolean leftOut = i == 1 && parts.length > 2 && era.group(1).equals(LEFT_OUT_TEXT);
-        eras.add(new Era(leftOut ? LEFT_OUT : Long.parseUnsignedLong(era.group(1), 16), first));
+      if (!head.lookingAt()) {
+        throw new IllegalArgumentException();
       }
-      return new Mark(head.group(1), version, Long.parseLong(head.group(3)), eras);
+      return new Mark(
+          head.group(1),
+          Long.parseLong(head.group(2)),
+          Long.parseLong(head.group(3)),
+          text.substring(head.end()));
     } catch (IllegalArgumentException e) {
       throw PermacodeException.invalid(
           "The mark that says where these codes are from is damaged, or from a later release.");
     }
-  }
-
-  private static Matcher match(Pattern pattern, String text) {
-    Matcher matcher = pattern.matcher(text);
-    if (!matcher.matches()) {
-      throw new IllegalArgumentException();
-    }
-    return matcher;
   }
 
   /**
@@ -97,34 +73,26 @@ public record Mark(String dictionary, long version, long size, List<Era> eras)
    * can be compared with any later mark that is whole, and with earlier ones from those eras.
    */
   public Mark abridged() {
-    int leftOut = eras.size() - ABRIDGED_ERAS;
-    return leftOut <= 1
-        ? this
-        : withEras(Stream.of(new Era(LEFT_OUT, eras.get(0).firstVersion)), leftOut);
+    return withEras(Eras.abridged(eras));
   }
 
-  private Mark withEras(Stream<Era> older, int ownFrom) {
-    return new Mark(
-        dictionary, version, size, Stream.concat(older, eras.stream().skip(ownFrom)).toList());
+  private Mark withEras(String others) {
+    return others.equals(eras) ? this : new Mark(dictionary, version, size, others);
   }
 
   /** Whether a code is known to mean the same under both: one's version leads to the other's. */
   public boolean mixesWith(Mark other) {
-    long earlier = Math.min(version, other.version);
-    return dictionary.equals(other.dictionary) && eraOf(earlier) == other.eraOf(earlier);
+    return dictionary.equals(other.dictionary) && shares(Math.min(version, other.version), other);
+  }
+
+  private boolean shares(long some, Mark other) {
+    String era = Eras.idAt(eras, some);
+    return !era.equals(Eras.LEFT_OUT) && era.equals(Eras.idAt(other.eras, some));
   }
 
   private boolean isTooFarFrom(Mark earlier) {
-    return dictionary.equals(earlier.dictionary) && eraOf(earlier.version) == LEFT_OUT;
-  }
-
-  private long eraOf(long version) {
-    for (int i = eras.size() - 1; i >= 0; i--) {
-      if (eras.get(i).firstVersion <= version) {
-        return eras.get(i).id;
-      }
-    }
-    return 0;
+    return dictionary.equals(earlier.dictionary)
+        && Eras.idAt(eras, earlier.version).equals(Eras.LEFT_OUT);
   }
 
   /**
@@ -138,7 +106,7 @@ public record Mark(String dictionary, long version, long size, List<Era> eras)
     if (other.version > version) {
       return other.merge(theirs, this, mine);
     } else if (mixesWith(other)) {
-      return filledInFrom(other);
+      return withEras(Eras.filledIn(eras, other.eras));
     } else if (isTooFarFrom(other)) {
       throw PermacodeException.invalid(tooFar(mine, theirs));
     } else if (!dictionary.equals(other.dictionary)) {
@@ -180,21 +148,11 @@ public record Mark(String dictionary, long version, long size, List<Era> eras)
     return chains.isEmpty() ? chain : chains.get(0);
   }
 
-  /** With the eras that it leaves out, as far as a mark that leads to it has them. */
-  private Mark filledInFrom(Mark earlier) {
-    if (eras.size() < 2 || eras.get(0).id != LEFT_OUT || earlier.eras.isEmpty()) {
-      return this;
-    }
-    long known = eras.get(1).firstVersion;
-    return withEras(earlier.eras.stream().filter(era -> era.firstVersion < known), 1);
-  }
-
   /** As far as the marks show. Two histories part where an era of one of them begins. */
   private long lastSharedVersion(Mark earlier) {
-    return Stream.concat(eras.stream(), earlier.eras.stream())
-        .mapToLong(era -> era.firstVersion - 1)
-        .filter(last -> last <= earlier.version)
-        .filter(last -> eraOf(last) == earlier.eraOf(last) && eraOf(last) != LEFT_OUT)
+    return LongStream.concat(Eras.firstVersions(eras), Eras.firstVersions(earlier.eras))
+        .map(first -> first - 1)
+        .filter(last -> last <= earlier.version && shares(last, earlier))
         .max()
         .orElse(0);
   }
@@ -209,13 +167,6 @@ public record Mark(String dictionary, long version, long size, List<Era> eras)
   /** {@code DICTIONARY:VERSION:SIZE}, and then {@code ,ERA@FIRST_VERSION} for each era. */
   @Override
   public String toString() {
-    StringBuilder text = new StringBuilder(dictionary);
-    text.append(':').append(version).append(':').append(size);
-    for (Era era : eras) {
-      text.append(',')
-          .append(era.id == LEFT_OUT ? LEFT_OUT_TEXT : HexFormat.of().toHexDigits(era.id));
-      text.append('@').append(era.firstVersion);
-    }
-    return text.toString();
+    return dictionary + ":" + version + ":" + size + eras;
   }
 }

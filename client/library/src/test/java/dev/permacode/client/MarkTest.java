@@ -26,6 +26,10 @@ class MarkTest {
     }
   }
 
+  private static String era(long id, long firstVersion) {
+    return ",%016x@%d".formatted(id, firstVersion);
+  }
+
   /** Grows a tree of histories: any version may be restored, and any leader replaced. */
   private static List<Commit> tree(Random random, int restoreOneIn, int electOneIn) {
     List<Commit> commits =
@@ -34,9 +38,9 @@ class MarkTest {
       boolean restored = i > 5 && random.nextInt(restoreOneIn) == 0;
       Commit parent = commits.get(restored ? random.nextInt(i) : i);
       long version = parent.mark().version() + 1;
-      List<Mark.Era> eras = new ArrayList<>(parent.mark().eras());
+      String eras = parent.mark().eras();
       if (restored || (i > 5 && random.nextInt(electOneIn) == 0)) {
-        eras.add(new Mark.Era(random.nextLong(), version));
+        eras += era(random.nextLong(), version);
       }
       commits.add(new Commit(parent, new Mark(USERS, version, 10 * version, eras)));
     }
@@ -79,7 +83,8 @@ class MarkTest {
               () -> {
                 Mark all = Mark.mergeAll(holders, gaps::add);
                 assertThat(all.abridged()).isEqualTo(latest.mark().abridged());
-                assertThat(latest.mark().eras()).containsAll(all.eras().stream().skip(1).toList());
+                assertThat(latest.mark().eras())
+                    .endsWith(all.eras().replaceFirst("^,\\.{3}@\\d+", ""));
               });
       if (oneHistory) {
         assertThat(refusal).isNull();
@@ -96,10 +101,10 @@ class MarkTest {
   @Test
   void anAbridgedMarkStaysShortAndReachesBackThroughOthers() {
     List<Mark> year = new ArrayList<>(List.of(Mark.ofFirstRelease(USERS, 3)));
-    List<Mark.Era> eras = new ArrayList<>();
+    StringBuilder eras = new StringBuilder();
     for (long version = 4; version < 500; version++) {
-      eras.add(new Mark.Era(2 * version + 1, version));
-      year.add(new Mark(USERS, version, version, eras));
+      eras.append(era(2 * version + 1, version));
+      year.add(new Mark(USERS, version, version, eras.toString()));
     }
     Mark whole = year.get(year.size() - 1);
     Mark abridged = whole.abridged();
@@ -135,6 +140,10 @@ class MarkTest {
         USERS + ":1:9999999999999999999",
         USERS + ":1:1,",
         USERS + ":1:1,...@1",
+        USERS + ":1:1x",
+        USERS + ":2:1,0000000000000001,0000000000000003@2",
+        USERS + ":1:1,000000000000000g@1",
+        USERS + ":1:1,0000000000000001@",
         USERS + ":5:1,0000000000000001@1,...@2,0000000000000003@3",
         USERS + ":1:1,0000000000000001@2",
         USERS + ":1:1,0000000000000001@0",

@@ -49,7 +49,7 @@ class MarkChecks extends Checks {
     plain.load(Strings.of(List.of("ann")));
     snapshot = users().latest();
     ours = snapshot.encode(spark.sql("SELECT 'ann' AS id"), "id").select("id_code");
-    Mark forked = new Mark(plain.identity(), 1, 1, List.of(new Mark.Era(7, 1)));
+    Mark forked = new Mark(plain.identity(), 1, 1, ",0000000000000007@1");
     theirs = marked(Mark.KEY, forked.toString());
   }
 

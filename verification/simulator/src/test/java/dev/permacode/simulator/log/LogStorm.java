@@ -33,14 +33,14 @@ final class LogStorm {
     }
   }
 
-  /** Throws the first violation, and otherwise returns how many commands were committed. */
-  static int play(World world) {
+  /** Throws the first violation, and otherwise returns the cluster as it ends. */
+  static LogCluster play(World world) {
     LogStorm storm = new LogStorm(world);
     storm.cluster.withhold(world.chance().pickOf(0, 5, 20));
     for (int round = 0; round < 4; round++) {
       storm.round();
     }
-    return storm.cluster.history().size();
+    return storm.cluster;
   }
 
   private void round() {

@@ -2,28 +2,39 @@ package dev.permacode.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.permacode.simulator.world.Violation;
-import dev.permacode.simulator.world.World;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-/** {@code -Dstorm.seeds=N} runs more seeds, and {@code -Dstorm.trace=SEED} prints that one's. */
 class LogStormTest {
-  private static final int SEEDS = Integer.getInteger("storm.seeds", 300);
-  private static final int TRACED = Integer.getInteger("storm.trace", 0);
-
   @Test
   void nothingThatWasConfirmedIsLost() {
-    assertThat(IntStream.rangeClosed(1, SEEDS).parallel().map(LogStormTest::play).sum())
-        .as("commands")
-        .isGreaterThan(50 * SEEDS);
+    AtomicLong commands = new AtomicLong();
+    Map<String, Long> endings =
+        Storms.play(
+            300,
+            world -> {
+              LogCluster cluster = LogStorm.play(world);
+              commands.addAndGet(cluster.history().size());
+              return cluster.words() == 0 ? "unaided" : "with a word";
+            });
+    assertThat(commands).hasValueGreaterThan(50 * endings.values().stream().reduce(0L, Long::sum));
   }
 
-  private static int play(int seed) {
-    try {
-      return LogStorm.play(new World(seed, seed == TRACED ? System.out::println : null));
-    } catch (Violation found) {
-      throw new AssertionError("Seed " + seed + ": " + found.getMessage(), found);
-    }
+  @Test
+  void anOldDiskAfterYearsOfUpkeepLosesNothing() {
+    assertThat(Storms.play(400, LifetimeStorm::play))
+        .containsKey("3 voters, unaided")
+        .containsKey("5 voters, unaided");
+  }
+
+  @Test
+  void hastyUpkeepAndOldDisksLoseNothing() {
+    assertThat(Storms.play(100, world -> UpkeepStorm.play(world, false))).containsKey("commits");
+  }
+
+  @Test
+  void noWordDoesHarmWhileNoDiskIsOld() {
+    assertThat(Storms.play(100, world -> UpkeepStorm.play(world, true))).containsKey("commits");
   }
 }

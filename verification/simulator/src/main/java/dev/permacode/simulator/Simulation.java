@@ -5,6 +5,7 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Coverage;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.faults.Nemesis;
+import dev.permacode.simulator.workload.AlterDrill;
 import dev.permacode.simulator.workload.AmnesiaDrill;
 import dev.permacode.simulator.workload.DeadFileDrill;
 import dev.permacode.simulator.workload.FlippedBitDrill;
@@ -114,6 +115,9 @@ final class Simulation {
     }
     if (chance.oneIn(4)) {
       checks.recovery().awaitFreedSpace();
+    }
+    if (chance.oneIn(8)) {
+      AlterDrill.run(workload);
     }
     if (chance.oneIn(8) && cluster.ledger.latest() > 0) {
       AmnesiaDrill.run(workload, nemesis::echo);

@@ -127,6 +127,20 @@ record Plant(String name, String command, Edit... edits) {
           new Plant(
               "a merged file that spans the fork is let go",
               new Edit("storage.Holdings", "discard(isKnown);", "discard(header -> true);")),
+          new Plant(
+              "a late alter undoes a later one",
+              new Edit("server.catalog.Catalog", "old.revision() == set.revision()", "true"),
+              new Edit("server.leader.Leader", ".revision() == request.revision()", " != null")),
+          new Plant(
+              "a load commits under a rule that it did not read by",
+              new Edit("server.leader.Loads", "report.rule() != rule", "false"),
+              new Edit("client.Load", "id != participation.values.rule().id()", "false")),
+          new Plant(
+              "a rerun reads by today's rule",
+              new Edit("server.catalog.VersionLog", "rules.at(version.version())", "rules.now()")),
+          new Plant(
+              "a commit forgets its spellings",
+              new Edit("server.catalog.VersionLog", "commit.values().spellings()", "List.of()")),
           // The rest are what release 0.1.0 did.
           new Plant(
               "R4 a read of a lost version is answered from another history",

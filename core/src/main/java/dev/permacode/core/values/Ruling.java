@@ -132,7 +132,7 @@ public final class Ruling {
             theValue(doubted.get(i).example()),
             spelling,
             whoHas(rival.get()),
-            spelling.kind() == ValueKind.BYTES
+            spelling.kind() == ValueKind.BYTES || rival.get().kind() == ValueKind.BYTES
                 ? "Correct the input."
                 : "To read every spelling as one id, " + run("--as " + spelling.kind()) + ".",
             run("--as bytes"));

@@ -50,6 +50,7 @@ public record Spelling(
     ZEROS,
     SIGN,
     NOTATION,
+    RANGE,
     ENCODING,
     ACCENTS,
     /** Of styles that have no alternative. */
@@ -104,6 +105,20 @@ public record Spelling(
     COMPOSED(Aspect.ACCENTS, "with composed accents"),
     @Tag(22)
     SEPARATE(Aspect.ACCENTS, "with separate accents"),
+    @Tag(30)
+    ENCODED_TWICE(Aspect.ENCODING, "encoded as UTF-8 twice"),
+
+    // No kind reads those from here on.
+    @Tag(31)
+    UNSEEN(Aspect.WRAPPING, "with an invisible character as padding"),
+    @Tag(32)
+    BASE_64(Aspect.LAYOUT, "in Base64"),
+    @Tag(33)
+    SPREADSHEET(Aspect.NOTATION, "with a comma or an apostrophe"),
+    @Tag(34)
+    SIGNED_64(Aspect.RANGE, "of 64 bits with a sign"),
+    @Tag(35)
+    UNSIGNED_64(Aspect.RANGE, "of 64 bits without a sign"),
 
     // These are a doubt by themselves.
     @Tag(23)
@@ -167,8 +182,11 @@ public record Spelling(
     return style == Style.NO_ZEROS && (other.style == Style.NO_ZEROS || size >= other.size);
   }
 
-  /** The kind that reads all of this family's spellings as one. */
+  /** The kind that reads this as it does its family's other spellings. */
   ValueKind kind() {
+    if (style.compareTo(Style.UNSEEN) >= 0) {
+      return ValueKind.BYTES;
+    }
     return switch (family) {
       case UUID -> ValueKind.UUID;
       case INTEGER -> ValueKind.INTEGER;
@@ -180,7 +198,7 @@ public record Spelling(
   boolean differsFromStandard() {
     return switch (style) {
       case BARE, HYPHENS, LOWER, NO_ZEROS, UNSIGNED, WHOLE -> false;
-      default -> aspect() != Aspect.NONE;
+      default -> true;
     };
   }
 

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
+import java.util.regex.Pattern;
 
 /**
  * Finds the {@link Spelling}s of values, and tells of each once. A value's spellings depend on its
@@ -27,11 +28,12 @@ public final class SpellingScan {
   private static final int UPPER_REST = 1 << 4;
   private static final int HYPHEN = 1 << 5;
   private static final int JOINER = 1 << 6;
-  private static final int PUNCTUATION_OF_NUMBERS = 1 << 7;
+  private static final int POINT_OR_PLUS = 1 << 7;
   private static final int AT = 1 << 8;
   private static final int NOT_ASCII = 1 << 9;
   private static final int CONTROL = 1 << 10;
   private static final int OTHER = 1 << 11;
+  private static final int COMMA = 1 << 12;
   private static final int HEX = DIGIT | LOWER_HEX | UPPER_HEX;
   private static final int LOWER = LOWER_HEX | LOWER_REST;
   private static final int UPPER = UPPER_HEX | UPPER_REST;
@@ -48,6 +50,13 @@ public final class SpellingScan {
 
   /** From this length no id in base 62 is hex or a number by chance. */
   private static final int BEYOND_CHANCE = 24;
+
+  private static final int DIGITS_OF_A_LONG = 19;
+  private static final int UUID_IN_BASE_64 = 24;
+
+  /** With a decimal comma, separators, or the apostrophe that keeps digits as text. */
+  private static final Pattern FROM_A_SPREADSHEET =
+      Pattern.compile("'\\d++|-?(?:\\d++,0++|\\d{1,3}(?:,\\d{3}){1,9})");
 
   private final BitSet seen = new BitSet();
   private final Set<String> markers = new HashSet<>();
@@ -109,17 +118,41 @@ public final class SpellingScan {
         && NullMarkers.isOne(cell(start, end))) {
       noteMarker(cell(start, end));
     } else {
-      int quote = Cells.openingQuote(bytes, from, to);
-      Style unquoted = to - from < end - start ? Style.PADDED : Style.BARE;
-      from += quote;
-      to -= quote > 0 ? 1 : 0;
-      int classes = classOf(from, to);
-      if (has(classes, CONTROL)) {
-        spellBinary(end - start);
-      } else if (!spellId(from, to, classes, quote > 0 ? Style.QUOTED : unquoted)) {
-        spellText(from, to, classes, quote > 0 ? Style.QUOTED : unquoted);
+      unwrap(from, to, end - start);
+    }
+  }
+
+  /** For a value of this length, without its spaces. */
+  private void unwrap(int from, int to, int length) {
+    int quote = Cells.openingQuote(bytes, from, to);
+    int start = from + (quote > 0 ? quote : unseenAt(from, to));
+    int end = to - (quote > 0 ? 1 : unseenBefore(start, to));
+    Style spaces = to - from < length ? Style.PADDED : Style.BARE;
+    Style wrapping = quote > 0 ? Style.QUOTED : end - start < to - from ? Style.UNSEEN : spaces;
+    int classes = classOf(start, end);
+    if (has(classes, CONTROL)) {
+      spellBinary(length);
+    } else if (!spellId(start, end, classes, wrapping)) {
+      spellText(start, end, classes, wrapping);
+    }
+  }
+
+  /** The length of a space that doesn't break or has no width, or of a byte order mark; or 0. */
+  private int unseenAt(int at, int end) {
+    int next = end - at < 2 || bytes[at] >= 0 ? 0 : Bytes.getInt(bytes, at);
+    if ((next & 0xFFFF) == 0xA0C2) {
+      return 2;
+    }
+    return end - at > 2 && ((next & 0xFFFFFF) == 0x8B80E2 || (next & 0xFFFFFF) == 0xBFBBEF) ? 3 : 0;
+  }
+
+  private int unseenBefore(int start, int end) {
+    for (int length = 2; length <= Math.min(3, end - start); length++) {
+      if (unseenAt(end - length, end) == length) {
+        return length;
       }
     }
+    return 0;
   }
 
   private void spellBinary(int length) {
@@ -132,7 +165,7 @@ public final class SpellingScan {
   /** Some values are both: 32 decimal digits are also a UUID. */
   private boolean spellId(int from, int to, int classes, Style wrapping) {
     boolean isInteger =
-        within(classes, HEX | HYPHEN | PUNCTUATION_OF_NUMBERS)
+        within(classes, HEX | HYPHEN | POINT_OR_PLUS | COMMA)
             && has(classes, DIGIT)
             && spellInteger(from, to, classes, wrapping);
     int prefix = to - from < BEYOND_CHANCE ? 0 : Uuids.prefixLength(bytes, from, to);
@@ -158,8 +191,7 @@ public final class SpellingScan {
     note(family, wrapping, size);
     note(family, hyphens ? Style.HYPHENS : Style.DIGITS, size);
     if (has(classes, LOWER | UPPER)) {
-      Style letters =
-          !has(classes, UPPER) ? Style.LOWER : has(classes, LOWER) ? Style.MIXED : Style.UPPER;
+      Style letters = caseOf(classes);
       note(family, letters, size);
       knowsLowerUuids |= hyphens && wrapping == Style.BARE && letters == Style.LOWER;
       knowsUpperUuids |= hyphens && wrapping == Style.BARE && letters == Style.UPPER;
@@ -172,7 +204,7 @@ public final class SpellingScan {
     int point = classes == DIGIT ? to : endOfRun(first, to, '0', '9');
     boolean whole = point == to;
     boolean fraction = !whole && bytes[point] == '.' && endOfRun(point + 1, to, '0', '0') == to;
-    boolean exponent = has(classes, LOWER | UPPER) && has(classes, PUNCTUATION_OF_NUMBERS);
+    boolean exponent = has(classes, LOWER | UPPER) && has(classes, POINT_OR_PLUS);
     if (point == first || !(whole || fraction || exponent)) {
       return false;
     }
@@ -192,10 +224,22 @@ public final class SpellingScan {
     note(Family.INTEGER, whole ? Style.WHOLE : Style.FRACTION, whole ? 0 : to - point - 1);
     boolean zeros = bytes[first] == '0' && point - first > 1;
     note(Family.INTEGER, zeros ? Style.ZEROS : Style.NO_ZEROS, point - first);
+    if (point - first >= DIGITS_OF_A_LONG - 1) {
+      spellRange(bytes[from] == '-', first, point - first);
+    }
     if (bytes[from] != '-' || endOfRun(first, point, '0', '0') == point) {
       note(Family.INTEGER, first > from ? Style.SIGNED : Style.UNSIGNED, 0);
     }
     return true;
+  }
+
+  /** Java and SQL have no unsigned 64 bits, so half of a column of hashes turns negative there. */
+  private void spellRange(boolean negative, int first, int digits) {
+    if (negative && digits <= DIGITS_OF_A_LONG) {
+      note(Family.INTEGER, Style.SIGNED_64, 0);
+    } else if (!negative && digits == DIGITS_OF_A_LONG + 1 && bytes[first] == '1') {
+      note(Family.INTEGER, Style.UNSIGNED_64, 0);
+    }
   }
 
   private void spellText(int from, int to, int classes, Style wrapping) {
@@ -204,19 +248,27 @@ public final class SpellingScan {
     if (has(classes, NOT_ASCII)) {
       spellEncoding(from, to);
     }
-    if (has(classes, AT) && has(classes, PUNCTUATION_OF_NUMBERS) && has(classes, LOWER | UPPER)) {
-      note(Family.EMAIL, has(classes, LOWER) ? Style.LOWER : Style.UPPER, 0);
+    if (has(classes, AT) && has(classes, POINT_OR_PLUS) && has(classes, LOWER | UPPER)) {
+      note(Family.EMAIL, caseOf(classes), 0);
+    } else if (to - from == UUID_IN_BASE_64 && bytes[to - 1] == '=' && bytes[to - 2] == '=') {
+      note(Family.UUID, Style.BASE_64, 0);
+    } else if (has(classes, DIGIT)
+        && !has(classes, LOWER | UPPER)
+        && (has(classes, COMMA) || bytes[from] == '\'')
+        && FROM_A_SPREADSHEET.matcher(cell(from, to)).matches()) {
+      note(Family.INTEGER, Style.SPREADSHEET, 0);
     } else if (has(classes, DIGIT) && within(classes, DIGIT | LOWER | UPPER | SEPARATOR)) {
       spellCodeOrNumbered(from, to, classes);
     }
   }
 
   private void spellEncoding(int from, int to) {
-    boolean utf8 = Cells.isUtf8(bytes, from, to);
-    note(Family.TEXT, utf8 ? Style.UTF_8 : Style.NOT_UTF_8, 0);
-    for (int at = from; utf8 && at < to; at++) {
-      // U+00C0 to U+00FF, and a combining mark after a vowel.
-      if (bytes[at] == (byte) 0xC3) {
+    Style encoding = Cells.isUtf8(bytes, from, to) ? Style.UTF_8 : Style.NOT_UTF_8;
+    for (int at = from; encoding == Style.UTF_8 && at < to; at++) {
+      // An "Ã" before a sign of Latin-1; U+00C0 to U+00FF; and a combining mark after a vowel.
+      if (at + 3 < to && (Bytes.getInt(bytes, at) & 0xFFFFFF) == 0xC283C3) {
+        encoding = Style.ENCODED_TWICE;
+      } else if (bytes[at] == (byte) 0xC3) {
         note(Family.TEXT, Style.COMPOSED, 0);
       } else if (bytes[at] == (byte) 0xCC
           && at > from
@@ -224,6 +276,7 @@ public final class SpellingScan {
         note(Family.TEXT, Style.SEPARATE, 0);
       }
     }
+    note(Family.TEXT, encoding, 0);
   }
 
   private void spellCodeOrNumbered(int from, int to, int classes) {
@@ -296,6 +349,10 @@ public final class SpellingScan {
     return classes;
   }
 
+  private static Style caseOf(int classes) {
+    return !has(classes, UPPER) ? Style.LOWER : has(classes, LOWER) ? Style.MIXED : Style.UPPER;
+  }
+
   private static boolean has(int classes, int any) {
     return (classes & any) != 0;
   }
@@ -315,7 +372,8 @@ public final class SpellingScan {
     Arrays.fill(classes, 'g', 'z' + 1, (short) LOWER_REST);
     Arrays.fill(classes, 'G', 'Z' + 1, (short) UPPER_REST);
     classes['\t'] = classes['\n'] = classes['\r'] = OTHER;
-    classes['.'] = classes[','] = classes['+'] = PUNCTUATION_OF_NUMBERS;
+    classes['.'] = classes['+'] = POINT_OR_PLUS;
+    classes[','] = COMMA;
     classes['_'] = classes[':'] = JOINER;
     classes['-'] = HYPHEN;
     classes['@'] = AT;

@@ -61,7 +61,8 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     } else if (one.family() == Family.HEX && one.aspect() == Aspect.CASE) {
       return hasCodes(one.size());
     }
-    return one.family() == Family.TEXT && has(other -> other.style() == Style.BINARY);
+    return (one.family() == Family.TEXT || one.family() == Family.EMAIL)
+        && has(other -> other.style() == Style.BINARY);
   }
 
   private static int digitsOfHex(Spelling spelling) {

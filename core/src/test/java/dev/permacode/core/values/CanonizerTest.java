@@ -1,0 +1,223 @@
+package dev.permacode.core.values;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.strings.Strings;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class CanonizerTest {
+  private static final String UUID = "00f1e2d3-c4b5-4697-8879-6a5b4c3d2e20";
+  private static final Rule UUIDS = Rule.DEFAULT.withKind(ValueKind.UUID);
+  private static final Rule INTEGERS = Rule.DEFAULT.withKind(ValueKind.INTEGER);
+  private static final String INVALID = "invalid";
+
+  private static List<@Nullable String> read(Rule rule, @Nullable String... cells) {
+    Strings batch = new Strings();
+    for (String cell : cells) {
+      if (cell == null) {
+        batch.addNull();
+      } else {
+        Cells.add(cell, batch);
+      }
+    }
+    BitSet invalid = new BitSet();
+    Strings values = new Canonizer(rule).values(batch, invalid::set);
+    assertThat(invalid.stream()).allMatch(values::isNull);
+    return IntStream.range(0, values.count())
+        .<@Nullable String>mapToObj(row -> invalid.get(row) ? INVALID : values.text(row))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        UUID,
+        "00F1E2D3-C4B5-4697-8879-6A5B4C3D2E20",
+        "00f1e2d3c4b5469788796a5b4c3d2e20",
+        "{00F1E2D3-C4B5-4697-8879-6A5B4C3D2E20}",
+        "urn:uuid:" + UUID,
+        "0x00F1E2D3C4B5469788796A5B4C3D2E20",
+        "\\x00f1e2d3c4b5469788796a5b4c3d2e20",
+        '"' + UUID + '"',
+        " " + UUID + "  ",
+        UUID + "\0\0\0\0"
+      })
+  void aUuidHasOneText(String cell) {
+    assertThat(read(UUIDS, cell)).containsExactly(UUID);
+  }
+
+  @Test
+  void aUuidIsCanonicalOnlyWithTheRightByteInEveryPlace() {
+    for (int at = 0; at < UUID.length(); at++) {
+      for (char next = 0; next < 256; next++) {
+        Strings cells = new Strings();
+        Cells.add(UUID.substring(0, at) + next + UUID.substring(at + 1), cells);
+        String allowed = UUID.charAt(at) == '-' ? "-" : "0123456789abcdef";
+        assertThat(ValueKind.UUID.isStandard(cells, 0)).isEqualTo(allowed.indexOf(next) >= 0);
+      }
+    }
+  }
+
+  @Test
+  void rawBytesKeepWhatWouldBePaddingInText() {
+    assertThat(read(UUIDS, RulingTest.raw(UUID))).containsExactly(UUID);
+    assertThat(read(UUIDS, Cells.ofText("Jos\u00e9.Meier@x.or"))).containsExactly(INVALID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "not-a-valid-uuid",
+        "1-2-3-4-5",
+        "00f1e2d3-c4b5-4697-8879-6a5b4c3d2e2",
+        "00f1e2d3-c4b5-4697-8879-6a5b4c3d2e2g",
+        "00f1e2d3c-4b5-4697-8879-6a5b4c3d2e20",
+        "00f1e2d3c4b5469788796a5b4c3d2e20abcd"
+      })
+  void nothingElseIsAUuid(String cell) {
+    assertThat(read(UUIDS, cell)).containsExactly(INVALID);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7, 7",
+    "007, 7",
+    "+7, 7",
+    "-0, 0",
+    "-0.0, 0",
+    "-7.0, -7",
+    "' 7 ', 7",
+    "\"7\", 7",
+    "5.0000000000, 5",
+    "9007199254740991.0, 9007199254740991",
+    "1500002199023255553.0000000000, 1500002199023255553",
+    "123456789012345678901234567890, 123456789012345678901234567890",
+    "5.0476649E8, 504766490",
+    "5.047664900000000000e+08, 504766490",
+    "1e+05, 100000"
+  })
+  void anIntegerHasOneText(String cell, String value) {
+    assertThat(read(INTEGERS, cell)).containsExactly(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "-",
+        "7.5",
+        "1,234",
+        "12e4",
+        "NaN",
+        "9007199254740992.0",
+        "1500002199023255552.000000",
+        "1.5000021990232556e+18",
+        "1.5000021990232556E18",
+        "1.23457E+11",
+        "1e+06"
+      })
+  void nothingIsAnIntegerThatMayHaveBeenAnother(String cell) {
+    assertThat(read(INTEGERS, cell)).containsExactly(INVALID);
+  }
+
+  @Test
+  void aNullIsOneInEverySpellingAndEveryRowKeepsItsPlace() {
+    Rule rule = INTEGERS.withNulls(List.of("\\N", "", "00"));
+    assertThat(read(rule, "1", null, "0", "\\N", "2.0", "", "0.0", "x", "3"))
+        .containsExactly("1", null, null, null, "2", null, null, INVALID, "3");
+    Rule upper =
+        UUIDS
+            .withForms(List.of(new Form("", "", 0, true, 0)), new long[0])
+            .withNulls(List.of(UUID));
+    String other = RulingTest.upper(RulingTest.uuid(1));
+    assertThat(read(upper, RulingTest.upper(UUID), RulingTest.raw(UUID), RulingTest.uuid(1), other))
+        .containsExactly(null, null, other, other);
+  }
+
+  /** Cells that the kind reads, in all manner of spellings. */
+  static List<String> spelledAtRandom(ValueKind kind) {
+    Random random = new Random(1);
+    List<List<String>> parts =
+        List.of(
+            List.of("", "", "", " ", "\t", "\0"),
+            List.of("", "", "", "\"", "'", "b'", "=\""),
+            kind == ValueKind.UUID
+                ? List.of("", "", "{", "urn:uuid:", "URN:UUID:", "0x", "0X", "\\x")
+                : List.of("", "", "", "-", "+", "0", "-00"),
+            kind == ValueKind.UUID
+                ? List.of(
+                    UUID,
+                    RulingTest.upper(UUID),
+                    UUID.replace("-", ""),
+                    UUID.replace('f', 'F'),
+                    "1".repeat(32),
+                    RulingTest.raw(UUID))
+                : List.of(
+                    "0",
+                    "7",
+                    "100000",
+                    "12345678",
+                    "9007199254740991",
+                    "1".repeat(32),
+                    "1.2345678E7",
+                    "1e+05",
+                    "1.0E7"),
+            kind == ValueKind.UUID ? List.of("", "", "}") : List.of("", "", ".", ".0", ".00000000"),
+            List.of("", "", "\"", "'"),
+            List.of("", "", "", "  ", "\0\0"));
+    return Stream.generate(
+            () ->
+                parts.stream()
+                    .map(choices -> choices.get(random.nextInt(choices.size())))
+                    .collect(Collectors.joining()))
+        .limit(200_000)
+        .distinct()
+        .filter(cell -> kind.canonical(cell).isPresent())
+        .toList();
+  }
+
+  /** So decoding and encoding agree, whichever form a dictionary keeps. */
+  @Test
+  void whateverAFormWritesIsReadAsTheSameId() {
+    for (ValueKind kind : List.of(ValueKind.UUID, ValueKind.INTEGER)) {
+      List<String> cells = spelledAtRandom(kind);
+      Set<String> ids =
+          new HashSet<>(
+              kind == ValueKind.UUID
+                  ? Set.of("41414141-4141-4141-4141-414141414141")
+                  : Set.of("9007199254740993", "9".repeat(200)));
+      Set<Form> forms = new HashSet<>();
+      for (String cell : cells) {
+        String id = kind.canonical(cell).orElseThrow();
+        ids.add(id);
+        Form.of(kind, cell, id).ifPresent(forms::add);
+      }
+      assertThat(forms).hasSizeGreaterThan(100);
+      for (Form form : forms) {
+        ids.forEach(
+            id -> assertThat(kind.canonical(form.write(kind, id))).as("%s", form).contains(id));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"00007, 00123", "7.0, 123.0", "'    7', '  123'", "1.0E7, 123.0", "\"+7\", \"+123\""})
+  void aFormIsLearntFromOneCell(String cell, String other) {
+    ValueKind kind = ValueKind.INTEGER;
+    Form form = Form.of(kind, cell, kind.canonical(cell).orElseThrow()).orElseThrow();
+    assertThat(form.write(kind, "123")).isEqualTo(other);
+  }
+}

@@ -1,0 +1,313 @@
+package dev.permacode.core.values;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.permacode.core.strings.Strings;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Loads into a dictionary whose kind was never given. Every value here is one of {@link Cells}. */
+final class RulingTest {
+  private static final String DIGITS =
+      "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
+  private static final List<String> WORDS =
+      List.of("Of", "of", "OF", "decade", "DECADE", "Ann Lee", "ann lee", "O'Neil", "NA", "None");
+
+  private Spellings held = Spellings.NONE;
+
+  private static RowTally tally(List<String> file, boolean exact) {
+    Strings values = new Strings();
+    file.forEach(value -> Cells.add(value, values));
+    List<RowTally.Sighting> sightings = new ArrayList<>();
+    new SpellingScan()
+        .scan(
+            values,
+            (spelling, row) ->
+                sightings.add(
+                    new RowTally.Sighting(
+                        spelling, exact, new RowTally.Example(file.get(row), "row " + (row + 1)))));
+    return new RowTally(file.size(), 0, List.of(), true, sightings, List.of());
+  }
+
+  /** The refusal's message, or nothing if the load passes. */
+  private String judge(RowTally tally) {
+    return new Ruling("d", Rule.DEFAULT, held, tally).onLoad().orElse("");
+  }
+
+  private String judge(List<String> file) {
+    return judge(tally(file, false));
+  }
+
+  private void hold(List<String> file) {
+    held = held.plus(tally(file, true).spellings());
+  }
+
+  private static List<String> ids(int from, int to, IntFunction<String> id) {
+    return IntStream.range(from, to).mapToObj(id).toList();
+  }
+
+  static String uuid(int number) {
+    SplittableRandom random = new SplittableRandom(number);
+    return new UUID(
+            (random.nextLong() & ~0xF000L) | 0x4000, (random.nextLong() >>> 2) | Long.MIN_VALUE)
+        .toString();
+  }
+
+  private static String hex(int number) {
+    return uuid(number).replace("-", "");
+  }
+
+  private static String digest(int number, int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(number).nextBytes(bytes);
+    return Cells.of(bytes);
+  }
+
+  static String raw(String hex) {
+    return Cells.of(HexFormat.of().parseHex(hex.replace("-", "")));
+  }
+
+  private static String number(int number) {
+    return Long.toString(new SplittableRandom(number).nextLong(100_000_000, 1_000_000_000));
+  }
+
+  private static String inBase(int base, int number) {
+    return (number < base ? "" : inBase(base, number / base)) + DIGITS.charAt(number % base);
+  }
+
+  private static String atRandom(int number, String alphabet, int length) {
+    StringBuilder id = new StringBuilder();
+    new SplittableRandom(number)
+        .ints(length, 0, alphabet.length())
+        .forEach(digit -> id.append(alphabet.charAt(digit)));
+    return id.toString();
+  }
+
+  static String upper(String value) {
+    return value.toUpperCase(Locale.ROOT);
+  }
+
+  private static Arguments respelled(
+      String how, IntFunction<String> id, UnaryOperator<String> change, String advice) {
+    return arguments(how, id, change, advice);
+  }
+
+  static Stream<Arguments> respellings() {
+    IntFunction<String> uuid = RulingTest::uuid;
+    IntFunction<String> number = RulingTest::number;
+    IntFunction<String> name = n -> Cells.ofText("jos\u00e9" + n);
+    String accent = Cells.ofText("\u00e9");
+    return Stream.of(
+        respelled("upper case", uuid, RulingTest::upper, "--as uuid"),
+        respelled("without hyphens", uuid, id -> id.replace("-", ""), "--as uuid"),
+        respelled("braces", uuid, id -> '{' + id + '}', "--as uuid"),
+        respelled("a prefix", uuid, id -> "urn:uuid:" + id, "--as uuid"),
+        respelled("quotes", uuid, id -> "b'" + id + "'", "--as uuid"),
+        respelled("padding", uuid, id -> id + "    ", "--as uuid"),
+        respelled("raw bytes", uuid, RulingTest::raw, "--as uuid"),
+        respelled("invisible", uuid, id -> Cells.ofText("\ufeff") + id, "Correct"),
+        respelled(
+            "Base64",
+            uuid,
+            id -> Base64.getEncoder().encodeToString(Cells.bytes(raw(id))),
+            "Correct"),
+        respelled("leading zeros", number, id -> "000" + id, "--as integer"),
+        respelled("a float", number, id -> id + ".0", "--as integer"),
+        respelled("scale 10", n -> n + ".0", id -> id + "000000000", "--as integer"),
+        respelled("scientific", number, id -> "" + Double.parseDouble(id), "--as integer"),
+        respelled("scientific", n -> "100000", id -> "1e+05", "--as integer"),
+        respelled("a needless sign", number, id -> "+" + id, "--as integer"),
+        respelled("quotes", number, id -> "=\"" + id + '"', "--as integer"),
+        respelled("a comma", number, id -> id + ",0", "Correct"),
+        respelled("an apostrophe", number, id -> "'" + id, "Correct"),
+        respelled(
+            "64 bits",
+            n -> "" + (-4_000_000_000_000_000_000L - n),
+            id -> Long.toUnsignedString(Long.parseLong(id)),
+            "Correct"),
+        respelled("upper case", n -> "a1" + hex(n).substring(0, 6), RulingTest::upper, "Correct"),
+        respelled("a prefix", n -> hex(n) + "a1a1a1a1", id -> "0x" + id, "Correct"),
+        respelled("raw bytes", n -> "a101" + hex(n) + "a1a1", RulingTest::raw, "Correct"),
+        respelled("USER_", n -> "user_" + n, RulingTest::upper, "Correct"),
+        respelled("User", n -> "user" + n, id -> id.replace('u', 'U'), "Correct"),
+        respelled("upper case", n -> "u" + n + "@example.com", RulingTest::upper, "Correct"),
+        respelled("quotes", name, id -> '"' + id + '"', "Correct"),
+        respelled("padding", name, id -> id + "\0", "Correct"),
+        respelled("invisible", name, id -> id + Cells.ofText("\u00a0"), "Correct"),
+        respelled("accents", name, id -> id.replace(accent, Cells.ofText("e\u0301")), "Correct"),
+        respelled("other than UTF-8", name, id -> id.replace(accent, "\u00e9"), "Correct"),
+        respelled("twice", name, Cells::ofText, "Correct"));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("respellings")
+  void oneRowInASecondSpellingIsRefusedWhicheverCameFirst(
+      String how, IntFunction<String> id, UnaryOperator<String> change, String advice) {
+    List<String> usual = ids(0, 2_000, id);
+    String odd = change.apply(id.apply(7));
+    List<String> both = new ArrayList<>(usual);
+    both.add(1_500, odd);
+    assertThat(judge(usual)).isEmpty();
+    assertThat(judge(List.of(odd))).isEmpty();
+    assertThat(judge(both)).contains("row 1501", how, advice, "alter d --as bytes");
+    assertThat(judge(tally(both, true))).isEmpty();
+
+    hold(List.of(odd));
+    assertThat(judge(usual)).contains("'d' holds", how, advice);
+    held = Spellings.NONE;
+    hold(usual);
+    assertThat(judge(both)).contains("row 1501", "'d' holds", how, advice);
+    hold(both);
+    assertThat(judge(both)).as("once it holds both").isEmpty();
+  }
+
+  @Test
+  void zerosAreOnlyMissingFromAShorterNumber() {
+    hold(List.of("02134", "10001"));
+    assertThat(judge(List.of("94110", "123456"))).isEmpty();
+    assertThat(judge(List.of("2134"))).contains("leading zeros to length 5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\\N", "NULL", "null", "", "   ", "\"\"", "nan", "None", "NA", "#VALUE!", "n/a"})
+  void aNullMarkerIsRefusedUnlessItIsHeld(String marker) {
+    List<String> column = new ArrayList<>(ids(0, 30_000, n -> "u" + n));
+    column.set(28_765, marker);
+    assertThat(judge(column)).contains("row 28766:", "`permacode alter d --null '" + marker + "'`");
+    hold(List.of(marker));
+    assertThat(judge(column)).isEmpty();
+  }
+
+  @Test
+  void theOtherValuesShowWhetherAMarkerIsOneOfThem() {
+    assertThat(judge(List.of("Smith", "Null", "Nan", "None"))).isEmpty();
+    assertThat(judge(List.of("ann@x.org", "None", "\\N"))).contains("--null 'None' --null '\\N'");
+    assertThat(judge(List.of("Smith", "NULL", "John"))).contains("--null 'NULL'");
+    hold(ids(62 * 62 * 62, 62 * 62 * 63, n -> inBase(62, n)));
+    int spellsNull = ((23 * 62 + 30) * 62 + 21) * 62 + 21;
+    assertThat(judge(ids(spellsNull - 500, spellsNull + 500, n -> inBase(62, n)))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1.23457E+11",
+        "1,23457E+11",
+        "1.5000021990232556e+18",
+        "1.5000021990232556E18",
+        "9007199254740992.0"
+      })
+  void aNumberThatMayHaveLostDigitsIsRefusedByItself(String value) {
+    assertThat(judge(List.of(value))).contains("lost digits");
+  }
+
+  private static Arguments column(String name, IntFunction<String> id) {
+    return arguments(name, id);
+  }
+
+  static Stream<Arguments> ordinary() {
+    return Stream.of(
+        column("words and names", n -> WORDS.get(n % WORDS.size())),
+        column("URLs", n -> "https://example.com/u/" + atRandom(n, DIGITS, 4) + "?by=A%40b"),
+        column("user names", n -> atRandom(n, "annANN", 4) + "_" + n % 100),
+        column("cookies", n -> number(n) + "." + (1_700_000_000 + 1000 * n)),
+        column("hex like numbers", n -> n % 2 == 0 ? n + "e" + n % 90 : hex(n).substring(0, 6)),
+        column("hex beside counters", n -> n % 2 == 0 ? "" + n : hex(n).substring(0, 8)),
+        column("raw digests", n -> digest(n, List.of(8, 16, 20).get(n % 3))),
+        column("prices", n -> n / 4 + "." + n % 4 * 25),
+        column("counters", n -> "" + (n - 100)),
+        column("base 36", n -> inBase(36, n).toLowerCase(Locale.ROOT)),
+        column("base 62", n -> inBase(62, n)),
+        column("base 62 of any length", n -> atRandom(n, DIGITS, 2 + n % 10)),
+        column("base 62, sparse", n -> inBase(62, new SplittableRandom(n).nextInt(14_776_336))),
+        column("Base64 for URLs", n -> atRandom(n, DIGITS + "-_", 5 + n % 7)));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("ordinary")
+  void anOrdinaryColumnPassesHourAfterHour(String name, IntFunction<String> id) {
+    for (int hour = 0; hour < 20; hour++) {
+      RowTally tally = tally(ids(hour * 10_000, (hour + 1) * 10_000, id), false);
+      assertThat(judge(tally)).as("%s, hour %d", name, hour).isEmpty();
+      held = held.plus(tally.spellings());
+    }
+  }
+
+  @Test
+  void theVerdictDoesNotDependOnHowRowsAreSplitOrOrdered() {
+    List<String> pool =
+        new ArrayList<>(List.of("7", "007", "12345", "NULL", "NA", "of", "1z2A", "ab\1c", " x"));
+    pool.addAll(List.of(uuid(1), upper(uuid(2)), "user_1", "USER_2", "abcdef12", "ABCDEF12"));
+    Random random = new Random(1);
+    int refused = 0;
+    for (int trial = 0; trial < 2_000; trial++) {
+      held = Spellings.NONE;
+      hold(ids(0, random.nextInt(3), n -> pool.get(random.nextInt(pool.size()))));
+      List<String> rows = new ArrayList<>(ids(0, 4, n -> pool.get(random.nextInt(pool.size()))));
+      // About as many prefixes as are kept.
+      rows.addAll(ids(0, random.nextInt(13, 18), n -> "x".repeat(n + 1) + "_1"));
+      boolean passes = judge(rows).isEmpty();
+      refused += passes ? 0 : 1;
+      Collections.shuffle(rows, random);
+      List<RowTally> files = new ArrayList<>();
+      for (int from = 0, to; from < rows.size(); from = to) {
+        to = random.nextInt(from, rows.size()) + 1;
+        files.add(tally(rows.subList(from, to), false));
+      }
+      assertThat(judge(RowTally.sum(files)).isEmpty()).as("%s", rows).isEqualTo(passes);
+    }
+    assertThat(refused).isBetween(400, 1_600);
+  }
+
+  /** What lets a run read values as a kind, with no look at the strings themselves. */
+  @Test
+  void whateverAKindWouldRespellHasASpellingThatSaysSo() {
+    for (ValueKind kind : List.of(ValueKind.UUID, ValueKind.INTEGER)) {
+      List<String> cells = CanonizerTest.spelledAtRandom(kind);
+      assertThat(cells).hasSizeGreaterThan(1_000);
+      for (String cell : cells) {
+        Spellings spellings = new Spellings(tally(List.of(cell), true).spellings());
+        assertThat(spellings.otherThanStandard(kind).isPresent())
+            .as("%s has %s", Cells.show(cell), spellings)
+            .isEqualTo(!kind.canonical(cell).orElseThrow().equals(cell));
+      }
+    }
+  }
+
+  @Test
+  void theShareOfInvalidRowsIsExactAndTheAdviceAllowsThem() {
+    Rule rule = Rule.DEFAULT.withKind(ValueKind.UUID).withMaxInvalid(Fraction.parse("1%"));
+    RowTally clean = new RowTally(290, 0, List.of(), false, List.of(), List.of());
+    RowTally dirty =
+        new RowTally(
+            10, 3, List.of(invalid("x", 1), invalid("NULL", 2)), false, List.of(), List.of());
+    assertThat(new Ruling("d", rule, held, RowTally.sum(List.of(clean, dirty))).onLoad()).isEmpty();
+    assertThat(new Ruling("d", rule, held, RowTally.sum(List.of(dirty, clean, dirty))).onLoad())
+        .get()
+        .asString()
+        .contains("6 of 310 rows", "\"NULL\" (4), \"x\" (2)", "--max-invalid 2%", "--null 'NULL'`");
+    assertThat(Fraction.parse("0.01")).isEqualTo(rule.maxInvalid());
+  }
+
+  private static RowTally.Invalid invalid(String cell, long rows) {
+    return new RowTally.Invalid(new RowTally.Example(cell, "row 1"), rows);
+  }
+}

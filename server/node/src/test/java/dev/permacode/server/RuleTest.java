@@ -1,0 +1,353 @@
+package dev.permacode.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.client.BulkEncoder;
+import dev.permacode.client.Contribution;
+import dev.permacode.client.Crew;
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
+import dev.permacode.client.LoadResult;
+import dev.permacode.client.Loaded;
+import dev.permacode.client.Origin;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.Receipt;
+import dev.permacode.client.RowStream;
+import dev.permacode.client.Snapshot;
+import dev.permacode.client.Ticket;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Fraction;
+import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.ValueKind;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A dictionary's rule for values, as clients of a real node meet it. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class RuleTest {
+  private static final Rule UUIDS = Rule.DEFAULT.withKind(ValueKind.UUID);
+  private static final Rule INTEGERS = Rule.DEFAULT.withKind(ValueKind.INTEGER);
+  private static final Rule BYTES = Rule.DEFAULT.withKind(ValueKind.BYTES);
+  private static final Reading AS_UUID = Reading.EXACT.withKind(ValueKind.UUID);
+
+  private LocalNodes nodes;
+  private Permacode client;
+
+  @BeforeAll
+  void start(@TempDir Path folder) {
+    nodes = new LocalNodes(folder, 1);
+    client = nodes.client();
+  }
+
+  @AfterAll
+  void stop() {
+    nodes.close();
+  }
+
+  private Dictionary create(Rule rule) {
+    DictionaryOptions options = DictionaryOptions.defaults().withReplicas(1).withShards(2);
+    return client.create(LoadOptions.defaults().id(), options.withRule(rule));
+  }
+
+  private static String lower(int number) {
+    return "%08x-aaaa-4bbb-8ccc-dddddddddddd".formatted(number);
+  }
+
+  private static String upper(int number) {
+    return lower(number).toUpperCase(Locale.ROOT);
+  }
+
+  private static Strings of(@Nullable String... cells) {
+    return Strings.of(Arrays.asList(cells));
+  }
+
+  private static Strings ids(int from, int to, IntFunction<String> id) {
+    return Strings.of(IntStream.range(from, to).mapToObj(id).toList());
+  }
+
+  private static LoadOptions guarded() {
+    return LoadOptions.defaults().withReading(Reading.DEFAULT);
+  }
+
+  private static Loaded load(Dictionary dictionary, Reading reading, Strings cells) {
+    return dictionary.load(LoadOptions.defaults().withReading(reading), cells);
+  }
+
+  private static void fill(RowStream stream, Strings cells) {
+    stream.add(cells);
+    stream.end();
+  }
+
+  private static void assertRefused(ThrowingCallable call, String... words) {
+    assertThatThrownBy(call)
+        .hasFieldOrPropertyWithValue("kind", PermacodeException.Kind.INVALID)
+        .hasMessageContainingAll(words);
+  }
+
+  private static List<CompletableFuture<LoadResult>> inParts(
+      Dictionary dictionary, String id, Strings... parts) {
+    List<CompletableFuture<LoadResult>> results = new ArrayList<>();
+    for (Strings part : parts) {
+      LoadOptions options = guarded().withId(id).withPart(results.size(), parts.length);
+      results.add(
+          CompletableFuture.supplyAsync(
+              () -> dictionary.load(options, part).result(), Thread::startVirtualThread));
+    }
+    return results;
+  }
+
+  private static Crew crewOf(Contribution member) {
+    return new Crew() {
+      private Receipt receipt = member.promise();
+
+      @Override
+      public List<Receipt> receipts() {
+        return List.of(receipt);
+      }
+
+      @Override
+      public void deliver(List<Receipt> astray, Ticket ticket) {
+        receipt = member.deliver(ticket);
+      }
+    };
+  }
+
+  @Test
+  void anInvalidRowKeepsItsPlaceAndIsToldOf() {
+    Dictionary numbers =
+        create(INTEGERS.withNulls(List.of("0")).withMaxInvalid(Fraction.parse("20%")));
+    List<String> told = new ArrayList<>();
+    try (Load load =
+        numbers.begin(guarded().withReading(Reading.DEFAULT.withNulls(List.of("-"))))) {
+      RowStream stream =
+          load.newStream(
+              new Origin() {
+                @Override
+                public void invalid(long row, String cell) {
+                  told.add(row + ":" + cell);
+                }
+              });
+      stream.add(of("7", "0.0"));
+      fill(stream, of("-", "seven", "007"));
+      LoadResult result = load.commit();
+      assertThat(List.of(result.rows(), result.nulls(), result.invalid()))
+          .containsExactly(5L, 2L, 1L);
+      assertThat(stream.nextCodes(5).array()).containsExactly(1, 0, 0, 0, 1);
+    }
+    assertThat(told).containsExactly("3:seven");
+    Snapshot latest = numbers.latest();
+    assertThat(latest.find(of("+7", "seven")).array()).containsExactly(1, 0);
+    assertThat(latest.encode(of("+7", "00")).array()).containsExactly(1, 0);
+    assertRefused(() -> latest.encode(of("7", "seven")), "\"seven\", at index 1");
+  }
+
+  @Test
+  void theShareIsOfTheWholeLoadAndEveryPartHearsTheVerdict() {
+    Dictionary users = create(UUIDS.withMaxInvalid(Fraction.parse("1%")));
+    for (CompletableFuture<LoadResult> part :
+        inParts(users, "hour", of("x"), of("y"), ids(0, 99, RuleTest::lower))) {
+      assertRefused(() -> unwrap(part), "2 of 101 rows", "--max-invalid 2%");
+    }
+    assertThat(users.latest().version()).isZero();
+    assertThat(inParts(users, "hour", of("x"), of(), ids(0, 99, RuleTest::lower)))
+        .map(part -> unwrap(part).added())
+        .containsOnly(99L);
+  }
+
+  private static LoadResult unwrap(CompletableFuture<LoadResult> part) {
+    Throwable failure = part.handle((_, thrown) -> thrown).join();
+    if (failure != null && failure.getCause() instanceof PermacodeException refusal) {
+      throw refusal;
+    }
+    return part.join();
+  }
+
+  @Test
+  void twoSpellingsAreFoundAcrossPartsCrewsAndRivals() {
+    Dictionary users = create(Rule.DEFAULT);
+    for (CompletableFuture<LoadResult> part : inParts(users, "h", of(lower(1)), of(upper(2)))) {
+      assertRefused(() -> unwrap(part), "in upper case", "--as uuid");
+    }
+    try (Load load = users.begin(guarded());
+        Contribution member = users.contribute(load.ticket(), false)) {
+      RowStream late = member.newStream();
+      Crew crew = crewOf(member);
+      fill(late, of(upper(2)));
+      fill(load.newStream(), of(lower(1)));
+      assertRefused(() -> load.commit(crew), "in upper case");
+    }
+    try (Load load = users.begin(guarded())) {
+      fill(load.newStream(), of(upper(2)));
+      users.load(guarded(), of(lower(1)));
+      assertRefused(load::commit, "holds a UUID in lower case");
+    }
+    assertThat(users.latest().count()).isOne();
+    try (BulkEncoder encoder = users.latest().reading(Reading.DEFAULT).bulkEncoder()) {
+      fill(encoder.newStream(), of(upper(1)));
+      assertRefused(encoder::finish, "holds a UUID in lower case");
+    }
+  }
+
+  @Test
+  void aBlankIsDoubtedOnlyWhereItMayBeANull() {
+    Dictionary users = create(Rule.DEFAULT);
+    try (Load load = users.begin(guarded())) {
+      Origin text =
+          new Origin() {
+            @Override
+            public boolean blankMayBeNull() {
+              return true;
+            }
+          };
+      fill(load.newStream(text), of("ann", ""));
+      assertRefused(load::commit, "Row 2", "--null ''");
+    }
+    assertThat(users.load(guarded(), of("ann", "")).result().added()).isEqualTo(2);
+  }
+
+  @Test
+  void maxNewCountsWhatIsLeftAfterRivals() {
+    Dictionary users = create(UUIDS.withMaxNew(2));
+    assertRefused(() -> users.load(ids(0, 3, RuleTest::lower)), "add 3 strings", "--max-new 3");
+    try (Load load = users.begin(guarded())) {
+      fill(load.newStream(), ids(0, 3, RuleTest::lower));
+      users.load(of(lower(0)));
+      assertThat(load.commit().added()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aLoadThatMissedAltersIsRefusedEvenIfTheKindIsBack() {
+    Dictionary users = create(UUIDS);
+    try (Load load = users.begin(guarded())) {
+      users.alter(ValueKind.BYTES);
+      try (Contribution member = users.contribute(load.ticket(), false)) {
+        fill(member.newStream(), of(upper(1)));
+        users.alter(ValueKind.UUID);
+        assertRefused(() -> load.commit(crewOf(member)), "was altered");
+      }
+    }
+    try (Load load = users.begin(guarded())) {
+      fill(load.newStream(), of(upper(1)));
+      users.alter(ValueKind.UUID);
+      assertThat(load.commit().size()).as("after an alter that changed nothing").isOne();
+    }
+  }
+
+  @Test
+  void aVersionKeepsItsRuleForRerunsAndPinnedReads() {
+    Dictionary numbers = create(INTEGERS);
+    numbers.load("first", of("007"));
+    numbers.alter(ValueKind.BYTES);
+    assertThat(numbers.latest().find(of("007")).has(0)).isFalse();
+    numbers.load("second", of("007"));
+    assertThat(numbers.load("first", of("007")).codes().get(0)).isOne();
+    assertThat(numbers.at(1).encode(of("007")).get(0)).isOne();
+    assertThat(numbers.at(2).encode(of("007")).get(0)).isEqualTo(2);
+    assertRefused(() -> numbers.alter(ValueKind.INTEGER), "\"7\" (code 1) and \"007\" (code 2)");
+  }
+
+  @Test
+  void aRunThatAnotherRuleOvertookGivesNoCodes() {
+    Dictionary numbers = create(INTEGERS);
+    numbers.load(of("7"));
+    try (Load load = numbers.begin(guarded().withId("hour"))) {
+      fill(load.newStream(), of("007"));
+      numbers.alter(ValueKind.BYTES);
+      numbers.load("hour", of("007"));
+      assertThatThrownBy(load::commit).hasMessageContainingAll("was altered", "run it again");
+    }
+  }
+
+  @Test
+  void aKindKeepsTheSpellingThatIsHeld() {
+    Dictionary users = create(Rule.DEFAULT);
+    long code = users.load(of(upper(1), "junk")).codes().get(0);
+    users.alter(ValueKind.UUID);
+    Codes codes = users.load(of(lower(1), lower(2))).codes();
+    assertThat(codes.array()).containsExactly(code, 3);
+    assertThat(users.latest().decode(codes).text(1)).isEqualTo(upper(2));
+
+    Dictionary zips = create(Rule.DEFAULT);
+    zips.load(of("10001", "94110", "02134"));
+    assertThat(zips.alter(rule -> rule.withKind(ValueKind.INTEGER)).strays()).isEmpty();
+    Codes more = zips.load(of("501", "2134")).codes();
+    assertThat(zips.latest().decode(more).text(0)).isEqualTo("00501");
+    assertThat(zips.latest().count()).isEqualTo(4);
+  }
+
+  @Test
+  void everyIdKeepsItsCodeInADictionaryOfSeveralSpellings() {
+    Dictionary users = create(BYTES);
+    IntFunction<String> held =
+        n -> n < 3 ? lower(n).replace("bbb", "BBB") : n < 1_500 ? upper(n) : lower(n);
+    long[] codes = users.load(ids(0, 4_000, held)).codes().array();
+    Rule rule = users.alter(old -> old.withKind(ValueKind.UUID));
+    assertThat(rule.forms()).hasSize(2);
+    assertThat(rule.strays()).hasSize(3);
+    for (IntFunction<String> spelling :
+        List.<IntFunction<String>>of(RuleTest::lower, RuleTest::upper)) {
+      assertThat(users.latest().encode(ids(0, 4_000, spelling)).array()).isEqualTo(codes);
+      assertThat(users.load(ids(0, 4_001, spelling)).codes().array())
+          .startsWith(codes)
+          .endsWith(4_001);
+    }
+
+    users.alter(ValueKind.BYTES);
+    users.load(of(lower(0), lower(7)));
+    assertRefused(() -> users.alter(ValueKind.UUID), "2 of the strings", held.apply(0), upper(7));
+    assertThat(users.kind()).isEqualTo(ValueKind.BYTES);
+  }
+
+  @Test
+  void aRunsOwnKindNeverRespellsAHeldId() {
+    for (Rule rule : List.of(Rule.DEFAULT, BYTES)) {
+      Dictionary users = create(rule);
+      load(users, Reading.EXACT, of(lower(1)));
+      assertThat(load(users, AS_UUID, of(upper(1))).result().added()).isZero();
+      load(users, Reading.EXACT, of(upper(2)));
+      assertRefused(() -> load(users, AS_UUID, of(upper(2))), "holds a UUID in upper", "alter");
+      assertRefused(() -> users.latest().reading(AS_UUID), "holds a UUID in upper");
+      assertThat(users.latest().count()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aRunsOwnKindWaitsForTheSpellingsOfARivalsStrings() {
+    Dictionary users = create(BYTES);
+    try (Load load = users.begin(guarded().withReading(AS_UUID))) {
+      fill(load.newStream(), of(upper(1)));
+      users.load(of(upper(1)));
+      assertRefused(load::commit, "spellings are not known");
+    }
+  }
+
+  @Test
+  void theRuleAndTheSpellingsOutliveARestart() {
+    Dictionary users = create(Rule.DEFAULT.withNulls(List.of("-")));
+    users.load(of(lower(1)));
+    nodes.stop(0);
+    nodes.start(0);
+    assertRefused(() -> users.load(guarded(), of(upper(1))), "holds a UUID in lower case");
+    assertThat(users.load(of("-")).result().nulls()).isOne();
+  }
+}

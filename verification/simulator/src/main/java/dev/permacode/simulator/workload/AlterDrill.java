@@ -158,7 +158,9 @@ public final class AlterDrill {
       try (Load load =
           dictionary.begin(
               new LoadOptions("load-" + ++loads, 0, 1, true).withReading(Reading.DEFAULT))) {
-        List<String> rows = Stream.generate(() -> cell(load.rule())).limit(3).toList();
+        String spelling = chance.pick(List.of("%d", "%d", "%05d", "+%d", "%d.0"));
+        List<String> rows =
+            Stream.generate(() -> spelling.formatted(number(load.rule()))).limit(3).toList();
         RowStream stream = load.newStream();
         stream.add(Strings.of(rows));
         stream.end();
@@ -182,11 +184,9 @@ public final class AlterDrill {
   }
 
   /** Only where bytes were asked for may one number get two codes, so there it comes only once. */
-  private String cell(Rule rule) {
+  private int number(Rule rule) {
     boolean unguarded = rule.kindGiven() && rule.kind() == ValueKind.BYTES;
-    int number = unguarded || chance.oneIn(3) ? ++numbers : numbers - chance.below(numbers + 1);
-    boolean plain = rule.kindGiven() ? chance.oneIn(2) : !chance.oneIn(12);
-    return chance.pick(plain ? List.of("%d") : List.of("%05d", "+%d", "%d.0")).formatted(number);
+    return unguarded || chance.oneIn(3) ? ++numbers : numbers - chance.below(numbers + 1);
   }
 
   private void check(Dictionary dictionary) {

@@ -27,7 +27,7 @@ final class Fork {
                 "-Xmx1g",
                 "-cp",
                 classPath,
-                (arguments[0].equals("log") ? OneTest.class : Simulator.class).getName()));
+                (arguments[0].matches("log|test") ? OneTest.class : Simulator.class).getName()));
     command.addAll(List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try {

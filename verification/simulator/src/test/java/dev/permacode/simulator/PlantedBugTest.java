@@ -27,7 +27,11 @@ import org.junit.jupiter.params.provider.FieldSource;
 @Execution(ExecutionMode.CONCURRENT)
 class PlantedBugTest {
   @ParameterizedTest
-  @FieldSource({"dev.permacode.simulator.Plant#ALL", "dev.permacode.simulator.LogPlants#ALL"})
+  @FieldSource({
+    "dev.permacode.simulator.Plant#ALL",
+    "dev.permacode.simulator.LogPlants#ALL",
+    "dev.permacode.simulator.HealingPlants#ALL"
+  })
   void isCaught(Plant plant, @TempDir Path folder) throws IOException {
     List<String> javac =
         new ArrayList<>(List.of("-proc:none", "-cp", Fork.CLASS_PATH, "-d", folder.toString()));

@@ -1,6 +1,7 @@
 package dev.permacode.server.replica;
 
 import dev.permacode.core.env.Permits;
+import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply.Witnessed;
 import java.util.Collection;
 import java.util.List;
@@ -45,11 +46,8 @@ final class Replicas implements AutoCloseable {
   }
 
   /** What this node has seen, less the lost dictionaries whose files an operator has deleted. */
-  List<Witnessed> evidence() {
-    Set<Long> listed =
-        machine.membership().topology().layouts().stream()
-            .map(layout -> layout.spec().id())
-            .collect(Collectors.toSet());
+  List<Witnessed> evidence(List<Progress> dictionaries) {
+    Set<Long> listed = dictionaries.stream().map(Progress::dictionary).collect(Collectors.toSet());
     return machine.witness().evidence().stream()
         .filter(seen -> listed.contains(seen.dictionary()) || hasFiles(seen.dictionary()))
         .toList();

@@ -1,0 +1,39 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.protocol.Member;
+import dev.permacode.core.protocol.Reply;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tells a new leader whether nodes that have yet to give their evidence are worth waiting for.
+ *
+ * <p>After a mere election most nodes are in service when they are first asked, and a silent one is
+ * down. Otherwise the cluster is starting, which is when folders may have been restored, and a
+ * silent node may be a moment behind the rest. For one thread.
+ */
+final class RollCall {
+  private final Set<Integer> unheard = new HashSet<>();
+  private final Set<Integer> unfinished;
+  private final int members;
+  private int foundInService;
+
+  RollCall(List<Member> all) {
+    all.stream().filter(member -> !member.draining()).map(Member::id).forEach(unheard::add);
+    this.unfinished = new HashSet<>(unheard);
+    this.members = unheard.size();
+  }
+
+  void heard(int node, Reply.Start start) {
+    boolean first = unheard.remove(node);
+    if (start == Reply.Start.DONE) {
+      unfinished.remove(node);
+      foundInService += first ? 1 : 0;
+    }
+  }
+
+  boolean expectsMore() {
+    return !unfinished.isEmpty() && 2 * foundInService <= members;
+  }
+}

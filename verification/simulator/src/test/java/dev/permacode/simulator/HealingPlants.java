@@ -1,0 +1,45 @@
+package dev.permacode.simulator;
+
+import dev.permacode.simulator.Plant.Edit;
+import java.util.List;
+
+/** Bugs in what follows a restore or an absence, each with the scripted test that must catch it. */
+final class HealingPlants {
+  private static final String LATE_WITNESS =
+      "test LatestTest aWitnessThatStartsSecondsAfterTheRestIsHeard";
+  private static final Edit STAGE_EVERYTHING =
+      new Edit("server.replica.Shards", "lacks(holding, near)", "false");
+
+  static final List<Plant> ALL =
+      List.of(
+          new Plant(
+              "R11 latest is told before the nodes have started",
+              LATE_WITNESS,
+              new Edit(
+                  "server.leader.Leader", "!pulses.awaitEvidence()", "!pulses.awaitFirstRound()")),
+          new Plant(
+              "a load commits before the nodes have started",
+              LATE_WITNESS,
+              new Edit(
+                  "server.leader.Coordinator",
+                  "pulses.awaitEvidence()",
+                  "pulses.awaitFirstRound()")),
+          new Plant(
+              "a node keeps its evidence until it has joined",
+              "test LatestTest aWitnessThatCannotJoinIsHeard",
+              new Edit("server.replica.ReplicaService", "membership.isNamedIn(envelope)", "false")),
+          new Plant(
+              "R12 a node that is far behind stages every load",
+              "test CatchUpTest whileItsRepairIsHeldUpItPilesUpNoLoads",
+              STAGE_EVERYTHING),
+          new Plant(
+              "each staged load fetches all the history that was missed",
+              "test CatchUpTest itReadsEachMissedVersionAFewTimes",
+              STAGE_EVERYTHING,
+              new Edit(
+                  "server.replica.Shards",
+                  "Math.min(version, from.version() + ahead)",
+                  "version")));
+
+  private HealingPlants() {}
+}

@@ -1,0 +1,100 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Wiretap;
+import dev.permacode.simulator.world.Drive;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A catalog that has gone back says nothing of "latest", and commits nothing, before its witnesses.
+ */
+class LatestTest {
+  private static final int SEEDS = 6;
+
+  /** Five nodes, all stopped, of which only the last has seen version 2. It is no voter. */
+  private static Scene restoredButForOneNode(long seed) {
+    Scene scene = new Scene(seed, 5, 5, 1 << 30);
+    Scene.Client writer = scene.new Client();
+    Dictionary ids = writer.open();
+    writer.call(_ -> scene.load(ids));
+    scene.world.runFor(Duration.ofSeconds(2));
+    List<Drive.Image> old = scene.copyDisks();
+    writer.call(_ -> scene.load(ids));
+    scene.world.runFor(Duration.ofSeconds(2));
+    for (int node = 0; node < 4; node++) {
+      scene.host(node).stopWith(old.get(node));
+    }
+    scene.host(4).losePower();
+    scene.world.allowLoggedErrors(true);
+    return scene;
+  }
+
+  private static CompletableFuture<Long> ask(Scene scene, Function<Dictionary, Long> question) {
+    return scene.new Client().start(it -> question.apply(it.dictionary(Cluster.DICTIONARY)));
+  }
+
+  private static long latest(Dictionary ids) {
+    return ids.latest().version();
+  }
+
+  private static void startWithWitnessAfter(Scene scene, Duration delay) {
+    scene.cluster.hosts().subList(0, 4).forEach(Host::startIfDown);
+    scene.world.after(delay, scene.host(4)::startIfDown);
+  }
+
+  private static void assertHalted(Scene scene) {
+    for (var answer : List.of(ask(scene, LatestTest::latest), ask(scene, scene::load))) {
+      assertThat(scene.finish(answer)).isCompletedExceptionally();
+      assertThat(answer.exceptionNow())
+          .extracting("kind")
+          .isEqualTo(PermacodeException.Kind.HALTED);
+    }
+  }
+
+  @Test
+  void aWitnessThatStartsSecondsAfterTheRestIsHeard() {
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      Scene scene = restoredButForOneNode(seed);
+      startWithWitnessAfter(scene, Duration.ofMillis(700L * (seed - 1)));
+      assertHalted(scene);
+    }
+  }
+
+  @Test
+  void aWitnessThatCannotJoinIsHeard() {
+    Scene scene = restoredButForOneNode(1);
+    scene.cluster.network.setDetainer((request, _, _) -> Wiretap.kindOf(request).equals("Join"));
+    startWithWitnessAfter(scene, Duration.ZERO);
+    assertHalted(scene);
+  }
+
+  @Test
+  void aNodeThatStaysDownCostsAStartFiveSeconds() {
+    Scene scene = restoredButForOneNode(1);
+    long start = scene.world.nanos();
+    startWithWitnessAfter(scene, Scene.LIMIT);
+    assertThat(scene.finish(ask(scene, LatestTest::latest))).isCompletedWithValue(1L);
+    assertThat(scene.since(start)).isBetween(Duration.ofSeconds(5), Duration.ofSeconds(8));
+  }
+
+  @Test
+  void aDeadLeaderCostsOnlyTheElection() {
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      Scene scene = new Scene(seed, 3, 1, 1 << 30);
+      scene.world.runFor(Duration.ofSeconds(2));
+      scene.cluster.leader().orElseThrow().losePower();
+      long start = scene.world.nanos();
+      assertThat(scene.finish(ask(scene, LatestTest::latest))).isCompletedWithValue(0L);
+      assertThat(scene.since(start)).isLessThan(Duration.ofSeconds(3));
+    }
+  }
+}

@@ -51,7 +51,7 @@ public final class Contribution implements AutoCloseable {
   private void follow(LoadState.Open load) {
     attempt = load.attempt();
     router.choice.merge(load.strikes());
-    shardMap.catchUpWith(load.revision());
+    shardMap.follow(load.edition());
   }
 
   public RowStream newStream() {

@@ -121,14 +121,13 @@ public final class Load implements AutoCloseable {
 
   /** What other processes need to {@linkplain Dictionary#contribute contribute} to this part. */
   public Ticket ticket() {
-    long revision = shardMap.topology().revision();
 
     LoadState open =
         new LoadState.Open(
             participation.attempt(),
             participation.base,
             router.choice.strikes(),
-            revision,
+            shardMap.edition(),
             0,
             "",
             participation.values);

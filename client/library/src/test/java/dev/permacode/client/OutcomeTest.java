@@ -55,8 +55,15 @@ class OutcomeTest {
   private Reply toEncode = TROUBLE;
   private long withdrawnFrom;
 
+  private static Topology topology() {
+    Layout layout = new Layout(SPEC, 1, new int[] {0}, List.of());
+    return new Topology(
+        1, 1, List.of(new Member(0, NODE, "", false)), List.of(layout), FormatLevel.newest());
+  }
+
   private static LoadState open(long attempt) {
-    return new LoadState.Open(attempt, Lineage.empty(SPEC), Strikes.NONE, 1, 0, "", VALUES);
+    return new LoadState.Open(
+        attempt, Lineage.empty(SPEC), Strikes.NONE, topology().edition(SPEC.id()), 0, "", VALUES);
   }
 
   private static Reply noCode() {
@@ -69,9 +76,7 @@ class OutcomeTest {
 
   private synchronized Reply answer(Request<?> request) {
     if (request instanceof CatalogRequest.Describe) {
-      Layout layout = new Layout(SPEC, 1, new int[] {0}, List.of());
-      return new Topology(
-          1, 1, List.of(new Member(0, NODE, "", false)), List.of(layout), FormatLevel.newest());
+      return topology();
     } else if (request instanceof CatalogRequest.Begin) {
       return next(toBegin);
     } else if (request instanceof CatalogRequest.Report report) {

@@ -37,9 +37,25 @@ final class HealingPlants {
               "test CatchUpTest itReadsEachMissedVersionAFewTimes",
               STAGE_EVERYTHING,
               new Edit(
-                  "server.replica.Shards",
-                  "Math.min(version, from.version() + ahead)",
-                  "version")));
+                  "server.replica.Shards", "Math.min(version, from.version() + ahead)", "version")),
+          new Plant(
+              "a client takes only a higher revision",
+              "test LastingClientTest itLoadsIntoARestoredClusterWhoseRevisionHasGoneBack",
+              new Edit("client.routing.ShardMap", "before::equals", "known -> false")),
+          new Plant(
+              "a client takes one revision for one placement",
+              "test LastingClientTest itLoadsIntoARestoredClusterThatHasComeToItsRevisionByAnotherWay",
+              new Edit(
+                  "client.routing.ShardMap",
+                  "!told.equals(edition())",
+                  "told.revision() != topology.revision()")),
+          new Plant(
+              "only a leader tells a client where shards have gone",
+              "test LastingClientTest itReadsItsPinsWithNoLeaderAfterReplicasHaveMoved",
+              new Edit(
+                  "client.routing.ShardMap",
+                  "catchUpWith(topology.revision() + 1, timeout);",
+                  "")));
 
   private HealingPlants() {}
 }

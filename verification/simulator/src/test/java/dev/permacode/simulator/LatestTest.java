@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Envelope;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
-import dev.permacode.simulator.cluster.Wiretap;
 import dev.permacode.simulator.world.Drive;
 import java.time.Duration;
 import java.util.List;
@@ -72,7 +73,11 @@ class LatestTest {
   @Test
   void aWitnessThatCannotJoinIsHeard() {
     Scene scene = restoredButForOneNode(1);
-    scene.cluster.network.setDetainer((request, _, _) -> Wiretap.kindOf(request).equals("Join"));
+    scene.cluster.network.setDetainer(
+        (request, _, _) ->
+            request[0] == Envelope.SERVICE
+                && Envelope.decode(request).request() instanceof CatalogRequest.Join join
+                && join.address().equals(scene.host(4).address()));
     startWithWitnessAfter(scene, Duration.ZERO);
     assertHalted(scene);
   }

@@ -6,6 +6,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Edition;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
@@ -32,8 +33,8 @@ class RelayedCatalogTest implements Transport {
           List.of(new Member(0, new Address("relay", 1), "", false)),
           List.of(),
           FormatLevel.newest());
-  private static final Reply FROM_VOTER = new Reply.Revised(1);
-  private static final Reply FROM_RELAY = new Reply.Revised(2);
+  private static final Reply FROM_VOTER = new Edition(1, 0);
+  private static final Reply FROM_RELAY = new Edition(2, 0);
   private static final Duration NEVER = Duration.ofHours(1);
 
   private final World world = new World(1, null);
@@ -59,9 +60,9 @@ class RelayedCatalogTest implements Transport {
   private Reply answerWithin(Duration limit) {
     RelayedCatalog catalog =
         new RelayedCatalog(caller, this, new CatalogClient(caller, this, List.of(VOTER)));
-    CompletableFuture<Reply.Revised> answer =
+    CompletableFuture<Edition> answer =
         caller.fork(
-            () -> catalog.call(TOPOLOGY, OptionalInt.of(0), new CatalogRequest.Revision(), NEVER));
+            () -> catalog.call(TOPOLOGY, OptionalInt.of(0), new CatalogRequest.Revision(1), NEVER));
     assertThat(world.runUntil(answer::isDone, limit)).isTrue();
     return answer.join();
   }

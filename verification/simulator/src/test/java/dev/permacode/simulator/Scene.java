@@ -7,8 +7,8 @@ import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.strings.Strings;
 import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Settings;
@@ -64,10 +64,9 @@ final class Scene {
   Scene(long seed, int nodes, int shards, long memoryBytes) {
     world = new World(seed, null);
     cluster =
-        new Cluster(
+        Cluster.unwatched(
             world, new Settings(nodes, 3, shards, 3, 1, 64, 1, memoryBytes, NEVER, LIMIT, NEVER));
-    cluster.stopObserving();
-    cluster.truth.freeze();
+
     awaitStatus(status -> status.nodes().stream().filter(node -> node.up()).count() == nodes);
     new Client()
         .call(

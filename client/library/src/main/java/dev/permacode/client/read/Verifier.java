@@ -91,7 +91,7 @@ public final class Verifier {
   private Set<Integer> runningNodes() {
     try {
       ClusterStatus status = shardMap.context.ask(new CatalogRequest.Status(true));
-      shardMap.catchUpWith(shardMap.context.ask(new CatalogRequest.Revision()).revision());
+      shardMap.follow(shardMap.context.ask(new CatalogRequest.Revision(shardMap.spec.id())));
       return status.nodes().stream()
           .filter(NodeStatus::up)
           .map(NodeStatus::id)

@@ -65,7 +65,7 @@ public final class ServerChoice {
   }
 
   private synchronized CoveringNodes coverOf(Layout layout) {
-    if (cover == null || cover.layout().epoch() != layout.epoch()) {
+    if (cover == null || !cover.layout().equals(layout)) {
       cover = CoveringNodes.of(layout, scheduler.randomLong());
     }
     return cover;

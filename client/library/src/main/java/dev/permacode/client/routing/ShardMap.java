@@ -5,6 +5,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Edition;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.RelayedCatalog;
@@ -14,6 +15,7 @@ import dev.permacode.core.strings.KeyedHash;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 
 /** One dictionary, and where its shards were when the client last asked. */
 public final class ShardMap {
@@ -69,13 +71,44 @@ public final class ShardMap {
     return askWith(crowd, request, timeout);
   }
 
+  public Edition edition() {
+    return topology.edition(spec.id());
+  }
+
+  /** Takes the leader's word on which placement is in force. The word may be a little old. */
+  public void follow(Edition told) {
+    follow(told, context.options().timeout());
+  }
+
+  private void follow(Edition told, Duration timeout) {
+    if (told.revision() > topology.revision()) {
+      catchUpWith(told.revision(), timeout);
+    } else if (!told.equals(edition())) {
+      refetch(timeout);
+    }
+  }
+
+  /** Takes the placement as it is now, even if the cluster has gone back in time. */
+  public void refetch() {
+    refetch(context.options().timeout());
+  }
+
+  private void refetch(Duration timeout) {
+    Topology before = topology;
+    // Only the leader answers for a revision that nobody has, and only after a barrier.
+    CatalogRequest.Describe newest = new CatalogRequest.Describe(spec.name(), Long.MAX_VALUE);
+    learn(context.catalog().call(newest, timeout), before::equals);
+  }
+
   public void catchUpWith(long revision) {
     catchUpWith(revision, context.options().timeout());
   }
 
   private void catchUpWith(long revision, Duration timeout) {
     if (topology.revision() < revision) {
-      learn(askWithAnyCrowd(new CatalogRequest.Describe(spec.name(), revision), timeout));
+      learn(
+          askWithAnyCrowd(new CatalogRequest.Describe(spec.name(), revision), timeout),
+          known -> false);
     }
   }
 
@@ -88,8 +121,7 @@ public final class ShardMap {
 
   private void refresh() {
     try {
-      Duration timeout = REFRESH_PAUSE.multipliedBy(4);
-      catchUpWith(askWithAnyCrowd(new CatalogRequest.Revision(), timeout).revision(), timeout);
+      refresh(REFRESH_PAUSE.multipliedBy(4));
       context.scheduler().sleep(REFRESH_PAUSE);
     } catch (PermacodeException theNextFailureAsksAgain) {
       // The layout in hand stays in use.
@@ -98,13 +130,26 @@ public final class ShardMap {
     }
   }
 
-  private synchronized void learn(Topology fetched) {
-    if (fetched.revision() > topology.revision()) {
+  private void refresh(Duration timeout) {
+    try {
+      follow(askWithAnyCrowd(new CatalogRequest.Revision(spec.id()), timeout), timeout);
+    } catch (PermacodeException noLeader) {
+      // Any voter can tell of a later placement.
+      catchUpWith(topology.revision() + 1, timeout);
+    }
+  }
+
+  private synchronized void learn(Topology fetched, Predicate<Topology> isOutdated) {
+    if (fetched.revision() > topology.revision() || isOutdated.test(topology)) {
       topology = fetched;
     }
   }
 
   public <R extends Reply> Call<R> call(int node, NodeRequest<R> request) {
-    return Call.toNode(context.scheduler(), context.transport(), topology, node, request);
+    Topology known = topology;
+    if (node >= known.members().size()) {
+      throw PermacodeException.unavailable("The cluster was restored just then. Try again.");
+    }
+    return Call.toNode(context.scheduler(), context.transport(), known, node, request);
   }
 }

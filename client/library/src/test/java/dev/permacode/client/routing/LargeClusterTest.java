@@ -196,8 +196,6 @@ class LargeClusterTest implements Transport {
         envelope.request() instanceof NodeRequest.Forward<?> forward
             ? forward.request()
             : envelope.request();
-    return question instanceof CatalogRequest.Revision
-        ? new Reply.Revised(topology.revision())
-        : topology;
+    return question instanceof CatalogRequest.Revision ? topology.edition(1) : topology;
   }
 }

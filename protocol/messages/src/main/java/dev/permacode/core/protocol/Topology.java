@@ -1,10 +1,12 @@
 package dev.permacode.core.protocol;
 
+import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.core.wire.Tag;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -32,6 +34,15 @@ public record Topology(
 
   public Optional<Member> memberAt(Address address) {
     return members.stream().filter(member -> member.address().equals(address)).findAny();
+  }
+
+  public Edition edition(long dictionary) {
+    Layout layout = layout(dictionary);
+    long digest = Digests.fold(layout.epoch(), Arrays.hashCode(layout.holders()));
+    for (Member member : members) {
+      digest = Digests.fold(digest, member.address().host().hashCode(), member.address().port());
+    }
+    return new Edition(revision, digest);
   }
 
   public Layout layout(long dictionary) {

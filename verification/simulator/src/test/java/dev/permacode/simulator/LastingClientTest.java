@@ -1,0 +1,82 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.world.Drive;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A client that is kept while the placement changes under it, forwards and backwards. */
+class LastingClientTest {
+  private final Scene scene = new Scene(1, 4, 24, 1 << 30);
+  private final Scene.Client client = scene.new Client();
+  private final Dictionary ids = client.open();
+  private final Snapshot first = client.call(_ -> ids.at(scene.load(ids)));
+
+  private void awaitPlacementOn(long nodes) {
+    scene.awaitStatus(
+        status ->
+            status.nodes().stream().filter(node -> node.up() && node.replicas() > 0).count()
+                    == nodes
+                && status.dictionaries().stream().allMatch(LastingClientTest::isSettled));
+    scene.world.runFor(Duration.ofSeconds(3));
+  }
+
+  private static boolean isSettled(ClusterStatus.DictionaryStatus dictionary) {
+    return dictionary.replicasToMove() == 0 && dictionary.shardsDegraded() == 0;
+  }
+
+  private void restore(List<Drive.Image> disks) {
+    List<Host> hosts = scene.cluster.hosts();
+    IntStream.range(0, disks.size()).forEach(i -> hosts.get(i).stopWith(disks.get(i)));
+    hosts.subList(disks.size(), hosts.size()).forEach(Host::retire);
+    hosts.forEach(Host::startIfDown);
+  }
+
+  /** Returns the disks as they were before a fifth node came, of which the client then knows. */
+  private List<Drive.Image> learnOfAFifthNode() {
+    awaitPlacementOn(4);
+    List<Drive.Image> copy = scene.copyDisks();
+    scene.cluster.addHost();
+    awaitPlacementOn(5);
+    client.call(_ -> ids.verify(1));
+    return copy;
+  }
+
+  private int readTheFirstVersion() {
+    return client.call(
+        _ -> first.decode(new Codes(LongStream.rangeClosed(1, 40).toArray())).count());
+  }
+
+  @Test
+  void itLoadsIntoARestoredClusterWhoseRevisionHasGoneBack() {
+    restore(learnOfAFifthNode());
+    assertThat(client.<Long>call(_ -> scene.load(ids))).isEqualTo(2);
+  }
+
+  @Test
+  void itLoadsIntoARestoredClusterThatHasComeToItsRevisionByAnotherWay() {
+    restore(learnOfAFifthNode());
+    scene.cluster.addHost();
+    awaitPlacementOn(5);
+    assertThat(client.<Long>call(_ -> scene.load(ids))).isEqualTo(2);
+  }
+
+  @Test
+  void itReadsItsPinsWithNoLeaderAfterReplicasHaveMoved() {
+    IntStream.range(0, 4).forEach(_ -> scene.cluster.addHost());
+    awaitPlacementOn(8);
+    scene.host(1).losePower();
+    scene.host(2).losePower();
+    scene.world.runFor(Duration.ofSeconds(5));
+    assertThat(readTheFirstVersion()).isEqualTo(40);
+  }
+}

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
 public class LocalDisk implements Disk {
   /** The JDK keeps, for each thread, a native buffer as large as its largest transfer. */
   private static final int TRANSFER_BYTES = 256 << 10;
+
+  /** An operation that takes this long is logged, since it may explain a slow load. */
+  private static final long SLOW_MILLIS = 500;
 
   protected final Path folder;
 
@@ -124,10 +128,19 @@ public class LocalDisk implements Disk {
 
   /** Runs an operation on this folder, and puts its failure in the terms of {@link Disk}. */
   public final <T> T io(Operation<T> operation) {
+    long start = System.nanoTime();
     try {
       return operation.run();
     } catch (IOException e) {
       throw failure(e);
+    } finally {
+      long millis = (System.nanoTime() - start) / 1_000_000;
+      if (millis >= SLOW_MILLIS) {
+        System.getLogger(LocalDisk.class.getName())
+            .log(
+                Level.INFO,
+                "One operation on the disk that holds " + folder + " took " + millis + " ms.");
+      }
     }
   }
 

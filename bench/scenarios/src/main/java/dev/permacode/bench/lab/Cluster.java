@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -176,6 +177,19 @@ public record Cluster(
     return IntStream.range(0, size)
         .mapToLong(node -> FileUtils.sizeOfDirectory(folder.resolve("node-" + node).toFile()))
         .sum();
+  }
+
+  /** What the first few nodes have logged since then, in order of time. */
+  List<String> logsSince(LocalDateTime start) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (int node = 0; node < Math.min(size, 5); node++) {
+      for (String line : Files.readAllLines(folder.resolve("node-" + node + ".log"))) {
+        if (line.matches("[0-9]{4}-.*") && line.compareTo(start.toString()) >= 0) {
+          lines.add(line + " (node " + node + ")");
+        }
+      }
+    }
+    return lines.stream().sorted().toList();
   }
 
   /** The end of each of the first few logs, to explain a failure. */

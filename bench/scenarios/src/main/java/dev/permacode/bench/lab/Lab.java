@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -313,6 +314,10 @@ public final class Lab implements Closeable {
   /** A ledger for a rival that starts from this dictionary's codes. */
   public Ledger copyOfLedger(Path file) throws IOException {
     return new Ledger(Files.copy(folder.resolve("ledger"), file), ledger.size());
+  }
+
+  public List<String> logsSince(LocalDateTime start) throws IOException {
+    return cluster.logsSince(start);
   }
 
   public String logTails() throws IOException {

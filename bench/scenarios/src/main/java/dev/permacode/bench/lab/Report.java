@@ -21,9 +21,13 @@ public final class Report {
 
   public Figures add(String label, Figures figures) {
     rows.put(label, figures.asMap());
-    progress.println(label + ": " + figures);
-    progress.flush();
+    note(label + ": " + figures);
     return figures;
+  }
+
+  public void note(String line) {
+    progress.println(line);
+    progress.flush();
   }
 
   /** Adds the median and the worst of several runs. */
@@ -33,8 +37,7 @@ public final class Report {
   }
 
   public void finish(String summary) {
-    progress.println(summary);
-    progress.flush();
+    note(summary);
     if (json) {
       out.println(JsonMapper.shared().writeValueAsString(new Whole(rows, summary)));
       out.flush();

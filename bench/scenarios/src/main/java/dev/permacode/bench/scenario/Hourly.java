@@ -13,6 +13,8 @@ import dev.permacode.bench.lab.Meter;
 import dev.permacode.bench.lab.Report;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -80,7 +82,10 @@ public final class Hourly extends Scenario {
         }
         rest(lab);
       }
+      LocalDateTime start = LocalDateTime.now(ZoneId.systemDefault());
       ours.add(report.add("hour " + hour, lab.timedLoad(input)));
+      // The nodes say whether a slow hour met a slow disk, a pause or an election.
+      lab.logsSince(start).forEach(line -> report.note("  " + line));
       if (withDuckDb) {
         lab.noteDuckDbIsLevel();
       }

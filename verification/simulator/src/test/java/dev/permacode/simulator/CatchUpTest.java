@@ -73,6 +73,7 @@ class CatchUpTest implements Observer {
     scene.cluster.network.setDetainer((request, _, _) -> Wiretap.kindOf(request).equals("Salvage"));
     returnAfterMissedLoads();
     awaitVersion(2 * MISSED);
+    assertThat(versionsAskedFor).isLessThan(20 * version);
     assertThat(late.drive().packs().size()).isLessThan(32);
 
     scene.cluster.network.setDetainer((_, _, _) -> false);

@@ -34,7 +34,7 @@ final class HealingPlants {
               STAGE_EVERYTHING),
           new Plant(
               "each staged load fetches all the history that was missed",
-              "test CatchUpTest itReadsEachMissedVersionAFewTimes",
+              "test CatchUpTest whileItsRepairIsHeldUpItPilesUpNoLoads",
               STAGE_EVERYTHING,
               new Edit(
                   "server.replica.Shards", "Math.min(version, from.version() + ahead)", "version")),

@@ -3,9 +3,11 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.LoadResult;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
 import java.time.Duration;
@@ -41,16 +43,6 @@ class LastingClientTest {
     hosts.forEach(Host::startIfDown);
   }
 
-  /** Returns the disks as they were before a fifth node came, of which the client then knows. */
-  private List<Drive.Image> learnOfAFifthNode() {
-    awaitPlacementOn(4);
-    List<Drive.Image> copy = scene.copyDisks();
-    scene.cluster.addHost();
-    awaitPlacementOn(5);
-    client.call(_ -> ids.verify(1));
-    return copy;
-  }
-
   private int readTheFirstVersion() {
     return client.call(
         _ -> first.decode(new Codes(LongStream.rangeClosed(1, 40).toArray())).count());
@@ -58,16 +50,30 @@ class LastingClientTest {
 
   @Test
   void itLoadsIntoARestoredClusterWhoseRevisionHasGoneBack() {
-    restore(learnOfAFifthNode());
+    awaitPlacementOn(4);
+    List<Drive.Image> copy = scene.copyDisks();
+    scene.cluster.addHost();
+    awaitPlacementOn(5);
+    client.call(_ -> ids.verify(1));
+
+    restore(copy);
     assertThat(client.<Long>call(_ -> scene.load(ids))).isEqualTo(2);
   }
 
   @Test
   void itLoadsIntoARestoredClusterThatHasComeToItsRevisionByAnotherWay() {
-    restore(learnOfAFifthNode());
-    scene.cluster.addHost();
-    awaitPlacementOn(5);
-    assertThat(client.<Long>call(_ -> scene.load(ids))).isEqualTo(2);
+    awaitPlacementOn(4);
+    List<Drive.Image> copy = scene.copyDisks();
+    scene.host(3).retire();
+    scene.cluster.addHost(copy.get(3));
+    awaitPlacementOn(4);
+    client.call(_ -> ids.verify(1));
+
+    restore(copy.subList(0, 3));
+    scene.cluster.addHost(copy.get(3));
+    awaitPlacementOn(4);
+    LoadResult load = client.call(_ -> ids.load(Strings.of(List.of("new"))).result());
+    assertThat(load.strikes()).as("strikes against the fourth node's former address").isZero();
   }
 
   @Test

@@ -84,7 +84,9 @@ final class Scene {
   void awaitStatus(Predicate<ClusterStatus> wanted) {
     Client operator = new Client();
     long end = world.nanos() + LIMIT.toNanos();
-    for (ClusterStatus status; !wanted.test(status = operator.call(Permacode::status)); ) {
+    for (ClusterStatus status = operator.call(Permacode::status);
+        !wanted.test(status);
+        status = operator.call(Permacode::status)) {
       assertThat(world.nanos()).as("%s", status).isLessThan(end);
       world.runFor(Duration.ofMillis(200));
     }

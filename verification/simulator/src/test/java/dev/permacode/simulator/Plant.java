@@ -77,8 +77,7 @@ record Plant(String name, String command, Edit... edits) {
                       + " dropRivals(slab, chain.between(checkedSize, size), size);")),
           new Plant(
               "R7 one acknowledgement is enough",
-              new Edit("server.leader.Quorums", ">= layout.spec().majority()", ">= 1"),
-              new Edit("server.leader.Acknowledgements", ">= layout.spec().majority()", ">= 1")),
+              new Edit("server.leader.Quorums", ">= layout.spec().majority()", ">= 1")),
           new Plant(
               "R8 staged files go before their outcome is recorded",
               new Edit("storage.ShardHolding", "progress.isClosed(id.attempt())", "true")),
@@ -169,9 +168,9 @@ record Plant(String name, String command, Edit... edits) {
           new Plant(
               "R7 the first acknowledgement is taken for the truth",
               new Edit(
-                  "server.leader.Acknowledgements",
+                  "server.leader.Quorums",
                   "int alike = 0;",
-                  "int alike = 0; if (answers(shard).anyMatch(slot -> !content.equals(said[slot]))) return;")),
+                  "int alike = 0; if (answers(shard).anyMatch(slot -> !answer.equals(said.get(slot)))) return;")),
           new Plant(
               "verify reads the cache",
               BYTES,

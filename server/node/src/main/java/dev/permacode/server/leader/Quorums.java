@@ -2,56 +2,109 @@ package dev.permacode.server.leader;
 
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Topology;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Counts, for each shard, the distinct holders that have confirmed something (R7). */
-final class Quorums {
+/** Counts what each shard's holders say of it, until a majority have said the same (R7). */
+final class Quorums<T> {
   private final Layout layout;
 
-  /** For each shard, a bit for each of its holders. */
-  private final byte[] confirmed;
+  /** What each holder last said, in the order of {@link Layout#holders}. */
+  private final List<@Nullable T> said;
 
+  private final List<@Nullable T> agreed;
+  private final BitSet disputed = new BitSet();
   private int reached;
 
   Quorums(Layout layout) {
     this.layout = layout;
-    this.confirmed = new byte[layout.spec().shards()];
+    this.said = blanks(layout.holders().length);
+    this.agreed = blanks(layout.spec().shards());
+  }
+
+  private List<@Nullable T> blanks(int count) {
+    List<@Nullable T> blanks = new ArrayList<>(count);
+    while (blanks.size() < count) {
+      blanks.add(null);
+    }
+    return blanks;
   }
 
   /** Counts the node once, and only if it holds the shard. */
-  void confirm(int node, int shard) {
-    boolean before = isReached(shard);
-    confirmed[shard] |= (byte) bit(node, shard);
-    reached += !before && isReached(shard) ? 1 : 0;
-  }
-
-  boolean hasConfirmed(int node, int shard) {
-    return (confirmed[shard] & bit(node, shard)) != 0;
-  }
-
-  private int bit(int node, int shard) {
-    int replicas = layout.spec().replicas();
-    for (int replica = 0; replica < replicas; replica++) {
-      if (layout.holders()[shard * replicas + replica] == node) {
-        return 1 << replica;
+  void count(int node, int shard, T answer) {
+    int alike = 0;
+    for (int slot = firstSlot(shard); slot < firstSlot(shard + 1); slot++) {
+      if (layout.holders()[slot] == node) {
+        said.set(slot, answer);
+      }
+      if (answer.equals(said.get(slot))) {
+        alike++;
+      } else if (said.get(slot) != null) {
+        disputed.set(shard);
       }
     }
-    return 0;
+    if (agreed.get(shard) == null && alike >= layout.spec().majority()) {
+      agreed.set(shard, answer);
+      reached++;
+    }
   }
 
-  boolean isReached(int shard) {
-    return Integer.bitCount(confirmed[shard]) >= layout.spec().majority();
+  private int firstSlot(int shard) {
+    return shard * layout.spec().replicas();
+  }
+
+  private IntStream answers(int shard) {
+    return IntStream.range(firstSlot(shard), firstSlot(shard + 1))
+        .filter(slot -> said.get(slot) != null);
+  }
+
+  boolean hasAnswered(int node, int shard) {
+    for (int slot = firstSlot(shard); slot < firstSlot(shard + 1); slot++) {
+      if (layout.holders()[slot] == node) {
+        return said.get(slot) != null;
+      }
+    }
+    return false;
   }
 
   boolean allReached() {
-    return reached == confirmed.length;
+    return reached == agreed.size();
   }
 
   IntStream unreached() {
-    return IntStream.range(0, confirmed.length).filter(shard -> !isReached(shard));
+    return IntStream.range(0, agreed.size()).filter(shard -> agreed.get(shard) == null);
+  }
+
+  /** Each shard's answer, once all are reached. */
+  Stream<T> agreed() {
+    return agreed.stream().map(Objects::requireNonNull);
+  }
+
+  /** The shards on which two holders have differed. */
+  IntStream disputed() {
+    return disputed.stream();
+  }
+
+  /** The holders that a majority has contradicted or, while there is none, that any other has. */
+  int[] doubted(int shard) {
+    T truth = agreed.get(shard);
+    return answers(shard)
+        .filter(
+            slot ->
+                truth == null
+                    ? answers(shard)
+                        .anyMatch(other -> !Objects.equals(said.get(other), said.get(slot)))
+                    : !truth.equals(said.get(slot)))
+        .map(slot -> layout.holders()[slot])
+        .toArray();
   }
 
   /** Says which nodes keep a shard from its majority, given the trouble that some are in. */
@@ -65,13 +118,13 @@ final class Quorums {
             shard -> {
               String reasons =
                   Arrays.stream(layout.holdersOf(shard))
-                      .filter(node -> !hasConfirmed(node, shard) && trouble.containsKey(node))
+                      .filter(node -> !hasAnswered(node, shard) && trouble.containsKey(node))
                       .mapToObj(node -> topology.member(node) + ": " + trouble.get(node))
                       .collect(Collectors.joining(" "));
               return reasons.isEmpty()
                   ? ""
                   : "Shard %d (one of %d) lacks a majority of its replicas. %s %s"
-                      .formatted(shard, confirmed.length - reached, reasons, advice);
+                      .formatted(shard, agreed.size() - reached, reasons, advice);
             })
         .filter(sentence -> !sentence.isEmpty())
         .findFirst()

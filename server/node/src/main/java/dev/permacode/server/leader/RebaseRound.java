@@ -34,8 +34,7 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   private final int[] nodes;
   private final NodeRequest.Rebase request;
   private final Poll<Reply.Rebased> poll;
-  private final Quorums answered;
-  private final Acknowledgements acknowledged;
+  private final Quorums<Acknowledgement> acknowledged;
   private final Map<Integer, String> trouble = new TreeMap<>();
 
   RebaseRound(Office office, Signal news, Attempt attempt, long[] runs) {
@@ -53,23 +52,22 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
             layout.epoch(),
             head);
     this.poll = new Poll<>(office, news);
-    this.answered = new Quorums(layout);
-    this.acknowledged = new Acknowledgements(layout);
+    this.acknowledged = new Quorums<>(layout);
   }
 
   /** Takes in answers and asks again. Returns whether the load may commit. */
   boolean advance() {
     poll.collect(PATIENCE, this);
-    if (acknowledged.isComplete()) {
+    if (acknowledged.allReached()) {
       return true;
     }
     boolean[] needed = new boolean[topology.members().size()];
     acknowledged
-        .undecided()
+        .unreached()
         .forEach(
             shard -> {
               for (int node : layout.holdersOf(shard)) {
-                needed[node] |= !answered.hasConfirmed(node, shard);
+                needed[node] |= !acknowledged.hasAnswered(node, shard);
               }
             });
     poll.ask(topology, Arrays.stream(nodes).filter(node -> needed[node]), request, PAUSE);
@@ -86,8 +84,7 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
     }
     trouble.put(node, "It is still catching up.");
     for (Acknowledgement content : answer.shards()) {
-      answered.confirm(node, content.shard());
-      acknowledged.count(node, content);
+      acknowledged.count(node, content.shard(), content);
     }
   }
 
@@ -97,7 +94,7 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   }
 
   Command.Commit commit() {
-    List<Acknowledgement> added = acknowledged.contents().filter(c -> c.count() > 0).toList();
+    List<Acknowledgement> added = acknowledged.agreed().filter(c -> c.count() > 0).toList();
     return new Command.Commit(
         request.staging().attempt(),
         request.parent(),
@@ -112,11 +109,11 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
 
   String waitingFor() {
     return acknowledged
-        .undecided()
+        .unreached()
         .filter(shard -> acknowledged.doubted(shard).length > 0)
         .mapToObj(shard -> describeDispute(shard) + " Start its other nodes, if any are down.")
         .findFirst()
-        .orElseGet(() -> answered.explain(topology, trouble));
+        .orElseGet(() -> acknowledged.explain(topology, trouble));
   }
 
   private String describeDispute(int shard) {

@@ -16,6 +16,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
@@ -41,6 +42,8 @@ class BadRequestTest {
   private static final Strings VALUES =
       Strings.of(IntStream.range(0, 60).mapToObj(i -> i == 0 ? "" : "user-" + i).toList());
 
+  private static final long SEED = 7;
+
   /** The last request of each kind that real work caused. */
   private final Map<String, Envelope> samples = new ConcurrentSkipListMap<>();
 
@@ -53,7 +56,9 @@ class BadRequestTest {
     node = new SoloNode(folder, 256 << 20);
     node.listener = message -> remember(Envelope.decode(message));
     Permacode client = node.client(ClientOptions.defaults());
-    users = client.create("users", DictionaryOptions.defaults().withReplicas(1).withShards(2));
+    users =
+        client.create(
+            "users", DictionaryOptions.defaults().withReplicas(1).withShards(2).withSeed(SEED));
     codes = users.load(VALUES).codes();
     users.at(1).decode(users.latest().encode(VALUES));
     users.verify(1);
@@ -170,13 +175,30 @@ class BadRequestTest {
   }
 
   @Test
+  void aPieceWhoseStringsAreNotThoseThatTheWriterHashedIsRefused() {
+    NodeRequest.Offer real = sample(NodeRequest.Offer.class);
+    NodeRequest.Piece piece = real.pieces().getFirst();
+    Strings changed = PackedBlock.unpack(piece.strings());
+    changed.bytes()[0] ^= 1;
+    NodeRequest.Piece wrong =
+        new NodeRequest.Piece(piece.shard(), 0, true, Packer.pack(changed), piece.places());
+    NodeRequest.Offer offer =
+        new NodeRequest.Offer(real.dictionary(), real.attempt(), 1, real.base(), List.of(wrong));
+    assertRefused(List.of(addressed(offer).encode()), Kind.DAMAGED);
+  }
+
+  @Test
   void aPieceInTheWrongShardOrOrderIsRefused() {
+    int places =
+        Arrays.stream(new KeyedHash(SEED, Long.SIZE).ofAll(VALUES))
+            .mapToInt(hash -> (int) KeyedHash.placeInRange(hash, 2))
+            .sum();
     NodeRequest.Offer real = sample(NodeRequest.Offer.class);
     NodeRequest.Piece piece = real.pieces().getFirst();
     for (NodeRequest.Piece wrong :
         List.of(
-            new NodeRequest.Piece(1 - piece.shard(), 0, true, piece.strings()),
-            new NodeRequest.Piece(piece.shard(), 0, true, Packer.pack(VALUES)))) {
+            new NodeRequest.Piece(1 - piece.shard(), 0, true, piece.strings(), piece.places()),
+            new NodeRequest.Piece(piece.shard(), 0, true, Packer.pack(VALUES), places))) {
       NodeRequest.Offer offer =
           new NodeRequest.Offer(real.dictionary(), real.attempt(), 1, real.base(), List.of(wrong));
       assertRefused(List.of(addressed(offer).encode()), Kind.INVALID);

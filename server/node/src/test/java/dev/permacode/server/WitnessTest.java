@@ -18,6 +18,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Tree;
+import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Codec;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A node that has seen a version keeps a catalog that has lost it from giving its codes again. */
 class WitnessTest {
+  private static final long SEED = 7;
+
   private final StoppableClock clock = new StoppableClock();
   private final CompletableFuture<Envelope> firstRebase = new CompletableFuture<>();
   @TempDir Path folder;
@@ -57,7 +60,8 @@ class WitnessTest {
           }
         };
     client = node.client(ClientOptions.defaults());
-    client.create("users", DictionaryOptions.defaults().withReplicas(1).withShards(1));
+    client.create(
+        "users", DictionaryOptions.defaults().withReplicas(1).withShards(1).withSeed(SEED));
   }
 
   @AfterEach
@@ -85,8 +89,9 @@ class WitnessTest {
     long dictionary = first.dictionary();
     long attempt = first.staging().attempt() + 1;
     long[] runs = {7};
-    NodeRequest.Piece piece =
-        new NodeRequest.Piece(0, 0, true, Packer.pack(Strings.of(List.of("second"))));
+    Strings second = Strings.of(List.of("second"));
+    int place = (int) KeyedHash.placeInRange(new KeyedHash(SEED, Long.SIZE).of(second, 0), 1);
+    NodeRequest.Piece piece = new NodeRequest.Piece(0, 0, true, Packer.pack(second), place);
     send(new NodeRequest.Offer(dictionary, attempt, runs[0], first.parent(), List.of(piece)));
     LocalNodes.await(
         () ->

@@ -128,7 +128,12 @@ final class WaveCutter {
     do {
       Packer packer = new Packer(keys, order, from, count, PackedBlock.TARGET_BYTES);
       int to = packer.end();
-      pieces.add(number(group.shard(), to == count, position + from, to - from, packer.block()));
+      int places = 0;
+      for (int i = from; i < to; i++) {
+        places += scratch.places[order[i]];
+      }
+      pieces.add(
+          number(group.shard(), to == count, position + from, to - from, places, packer.block()));
       from = to;
     } while (from < count);
   }
@@ -142,10 +147,16 @@ final class WaveCutter {
   }
 
   private synchronized Piece number(
-      int shard, boolean endsGroup, int position, int count, byte[] packed) {
+      int shard, boolean endsGroup, int position, int count, int places, byte[] packed) {
     groupsLeft[shard] -= endsGroup ? 1 : 0;
     return new Piece(
-        shard, nextNumbers[shard]++, markLast && groupsLeft[shard] == 0, position, count, packed);
+        shard,
+        nextNumbers[shard]++,
+        markLast && groupsLeft[shard] == 0,
+        position,
+        count,
+        places,
+        packed);
   }
 
   private void gather(Group group, Scratch scratch) {

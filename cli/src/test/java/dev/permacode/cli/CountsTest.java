@@ -284,7 +284,11 @@ final class CountsTest extends Workbench {
   void twoSpellingsOfAGroupAreOneOrTwoOnlyOnTheUsersWord() throws Exception {
     String id = "0000000a-aaaa-4bbb-8ccc-dddddddddddd";
     for (List<String> each :
-        List.of(List.of("integer", "7", "7.0"), List.of("uuid", id, id.replace('a', 'A')))) {
+        List.of(
+            List.of("integer", "7", "7.0"),
+            List.of("uuid", id, id.replace('a', 'A')),
+            List.of("boolean", "true", "True"),
+            List.of("time", "2026-01-05 00:00:00", "2026-01-05T01:00:00.000+01:00"))) {
       String kind = each.get(0);
       write("a.csv", "g,code\n%s,1\n%<s,2\nother,1\n".formatted(each.get(1)));
       write("b.csv", "g,code\n%s,2\n%<s,3\n".formatted(each.get(2)));
@@ -300,6 +304,13 @@ final class CountsTest extends Workbench {
       assertThat(countByName(kind, "--as", kind)).isEqualTo(merged);
       assertThat(countByName(kind, "--as", "bytes")).containsEntry(each.get(2), 2L).hasSize(3);
     }
+  }
+
+  @Test
+  void jsonsBooleansAndFloatsNameGroups() throws Exception {
+    write("t.jsonl", "{\"g\":true,\"code\":1}\n{\"g\":7.0,\"code\":1}\n{\"g\":7,\"code\":2}\n");
+    cli.run("bitmap", "t.jsonl", BY_GROUP, "--as", "integer", "--out", "out").succeeded();
+    assertThat(countByName("out")).isEqualTo(Map.of("true", 1L, "7", 2L));
   }
 
   @Test

@@ -4,9 +4,9 @@ import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.ProgressLine;
-import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.pipeline.counts.Synonyms;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.BitmapTask;
@@ -48,8 +48,8 @@ final class BitmapCommand extends CountingCommand {
     output.require();
     UsageException.check(
         by == null || !output.isStandardOutput(), "With --by, --out must be a folder.");
-    if (exact && kind == null) {
-      kind = ValueKind.BYTES;
+    if (exact && synonyms == Synonyms.UNSAID) {
+      synonyms = Synonyms.BYTES;
     }
     ReadOptions options = framing.toReadCodes(exact);
     BitmapTask.Result report;

@@ -1,12 +1,10 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.core.values.ValueKind;
 import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Synonyms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,15 +28,16 @@ abstract class CountingCommand implements Callable<Integer> {
 
   @Option(
       names = "--as",
-      paramLabel = "integer|uuid|bytes",
-      description = "Groups that spell one integer or UUID are one. With bytes, they stay apart.")
-  @Nullable ValueKind kind;
+      paramLabel = "KIND",
+      description =
+          "Groups that spell one integer, uuid, boolean or time are one. With bytes, they stay apart.")
+  Synonyms synonyms = Synonyms.UNSAID;
 
   @Mixin final PathOptions input = new PathOptions();
   @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final Printer printer = new Printer();
 
   Merging merging() {
-    return new Merging(assumeSame, new Synonyms(kind));
+    return new Merging(assumeSame, synonyms);
   }
 }

@@ -10,11 +10,11 @@ import java.util.function.Supplier;
  *     since the dictionary may have to say.
  * @param exact whether a file that can be read in two ways is read in the usual one, and not
  *     refused
- * @param enforcesKind whether a value that is not of the kind will be found invalid, as an id is
- *     and a group's name is not
+ * @param holdsIds false for the names of groups, which may be dates, times or booleans, and are
+ *     never found invalid
  */
 public record ReadOptions(
-    Framing framing, Supplier<ValueKind> kind, boolean exact, boolean enforcesKind) {
+    Framing framing, Supplier<ValueKind> kind, boolean exact, boolean holdsIds) {
   public static final ReadOptions DEFAULT =
       new ReadOptions(Framing.USUAL, () -> ValueKind.BYTES, false);
 
@@ -27,7 +27,7 @@ public record ReadOptions(
 
   /** Whether no wrong reading of a cell can pass for an id. */
   public boolean kindGuardsValues() {
-    return enforcesKind && (kind.get() == ValueKind.UUID || kind.get() == ValueKind.INTEGER);
+    return holdsIds && (kind.get() == ValueKind.UUID || kind.get() == ValueKind.INTEGER);
   }
 
   /** For a file that has no lines above its rows, whatever the other files have. */
@@ -45,6 +45,6 @@ public record ReadOptions(
             f.allowsAbsent()),
         kind,
         exact,
-        enforcesKind);
+        holdsIds);
   }
 }

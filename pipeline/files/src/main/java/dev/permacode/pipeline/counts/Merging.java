@@ -6,5 +6,5 @@ package dev.permacode.pipeline.counts;
  * @param assumeSame whether codes or groups are the same unless their marks show otherwise
  */
 public record Merging(boolean assumeSame, Synonyms synonyms) {
-  public static final Merging DEFAULT = new Merging(false, new Synonyms(null));
+  public static final Merging DEFAULT = new Merging(false, Synonyms.UNSAID);
 }

@@ -1,53 +1,72 @@
 package dev.permacode.pipeline.counts;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.formats.Times;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
- * What becomes of groups' names that spell one integer or UUID. {@code 7} and {@code 7.0} may be
- * one campaign, or two releases of an app, so it is the user who says.
- *
- * @param kind whose spellings are one group, or null if the user has not said
+ * Which names of groups are one group. {@code 7} and {@code 7.0} may be one campaign, or two
+ * releases of an app, so it is the user who says.
  */
-public record Synonyms(@Nullable ValueKind kind) {
+public enum Synonyms {
+  /** Two names that any kind would make one are refused. */
+  UNSAID,
+  BYTES,
+  INTEGER,
+  UUID,
+  BOOLEAN,
+  TIME;
+
+  private static final List<Synonyms> KINDS = List.of(INTEGER, UUID, BOOLEAN, TIME);
+
   /** The stem of the group that the name with this stem belongs to. */
   String groupOf(String stem) {
-    return kind == null ? stem : canonical(stem, kind);
+    byte[] name = KINDS.contains(this) ? GroupName.bytes(stem) : null;
+    return name == null
+        ? stem
+        : canonical(new String(name, ISO_8859_1))
+            .map(text -> GroupName.stem(text.getBytes(ISO_8859_1)))
+            .orElse(stem);
   }
 
-  /** Refuses two groups that may be one. */
+  private Optional<String> canonical(String name) {
+    return switch (this) {
+      case INTEGER -> ValueKind.INTEGER.canonical(name);
+      case UUID -> ValueKind.UUID.canonical(name);
+      case BOOLEAN ->
+          Optional.of(name.toLowerCase(Locale.ROOT)).filter(List.of("true", "false")::contains);
+      case TIME -> Times.canonical(name);
+      case UNSAID, BYTES -> Optional.empty();
+    };
+  }
+
   void check(Collection<String> stems) {
-    if (kind != null) {
-      return;
+    if (this == UNSAID) {
+      KINDS.forEach(kind -> kind.refuseTwoSpellings(stems));
     }
-    for (ValueKind guess : List.of(ValueKind.INTEGER, ValueKind.UUID)) {
-      Map<String, String> spellings = new HashMap<>();
-      for (String stem : stems) {
-        String other = spellings.put(canonical(stem, guess), stem);
-        if (other != null) {
-          throw PermacodeException.invalid(
-              ("The groups '%s' and '%s' spell the same %3$s. Make them one with --as %3$s, or keep"
-                      + " them apart with --as bytes.")
-                  .formatted(GroupName.label(other), GroupName.label(stem), guess));
-        }
+  }
+
+  private void refuseTwoSpellings(Collection<String> stems) {
+    Map<String, String> spellings = new HashMap<>();
+    for (String stem : stems) {
+      String other = spellings.put(groupOf(stem), stem);
+      if (other != null) {
+        throw PermacodeException.invalid(
+            ("The groups '%s' and '%s' spell the same %3$s. Make them one with --as %3$s, or keep"
+                    + " them apart with --as bytes.")
+                .formatted(
+                    GroupName.label(other),
+                    GroupName.label(stem),
+                    name().toLowerCase(Locale.ROOT)));
       }
     }
-  }
-
-  private static String canonical(String stem, ValueKind kind) {
-    byte[] name = GroupName.bytes(stem);
-    if (name == null) {
-      return stem;
-    }
-    return kind.canonical(Cells.of(name))
-        .filter(id -> !id.equals(Cells.of(name)))
-        .map(id -> GroupName.stem(Cells.bytes(id)))
-        .orElse(stem);
   }
 }

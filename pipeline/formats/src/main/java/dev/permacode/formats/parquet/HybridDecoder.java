@@ -20,6 +20,15 @@ final class HybridDecoder {
     this.width = width;
   }
 
+  /** Plain booleans are one packed run, with no header. */
+  static HybridDecoder ofBits(Slice data) {
+    HybridDecoder bits = new HybridDecoder(data, 1);
+    bits.packed = true;
+    bits.leftInRun = (long) Byte.SIZE * data.remaining();
+    bits.nextBit = (long) Byte.SIZE * data.take(data.remaining());
+    return bits;
+  }
+
   int next() {
     while (leftInRun == 0) {
       startRun();

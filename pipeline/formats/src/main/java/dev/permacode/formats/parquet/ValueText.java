@@ -1,13 +1,18 @@
 package dev.permacode.formats.parquet;
 
+import dev.permacode.core.Bytes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Integers;
 import dev.permacode.core.values.Uuids;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.Times;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import org.apache.arrow.flatbuf.Int;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
@@ -16,21 +21,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns what a page stores into the value that the dictionary sees.
  *
- * @param scale a decimal's digits after the point
+ * @param scale a decimal's or a timestamp's digits after the point
  * @param refusal what to say of a column that has no one text, if it turns out to hold a value.
  *     pandas gives a column of nothing but nulls the type of doubles.
  */
-record ValueText(ValueType type, int scale, @Nullable String refusal) {
-  static final ValueText BYTES = new ValueText(ValueType.BYTES, 0, null);
+record ValueText(ValueType type, int scale, boolean ids, @Nullable String refusal) {
+  static final ValueText BYTES = new ValueText(ValueType.BYTES, 0, true, null);
 
   /** A decimal of 76 digits, the most that writers allow, takes 32 bytes. */
   private static final int MOST_DECIMAL_BYTES = 64;
 
   private static final int WIDE_INTEGER_BYTES = 16;
+  private static final long JULIAN_DAY_OF_1970 = 2_440_588;
 
   /** Refuses a column that has no one text, unless the options say which is meant. */
   static ValueText of(Footer footer, Footer.Column column, ReadOptions options) {
-    ValueType type = typeOf(footer, column);
+    ValueType type = typeOf(footer, column, options.holdsIds());
+    if (type == ValueType.TIMESTAMP) {
+      return new ValueText(type, ValueType.scaleOfTime(column.element()), false, null);
+    }
     boolean decimal = type == ValueType.DECIMAL || type == ValueType.WIDE_DECIMAL;
     int scale = decimal ? ValueType.scaleOf(column.element()) : 0;
     String name = "the column " + Columns.show(column.name());
@@ -40,6 +49,7 @@ record ValueText(ValueType type, int scale, @Nullable String refusal) {
       return new ValueText(
           type,
           scale,
+          options.holdsIds(),
           "%s holds %s, which have no one text. If they are whole numbers, use --as integer."
               .formatted(name, held));
     }
@@ -54,12 +64,12 @@ record ValueText(ValueType type, int scale, @Nullable String refusal) {
       }
       return BYTES;
     }
-    return new ValueText(type, scale, null);
+    return new ValueText(type, scale, options.holdsIds(), null);
   }
 
-  private static ValueType typeOf(Footer footer, Footer.Column column) {
+  private static ValueType typeOf(Footer footer, Footer.Column column, boolean ids) {
     SchemaElement element = column.element();
-    ValueType type = ValueType.of(element);
+    ValueType type = ValueType.of(element, ids);
     if (type != ValueType.BYTES
         || element.type != Type.FIXED_LEN_BYTE_ARRAY
         || element.type_length != WIDE_INTEGER_BYTES) {
@@ -101,8 +111,23 @@ record ValueText(ValueType type, int scale, @Nullable String refusal) {
       case SIGNED_128, UNSIGNED_128 -> addWideInteger(value, into);
       case UNSIGNED_32 -> Integers.addUnsigned(value.number & 0xFFFF_FFFFL, into);
       case UNSIGNED_64 -> Integers.addUnsigned(value.number, into);
+      case BOOLEAN -> into.add(Boolean.toString(value.number != 0));
+      case DATE -> into.add(LocalDate.ofEpochDay(value.number).toString());
+      case TIMESTAMP -> into.add(Times.text(instantOf(value.number)));
+      case INT96_TIMESTAMP -> into.add(Times.text(int96At(value.bytes, value.start)));
       default -> Integers.addSigned(value.number, into);
     }
+  }
+
+  private Instant instantOf(long units) {
+    long perSecond = Math.powExact(10L, scale);
+    return Instant.ofEpochSecond(
+        units / perSecond, units % perSecond * (1_000_000_000 / perSecond));
+  }
+
+  private static Instant int96At(byte[] bytes, int start) {
+    long day = Bytes.getInt(bytes, start + Long.BYTES) - JULIAN_DAY_OF_1970;
+    return Instant.EPOCH.plus(day, ChronoUnit.DAYS).plusNanos(Bytes.getLong(bytes, start));
   }
 
   private void addWideDecimal(Values value, Strings into) {
@@ -145,6 +170,10 @@ record ValueText(ValueType type, int scale, @Nullable String refusal) {
       checkHasText();
     }
     if (Math.abs(number) >= 1L << precisionBits) {
+      if (!ids) {
+        throw new BadData(
+            "the value is too large for its floating-point type, and may have lost its last digits. Write the column again, as integers or strings.");
+      }
       into.add("about " + number);
     } else if (number != Math.rint(number)) {
       into.add(Double.toString(number));

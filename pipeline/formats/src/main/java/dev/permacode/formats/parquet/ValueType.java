@@ -25,12 +25,26 @@ enum ValueType {
   WIDE_DECIMAL,
   /** Polars' widest integers, in 16 bytes from the lowest. Only Arrow's schema tells of them. */
   SIGNED_128,
-  UNSIGNED_128;
+  UNSIGNED_128,
+  // The rest can name groups, but are never ids.
+  BOOLEAN,
+  DATE,
+  TIMESTAMP,
+  /** Spark's and Hive's: the day's nanoseconds in 8 bytes, and the Julian day in 4. */
+  INT96_TIMESTAMP;
 
   /** A decimal has no more digits than this. */
   private static final int MOST_SCALE = 76;
 
-  static ValueType of(SchemaElement column) {
+  static ValueType of(SchemaElement column, boolean ids) {
+    ValueType type = of(column);
+    if (ids && type.compareTo(BOOLEAN) >= 0) {
+      throw refuseType(column, (type == INT96_TIMESTAMP ? TIMESTAMP : type).name());
+    }
+    return type;
+  }
+
+  private static ValueType of(SchemaElement column) {
     if (column.num_children > 0
         || !column.isSetType()
         || column.repetition_type == FieldRepetitionType.REPEATED) {
@@ -47,8 +61,8 @@ enum ValueType {
           case INT32, INT64 -> SIGNED;
           case FLOAT -> FLOAT;
           case DOUBLE -> DOUBLE;
-          case BOOLEAN -> throw refuseType(column, "boolean");
-          case INT96 -> throw refuseType(column, "timestamp");
+          case BOOLEAN -> BOOLEAN;
+          case INT96 -> INT96_TIMESTAMP;
         };
     if (column.isSetLogicalType()) {
       return annotated(column, stored, column.logicalType);
@@ -64,6 +78,8 @@ enum ValueType {
       case INTEGER -> type.getINTEGER().isSigned ? stored : unsigned(column);
       case DECIMAL -> decimal(column, stored);
       case UUID -> uuid(column);
+      case DATE -> time(DATE, column, Type.INT32);
+      case TIMESTAMP -> time(TIMESTAMP, column, Type.INT64);
       case null -> throw refuse(column, "has a type that this release doesn't know");
       default -> throw refuseType(column, type.getSetField().name());
     };
@@ -75,6 +91,8 @@ enum ValueType {
       case JSON -> stored == BYTES ? JSON : stored;
       case UINT_8, UINT_16, UINT_32, UINT_64 -> unsigned(column);
       case DECIMAL -> decimal(column, stored);
+      case DATE -> time(DATE, column, Type.INT32);
+      case TIMESTAMP_MILLIS, TIMESTAMP_MICROS -> time(TIMESTAMP, column, Type.INT64);
       default -> throw refuseType(column, type.name());
     };
   }
@@ -99,6 +117,26 @@ enum ValueType {
     return column.isSetLogicalType() && column.logicalType.isSetDECIMAL()
         ? column.logicalType.getDECIMAL().scale
         : column.scale;
+  }
+
+  private static ValueType time(ValueType type, SchemaElement column, Type stored) {
+    if (column.type != stored) {
+      throw BadData.damaged("a column of dates or times has an impossible type");
+    }
+    return type;
+  }
+
+  /** A timestamp's digits after the point of its seconds. */
+  static int scaleOfTime(SchemaElement column) {
+    if (!column.isSetLogicalType()) {
+      return column.converted_type == ConvertedType.TIMESTAMP_MILLIS ? 3 : 6;
+    }
+    return switch (column.logicalType.getTIMESTAMP().unit.getSetField()) {
+      case MILLIS -> 3;
+      case MICROS -> 6;
+      case NANOS -> 9;
+      case null -> throw refuse(column, "has a type that this release doesn't know");
+    };
   }
 
   private static ValueType uuid(SchemaElement column) {

@@ -59,7 +59,7 @@ abstract sealed class Values {
         yield new DeltaIntegers(data, column.type == Type.INT32);
       }
       case DELTA_LENGTH_BYTE_ARRAY -> {
-        checkFits(width(column) == 0, column, encoding);
+        checkFits(column.type == Type.BYTE_ARRAY, column, encoding);
         yield new DeltaLengths(data);
       }
       case DELTA_BYTE_ARRAY -> {
@@ -69,6 +69,10 @@ abstract sealed class Values {
       case BYTE_STREAM_SPLIT -> {
         checkFits(width(column) > 0, column, encoding);
         yield plain(column, joinStreams(data, width(column)));
+      }
+      case RLE -> {
+        checkFits(column.type == Type.BOOLEAN, column, encoding);
+        yield new Booleans(data.bytes(), new HybridDecoder(data.takeSlice(data.takeInt()), 1));
       }
       default -> throw misfit(column, encoding);
     };
@@ -86,7 +90,9 @@ abstract sealed class Values {
 
   /** A floating-point number is read as the integer that has its bits. */
   private static boolean isInteger(SchemaElement column) {
-    return column.type != Type.BYTE_ARRAY && column.type != Type.FIXED_LEN_BYTE_ARRAY;
+    return column.type != Type.BYTE_ARRAY
+        && column.type != Type.FIXED_LEN_BYTE_ARRAY
+        && column.type != Type.INT96;
   }
 
   /** The bytes of each value, or 0 if they vary. */
@@ -94,12 +100,16 @@ abstract sealed class Values {
     return switch (column.type) {
       case INT32, FLOAT -> Integer.BYTES;
       case INT64, DOUBLE -> Long.BYTES;
+      case INT96 -> Long.BYTES + Integer.BYTES;
       case FIXED_LEN_BYTE_ARRAY -> column.type_length;
       default -> 0;
     };
   }
 
   private static Values plain(SchemaElement column, Slice data) {
+    if (column.type == Type.BOOLEAN) {
+      return new Booleans(data.bytes(), HybridDecoder.ofBits(data));
+    }
     return isInteger(column)
         ? new PlainIntegers(data, width(column) == Integer.BYTES)
         : new PlainBytes(data, width(column));
@@ -200,6 +210,20 @@ abstract sealed class Values {
             .asLongBuffer()
             .get(into, from, to - from);
       }
+    }
+  }
+
+  private static final class Booleans extends Values {
+    private final HybridDecoder bits;
+
+    Booleans(byte[] bytes, HybridDecoder bits) {
+      super(bytes);
+      this.bits = bits;
+    }
+
+    @Override
+    void advance() {
+      number = bits.next();
     }
   }
 

@@ -47,8 +47,7 @@ final class JsonDialect implements Dialect {
     long start = file.start();
     Set<String> names = new LinkedHashSet<>();
     try (Window window = file.window(Span.from(start))) {
-      Rows rows =
-          new JsonRows(window, file.options().kind(), column, name -> note(name, names, column));
+      Rows rows = new JsonRows(window, file.options(), column, name -> note(name, names, column));
       boolean hasObjects = false;
       try {
         while (rows.next()) {
@@ -138,7 +137,7 @@ final class JsonDialect implements Dialect {
   @Override
   public Rows rows(Window window) {
     String taken = newName;
-    return new JsonRows(window, file.options().kind(), column, name -> isWanted(name, taken));
+    return new JsonRows(window, file.options(), column, name -> isWanted(name, taken));
   }
 
   @Override

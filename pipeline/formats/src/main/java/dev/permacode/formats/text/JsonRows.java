@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Columns;
+import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Utf8;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -13,7 +14,6 @@ import java.nio.charset.CharsetEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -39,7 +39,7 @@ final class JsonRows extends JsonLines {
 
   private final Predicate<String> isWanted;
   private final String path;
-  private final Supplier<ValueKind> kind;
+  private final ReadOptions options;
   private final CharsetEncoder encoder = UTF_8.newEncoder();
   private final LineFeeder feeder = new LineFeeder();
   private final List<String> otherFields = new ArrayList<>();
@@ -55,14 +55,11 @@ final class JsonRows extends JsonLines {
    * that lead to a column such as {@code user.id}, it sees names of that form.
    */
   JsonRows(
-      Window window,
-      Supplier<ValueKind> kind,
-      @Nullable String column,
-      Predicate<String> isWanted) {
+      Window window, ReadOptions options, @Nullable String column, Predicate<String> isWanted) {
     super(window);
     path = column != null && column.contains(".") ? column : "";
     this.isWanted = isWanted;
-    this.kind = kind;
+    this.options = options;
     value = OutputStyle.NOTHING;
   }
 
@@ -152,7 +149,7 @@ final class JsonRows extends JsonLines {
   }
 
   private void takeValue(JsonParser json, JsonToken token, String name) {
-    if (token == JsonToken.VALUE_NUMBER_FLOAT && kind.get() != ValueKind.INTEGER) {
+    if (token == JsonToken.VALUE_NUMBER_FLOAT && options.kind().get() != ValueKind.INTEGER) {
       throw new BadRow(
           "the field %s is a floating-point number. If the ids are whole numbers, use --as integer."
               .formatted(Columns.show(name)));
@@ -161,7 +158,12 @@ final class JsonRows extends JsonLines {
       case VALUE_NULL -> {}
       case VALUE_STRING, VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
           encode(json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
-      case VALUE_TRUE, VALUE_FALSE -> throw wrongType(name, "true or false");
+      case VALUE_TRUE, VALUE_FALSE -> {
+        if (options.holdsIds()) {
+          throw wrongType(name, "true or false");
+        }
+        encode(token.asCharArray(), 0, token.asCharArray().length);
+      }
       case START_OBJECT ->
           throw new BadRow(
               "the field %s is an object. Name a field in it, such as %s."

@@ -14,6 +14,8 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Input;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -283,6 +285,45 @@ class ReadingTest {
       assertThatThrownBy(() -> readValues(file, "id", "--unquote-json"), bad)
           .hasMessageContaining("row 2: its JSON");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "i % 3 = 0",
+        "DATE '1970-01-01' + (i * 37)::INT",
+        "make_timestamp(i * 3_600_000_000)",
+        "make_timestamp(i * 987_654_321_987)",
+        "make_timestamp(i * 987_654_321_000)::TIMESTAMP_MS",
+        "make_timestamp_ns(i * 987_654_321_987_653)"
+      })
+  void groupsAreNamedAsDuckDbPrintsThem(String value) throws Exception {
+    duck(
+        file, "COPY (SELECT if(i = 7, NULL, " + value + ") AS id FROM range(-500, 500) t(i)) TO $");
+    assertThat(readValues(file, "id", "--by")).isEqualTo(duck(file, "SELECT id::TEXT FROM $"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void groupsMayBeAnyWritersBooleansOrSparksTimestamps(WriterVersion version) throws Exception {
+    Function<Random, Object> time =
+        random -> {
+          ByteBuffer bytes = ByteBuffer.allocate(12).order(ByteOrder.LITTLE_ENDIAN);
+          bytes.putLong(1000 * random.nextLong(86_400_000_000L));
+          return new String(bytes.putInt(random.nextInt(2_400_000, 2_500_000)).array(), ISO_8859_1);
+        };
+    for (String type : List.of("boolean", "int96")) {
+      List<Object> rows = rows(true, type.equals("int96") ? time : Random::nextBoolean);
+      write(file, "optional " + type + " id", rows, builder -> builder.withWriterVersion(version));
+      assertThat(readValues(file, "id", "--by")).isEqualTo(duck(file, "SELECT id::TEXT FROM $"));
+    }
+  }
+
+  @Test
+  void aGroupThatMayHaveLostItsLastDigitsIsRefused() throws Exception {
+    duck(file, "COPY (SELECT 23851234567890123::DOUBLE AS id) TO $");
+    assertThatThrownBy(() -> readValues(file, "id", "--by --as integer"))
+        .hasMessageContaining("last digits");
   }
 
   @ParameterizedTest

@@ -137,6 +137,7 @@ final class Tables {
         switch (value) {
           case null -> {}
           case Integer number -> row.add(0, number.intValue());
+          case Boolean truth -> row.add(0, truth.booleanValue());
           case Long number -> row.add(0, number.longValue());
           default ->
               row.add(0, Binary.fromConstantByteArray(value.toString().getBytes(ISO_8859_1)));

@@ -1,0 +1,43 @@
+package dev.permacode.formats;
+
+import static java.time.ZoneOffset.UTC;
+import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
+
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Times as the names of groups. Bitmaps are merged by those, so the text must never change. */
+public final class Times {
+  private static final Pattern ISO =
+      Pattern.compile(
+          "(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:[\\d:.]{2,15}) ?(?:UTC|(Z|[+-][\\d:]{2,5}))?)?");
+
+  private Times() {}
+
+  /** Such as {@code 2026-01-05 07:00:00}, in UTC, with any fraction of a second. */
+  public static String text(Instant time) {
+    return ISO_LOCAL_DATE_TIME.format(LocalDateTime.ofInstant(time, UTC)).replace('T', ' ');
+  }
+
+  /** The text of any usual spelling. A date is its midnight, and a time with no zone is in UTC. */
+  public static Optional<String> canonical(String spelling) {
+    Matcher parts = ISO.matcher(spelling);
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    try {
+      LocalTime time = parts.group(2) == null ? LocalTime.MIN : LocalTime.parse(parts.group(2));
+      ZoneOffset zone = parts.group(3) == null ? UTC : ZoneOffset.of(parts.group(3));
+      return Optional.of(text(LocalDate.parse(parts.group(1)).atTime(time).toInstant(zone)));
+    } catch (DateTimeException noSuchTime) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,81 @@
+# What may be counted together, and marks that stay short
+
+## The problem
+
+Marks kept two known dictionaries apart, and nothing else. Each of these gave a wrong count with exit status 0:
+
+- Bitmaps of codes that had lost their mark were merged with marked ones: 1,800 users of two dictionaries were counted as fewer.
+- `bitmap` checked the marks of `--column` but not of `--by`, so code 1 of two dictionaries of shops was one group.
+- No manifest said what was grouped by, so `count --by-name` merged campaign 7 with site 7.
+- pandas writes a column of integers as `7.0` once it has a null, and campaign 7 was two groups.
+- The pandas recipe for the gateway dropped the mark, so ann's code decoded as a phone.
+
+And marks had two costs. Each Parquet output held every era three times, nearly 70 bytes for each leader that had ever committed. To show Spark
+the mark, outputs were given a schema of Spark's, which fixed types that Spark chooses by its settings, and hid any column that pyarrow added later.
+
+## One rule
+
+Two things are known to be the same, known to differ, or neither. The first are merged, the second never, and the third on the user's word,
+`--assume-same`. `Origins` is that rule, for codes and for groups, in `bitmap` and in `count`. Where nothing has a mark there is nothing to compare, and
+the user's own integers are counted as before. An empty bitmap has no origin, or an hour with an empty file would stop the year's count.
+
+We meant to refuse a manifest of an earlier release too, since it doesn't say what it was grouped by. Then every count across the upgrade would need
+`--assume-same` for years, and that option would switch off the other checks for those who keep most. Such manifests are taken as they always were.
+
+## Spellings of a group
+
+| Option | Why not |
+|---|---|
+| Always write `7.0` as `7` | Releases `7` and `7.0` of an app would merge, and a stored `7.0.roaring` would no longer meet tomorrow's. |
+| Do so if all of a job's names are numbers, as DuckDB's sniffer does | A file's name would depend on the day's other rows. |
+| Refuse every `7.0` | It stops those whose groups are all spelled one way, and whose counts are right. |
+| **Refuse when two spellings meet** | Chosen. It is certain that there are two readings, and `--as` settles it in `bitmap` or, for stored bitmaps, in `count`. |
+
+It misses a glob that picks one spelling's files. A Parquet float has no spelling, so a whole one is simply read as its integer.
+
+## A mark can't be short and whole
+
+We looked for a mark of bounded size that still compares with any other: a digest of the old eras, checkpoints at powers of two, an accumulator.
+There is none. Any era may be where a copy went its own way. Given the latest mark and the two candidates for era 1, a comparison tells which it
+descends from, then the same for era 2, and so on. So the latest mark holds at least a bit for every era, and as many as we want of safety.
+
+But only the *later* of two marks needs the list. The earlier needs only its own era. That allows:
+
+| Option | Bytes a file for each era | |
+|---|---|---|
+| As it was | 70 | |
+| No schema for Spark | 45 | Needed anyway. |
+| Ids of 32 bits in Base64 | about 16, worked out | Still without bound, and weaker. |
+| A new leader keeps the era if a majority remembers it in memory | 45 for each full restart | Not built. It puts the marks' safety into elections. |
+| **The whole mark in the manifest, and the newest 12 eras in each file** | 0 after 13 eras | Chosen. A file of 20 rows had 1,289 bytes, and 1,830 after 50 restarts. |
+
+An abridged mark gives a third answer, "too far apart", which is the unknown of the rule above, and never a wrong one. `MarkTest` holds that against
+a random tree of histories. Marks are merged from the newest back, and each lends the chain its eras, so a year of days needs no whole mark. The
+price falls on files that are copied away from their manifests, and counted against others over 12 leaders older with none in between.
+Spark writes no manifest, so it still writes whole marks: with abridged ones, January against December would be refused for all of its users.
+
+## A year of manifests
+
+`count --by-name` of 8,760 hourly folders of one tiny bitmap each, whose marks grow to 500 eras, beside the same with one era. Three runs of each, in
+turns, on a busy 32-core machine:
+
+| | Seconds | Peak resident |
+|---|---|---|
+| One era | 2.4 to 3.5 | 460 MB |
+| An object for each era of each mark | 5.2 to 6.6 | 1,360 MB, and out of memory with `--memory 128m` |
+| Eras as interned text | 4.1 to 5.1 | 600 MB |
+| The same, checked once and searched by halves | 4.4 to 5.5, and 0.4 core-seconds less | 600 MB |
+
+We guessed that parsing the eras was the cost. What remains is reading 48 MB more of JSON, in manifests that would otherwise be nearly empty.
+
+## Spark's schema
+
+Outputs no longer get one, which deleted the table from Parquet's types to Spark's. The connector reads the mark from the footer in any case. What is
+lost is that a copy which Spark writes of such an output has no mark, and the rule above now refuses to mix that in silence.
+
+The command, Spark and the gateway looked for a mark in three different sets of places: Spark missed the one on an Arrow field. `MarkKeys` is now the one list.
+
+## Runs
+
+`count` sizes its batches by the files' bytes, and the reader made 8 KB of each run of 6 bytes, so 30 files of 65 KB ran out of a gigabyte. Smaller
+batches can't help, since nothing tells a file's size in memory before it is read. A bitmap that is read now keeps its runs.

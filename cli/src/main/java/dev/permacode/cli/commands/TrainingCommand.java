@@ -26,7 +26,7 @@ final class TrainingCommand implements Callable<Integer> {
   /** A word that starts with @ is a path in the scratch folder. */
   private static final List<String> SCRIPT =
       List.of(
-          "create first",
+          "create first --as uuid",
           "create second",
           "load first @first.txt --out @first-codes",
           "load second @second.txt",
@@ -85,7 +85,7 @@ final class TrainingCommand implements Callable<Integer> {
                   case 0 -> id;
                   case 1 -> Integer.toUnsignedString(id.hashCode());
                   case 2 -> id.substring(Math.floorMod(id.hashCode(), 30)) + "@example.org";
-                  default -> id.replace("-", "");
+                  default -> id.replace("-", "").substring(8);
                 })
         .toList();
   }

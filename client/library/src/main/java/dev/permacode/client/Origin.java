@@ -6,7 +6,7 @@ public interface Origin {
 
   /** Names a row in a refusal, as in "a.csv, row 7". It is asked once every stream has ended. */
   default String place(long row) {
-    return "Row " + (row + 1);
+    return "index " + row;
   }
 
   /**

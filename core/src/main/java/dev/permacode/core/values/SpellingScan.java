@@ -105,11 +105,12 @@ public final class SpellingScan {
     while (from < to && (bytes[to - 1] & 0xFF) <= ' ') {
       to--;
     }
-    if (end - start == Uuids.BYTES && Uuids.isRaw(bytes, start)) {
+    // About one raw UUID in a million is also text, and many a name would pass for one.
+    if (end - start == Uuids.BYTES && !Cells.isUtf8(bytes, start, end)) {
       note(Family.UUID, Style.RAW, 0);
-      if (!Cells.isUtf8(bytes, start, end)) {
-        return;
-      }
+      return;
+    } else if (end - start == Uuids.BYTES && has(classOf(start, end), CONTROL)) {
+      note(Family.UUID, Style.RAW, 0);
     }
     if (from == to && within(classOf(start, end), OTHER)) {
       noteMarker(start == end ? "" : " ");

@@ -228,6 +228,9 @@ final class RulingTest {
         column("words and names", n -> WORDS.get(n % WORDS.size())),
         column("URLs", n -> "https://example.com/u/" + atRandom(n, DIGITS, 4) + "?by=A%40b"),
         column("user names", n -> atRandom(n, "annANN", 4) + "_" + n % 100),
+        column(
+            "UUIDs and names",
+            n -> n % 2 == 0 ? uuid(n) : Cells.ofText("\u7528\u6237-\u00e9-" + n)),
         column("cookies", n -> number(n) + "." + (1_700_000_000 + 1000 * n)),
         column("hex like numbers", n -> n % 2 == 0 ? n + "e" + n % 90 : hex(n).substring(0, 6)),
         column("hex beside counters", n -> n % 2 == 0 ? "" + n : hex(n).substring(0, 8)),

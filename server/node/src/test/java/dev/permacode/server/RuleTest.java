@@ -219,7 +219,7 @@ class RuleTest {
             }
           };
       fill(load.newStream(text), of("ann", ""));
-      assertRefused(load::commit, "Row 2", "--null ''");
+      assertRefused(load::commit, "index 1", "--null ''");
     }
     assertThat(users.load(guarded(), of("ann", "")).result().added()).isEqualTo(2);
   }

@@ -138,6 +138,9 @@ final class CellCheck {
 
   /** In any case. A header also follows a last row that had no line break. */
   private boolean endsInName(Rows row) {
+    if (name.length == 0) {
+      return false;
+    }
     int from = row.valueStart + row.valueLength - name.length;
     int same = 0;
     while (from >= row.valueStart
@@ -145,6 +148,6 @@ final class CellCheck {
         && ((row.value[from + same] ^ name[same]) & ~('a' ^ 'A')) == 0) {
       same++;
     }
-    return same > 0 && same == name.length;
+    return same == name.length;
   }
 }

@@ -141,7 +141,7 @@ final class CsvRows extends Rows {
           break;
         }
       } else {
-        mayEscapeQuote |= isFirst && isEscaped(openingQuote, at);
+        mayEscapeQuote |= bytes[at - 1] == '\\' && isFirst && isEscaped(openingQuote, at);
         isFirst = false;
         if (at + 1 == limit || bytes[at + 1] != '"') {
           break;
@@ -189,8 +189,9 @@ final class CsvRows extends Rows {
     window.position = Math.min(limit, end + breakBytes);
   }
 
+  /** A line of spaces counts as an empty one, where it can't be a row. */
   private void checkEmpty(int cells) {
-    if (rowEnd > rowStart) {
+    if (!text().isBlank()) {
       throw new BadRow(
           "the row has %s but the %s has %d. Look for a cell that needs quotes, a row that was cut short, or lines above the table, which --skip-rows passes over."
                   .formatted(
@@ -199,6 +200,7 @@ final class CsvRows extends Rows {
                       shape.columns())
               + OTHER_STYLES);
     }
+    rowEnd = rowStart;
     valueLength = NULL;
   }
 

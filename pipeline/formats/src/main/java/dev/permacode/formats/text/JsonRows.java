@@ -95,6 +95,8 @@ final class JsonRows extends JsonLines {
     String problem = "it is not one whole, valid JSON object";
     if (window.bytes[rowStart] == '[') {
       problem = "it starts a JSON array";
+    } else if (window.bytes[rowStart] == '#' || window.bytes[rowStart] == '/') {
+      problem = "it is a comment, which --skip-rows passes over at the top of a file";
     } else if (ByteSearch.find(window.bytes, rowStart, rowEnd, '\r') < rowEnd) {
       problem += ", and has a carriage return in it where LF or CRLF may be meant";
     }

@@ -14,7 +14,7 @@ final class TableCheck implements RowCheck {
 
   private static final Pattern ABOVE_ROWS = Pattern.compile("#(\\w+:)? .*|[+|]?--[-+|,;\\t ]*+");
 
-  private static final Pattern HEX = Pattern.compile("[\\p{XDigit}-]+");
+  private static final String HEX = "0123456789abcdefABCDEF";
 
   /** Programs write files in blocks of this size, or a multiple. */
   private static final int BLOCK_BYTES = 4096;
@@ -38,8 +38,10 @@ final class TableCheck implements RowCheck {
   private int shortest = Integer.MAX_VALUE;
   private int longest;
 
-  /** Whether the first value is digits or hex, so that a word can't be the start of such an id. */
-  private boolean isHex;
+  /**
+   * How the values so far start, so that a word is not taken for the start of another kind of id.
+   */
+  private final boolean[] starts = new boolean[256];
 
   TableCheck(Table table, boolean startsFile) {
     this.table = table;
@@ -63,9 +65,6 @@ final class TableCheck implements RowCheck {
     if (length <= 0) {
       return;
     }
-    if (count == 0) {
-      isHex = HEX.matcher(row.valueText()).matches();
-    }
     if (count < 2 && startsFile) {
       checkTop(row);
     }
@@ -78,6 +77,7 @@ final class TableCheck implements RowCheck {
     if (row.lacksLineBreak()) {
       checkWhole(row);
     }
+    starts[row.value[row.valueStart] & 0xff] = true;
     count++;
     shortest = Math.min(shortest, length);
     longest = Math.max(longest, length);
@@ -156,12 +156,16 @@ final class TableCheck implements RowCheck {
     }
   }
 
+  private boolean startsLikeAnother(int first) {
+    return HEX.indexOf(first) < 0 ? starts[first] : HEX.chars().anyMatch(digit -> starts[digit]);
+  }
+
   /** Many whole files end without a line break, so that alone is no sign. */
   private void checkWhole(Rows row) {
     boolean even = count > 1 && shortest == longest;
     boolean tooShort =
         row.valueLength < shortest
-            && (!isHex || HEX.matcher(row.valueText()).matches())
+            && startsLikeAnother(row.value[row.valueStart] & 0xff)
             && (count >= ENOUGH_VALUES || (even && shortest >= LONG_VALUE_BYTES));
     boolean endsWithBlock =
         row.window.offsetOf(row.rowEnd) % BLOCK_BYTES == 0 && !(even && row.valueLength == longest);

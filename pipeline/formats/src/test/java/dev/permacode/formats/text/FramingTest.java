@@ -115,7 +115,7 @@ class FramingTest extends TextTestBase {
     List<String> block = plus(List.of("a", "b".repeat(4090)), "ccc");
     return Stream.of(
         arguments(".txt", plus(uuids.subList(0, 2), "dadb1380-"), "line 3", "cut short"),
-        arguments(".csv", plus(mails, "bo"), "line 32", "cut short"),
+        arguments(".csv", plus(mails, "xx"), "line 32", "cut short"),
         arguments(".txt", block, "line 3", "cut short"),
         arguments(".csv", list("a", "id", "b"), "line 3", "repeats the header"),
         arguments(".csv", list("a", "ID", "b"), "line 3", "repeats the header"),
@@ -148,6 +148,7 @@ class FramingTest extends TextTestBase {
         list("David", "a b", utf8("José 😀")),
         thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i)),
         plus(thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i)), "guest"),
+        plus(thirty(i -> "user-" + i), "0042"),
         thirty(i -> Integer.toString(30 - i)),
         thirty(i -> Integer.toString(i)),
         thirty(i -> ("d41d8cd98f00b204e9800998ecf842" + (10 + i)).repeat(1 + i / 25)),
@@ -178,6 +179,7 @@ class FramingTest extends TextTestBase {
         arguments(".csv", "id,q\na,\"Hello,\nfrom Ann, Rome\"\n", "id", list("a")),
         arguments(".csv", "n,key,id\n1,key,a\n2,id,b\n", "key", list("key", "id")),
         arguments(".csv", "n|userid\n1|a\n", "userId", list("a")),
+        arguments(".csv", "n,id\n  \n1,a\n", "id", list(null, "a")),
         arguments(".csv", "ID,id\n1,a\n", "id", list("a")),
         arguments(".txt", "n,id\n1,a\n", "id", list("a")),
         arguments(".jsonl", "{\"userid\":1}\n{}", "userId", list("1", null)),

@@ -1,5 +1,6 @@
 package dev.permacode.formats.text;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Framing.Escape;
 import java.util.regex.Pattern;
@@ -37,6 +38,7 @@ final class TableCheck implements RowCheck {
 
   private int shortest = Integer.MAX_VALUE;
   private int longest;
+  private boolean startsWithName;
 
   /**
    * How the values so far start, so that a word is not taken for the start of another kind of id.
@@ -118,14 +120,17 @@ final class TableCheck implements RowCheck {
       throw BadRow.unlessExact("it is a rule or a comment. Pass over it with --skip-rows.");
     }
     boolean isSaidToBeValue = table.isLines() && !framing.header();
-    if (count == 0
-        && !table.hasHeader()
-        && !isSaidToBeValue
-        && Table.isUsualName(row.valueText())) {
-      throw BadRow.unlessExact(
+    if (count == 0) {
+      startsWithName = !table.hasHeader() && !isSaidToBeValue && Table.isUsualName(row.valueText());
+    } else if (startsWithName) {
+      throw errorAtTop(
           "the first row looks like a header. If it is one, give its name with --column"
               + (table.isLines() ? "; if not, use --no-header." : ", and leave out --no-header."));
     }
+  }
+
+  private PermacodeException errorAtTop(String problem) {
+    return table.file().errorAt(table.start(), 0, BadRow.unlessExact(problem));
   }
 
   private void countWholeRows(byte[] value, int start, int end) {
@@ -151,7 +156,7 @@ final class TableCheck implements RowCheck {
                 ? "its lines look like JSON objects. If they are, use --format jsonl."
                 : "its values look like whole rows of a table. If they are, use --delimiter %s and --column, with --no-header if it has none."
                     .formatted(i == 0 ? "tab" : "'" + DELIMITERS.charAt(i) + "'");
-        throw table.file().errorAt(table.start(), 0, BadRow.unlessExact(problem));
+        throw errorAtTop(problem);
       }
     }
   }

@@ -180,6 +180,7 @@ class FramingTest extends TextTestBase {
         arguments(".csv", "n,key,id\n1,key,a\n2,id,b\n", "key", list("key", "id")),
         arguments(".csv", "n|userid\n1|a\n", "userId", list("a")),
         arguments(".csv", "n,id\n  \n1,a\n", "id", list(null, "a")),
+        arguments(".txt", "user\n", null, list("user")),
         arguments(".csv", "ID,id\n1,a\n", "id", list("a")),
         arguments(".txt", "n,id\n1,a\n", "id", list("a")),
         arguments(".jsonl", "{\"userid\":1}\n{}", "userId", list("1", null)),

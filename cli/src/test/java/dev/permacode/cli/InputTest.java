@@ -169,6 +169,19 @@ final class InputTest extends Workbench {
   }
 
   @Test
+  void pipesMayBeInNonBlockingMode() throws Exception {
+    // Each pause comes once the command is at that pipe, which is then empty or full.
+    String script =
+        """
+        set -o pipefail
+        { seq -f u%.0f 50000; sleep 0.3; echo last; } |
+          { dd iflag=nonblock oflag=nonblock count=0 status=none; "$@"; } |
+          { read -r; sleep 0.3; wc -l; }""";
+    Result result = cli.inShell(script).run("load", dictionary, "-", "--out", "-");
+    assertThat(result.succeeded().out()).isEqualTo("50000\n");
+  }
+
+  @Test
   void standardInputAndOutputCarryOnlyData() throws Exception {
     model.load(List.of("a", "b"));
     Result text = start("load", "-", "--out", "-", "--json").feed("a\nb\n").await().succeeded();

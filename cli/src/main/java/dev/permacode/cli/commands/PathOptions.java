@@ -3,6 +3,7 @@ package dev.permacode.cli.commands;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.permacode.cli.support.NamelessFile;
+import dev.permacode.cli.support.Pipes;
 import dev.permacode.cli.support.Signals;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
@@ -113,7 +114,7 @@ final class PathOptions {
     try {
       copy = NamelessFile.createIn(scratch);
       // On another thread, because a read from a pipe can't be interrupted.
-      Parallel.forEach(List.of(copy.out()), System.in::transferTo);
+      Parallel.forEach(List.of(copy.out()), Pipes::copyInput);
     } catch (IOException e) {
       throw PermacodeException.invalid(
           "Standard input can't be copied to %s: %s. Choose another folder with --spill-dir."

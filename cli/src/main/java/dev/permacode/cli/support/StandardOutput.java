@@ -8,10 +8,7 @@ import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.output.Plan;
 import dev.permacode.pipeline.support.Parallel;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +30,8 @@ public record StandardOutput(ProgressLine progress) implements Outlet {
       @Override
       public void write(@Nullable Mark mark, Contents contents) throws InterruptedException {
         progress.hide();
-        // Not System.out, which hides errors.
-        OutputStream out = new FileOutputStream(FileDescriptor.out);
-        Destination to = new Destination(out, cores, mark == null ? null : mark.toString());
+        Destination to =
+            new Destination(Pipes.output(), cores, mark == null ? null : mark.toString());
         try {
           // On another thread, as a full pipe ignores interrupts.
           Parallel.forEach(Collections.nCopies(files, 0), file -> contents.write(file, to));

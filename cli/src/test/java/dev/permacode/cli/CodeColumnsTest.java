@@ -95,7 +95,7 @@ final class CodeColumnsTest extends Workbench {
   void aSecondLoadDoesNotHideWhatTheFirstLacks() throws Exception {
     Files.delete(folder.resolve("once/a.csv"));
     run("load", "once", "--column", "page", "--out", "x").failed(1, "incomplete", "a.csv");
-    run("encode", "once/sub", "--column", "page", "--out", "x").failed(1, "incomplete", "a.csv");
+    run("encode", "once", "--column", "page", "--out", "x").failed(1, "incomplete", "a.csv");
     run("encode", "once", "--column", "page", "--out", "x", "--allow-incomplete").succeeded();
   }
 

@@ -197,7 +197,7 @@ final class CountsTest extends Workbench {
     cli.run("bitmap", write("u.csv", "code\n1\n"), BY_GROUP, "--out", "out").failed(1, "--by");
     cli.run("bitmap", "u.csv").failed(2, "--out");
     cli.run("bitmap", ".", "--out", "out").failed(1, "input folder");
-    assertThat(folder.resolve("out")).doesNotExist();
+    assertWroteNothing("out");
     assertThat(cli.run("count", "u.csv").failed(1, "u.csv", "not a bitmap").out()).isEmpty();
     cli.run("count", Files.createDirectory(folder.resolve("none"))).failed(1, "no input files");
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.TestCluster;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a power failure would leave of an output folder, judged by the order of system calls. */
 final class FlushingTest extends Workbench {
-  private static final Pattern CALL = Pattern.compile("(fsync|rename|unlink)\\w*\\(.*");
+  private static final Pattern CALL = Pattern.compile("(fsync|rename|unlink|link)\\w*\\(.*");
 
   @BeforeEach
   void createDictionary(TestCluster cluster) throws Exception {
@@ -25,7 +26,7 @@ final class FlushingTest extends Workbench {
 
   /** Each call with its last path, such as "rename new/out/.permacode.claim". */
   private List<String> callsOfALoad(Object... options) throws Exception {
-    cli.inShell("strace -f -y -o calls -e trace=/fsync,/rename,/unlink \"$@\"")
+    cli.inShell("strace -f -y -o calls -e trace=/fsync,/rename,/link \"$@\"")
         .run("load", dictionary, "in", "--out", "new/out", List.of(options))
         .succeeded();
     String root = folder.toRealPath().toString();
@@ -54,10 +55,12 @@ final class FlushingTest extends Workbench {
 
   @Test
   void syncFlushesEveryFileAndEveryFolderThatChanged() throws Exception {
+    // As another run leaves it, which has flushed nothing.
+    Files.createDirectories(folder.resolve("new/out"));
     assertThat(callsOfALoad("--sync"))
         .containsSubsequence(
             "fsync new/out/day/.permacode.tmp",
-            "rename new/out/day/a.txt",
+            "link new/out/day/a.txt",
             "fsync new/out/day",
             "fsync new/out",
             "rename new/out/_permacode-of-1.json",

@@ -101,6 +101,61 @@ final class OutputTest extends Workbench {
   }
 
   @Test
+  void aFailureBeforeAnyReadingLeavesWordToo() throws Exception {
+    run("load", "in", "--out", "days/1").succeeded();
+    List<List<String>> failing =
+        List.of(
+            List.of("load", dictionary, "missing.txt"),
+            List.of("load", dictionary, "in", "--credential", "missing.pem"),
+            List.of("export", "no-such-dictionary"),
+            List.of("bitmap", "in"));
+    for (List<String> command : failing) {
+      cli.run(command, "--out", "days/2").failed(1);
+      String claim = "days/2/" + filesIn("days/2").getFirst();
+      cli.run("bitmap", "days", "--out", "b").failed(1, "failed", "permacode forget", claim);
+      cli.run("forget", claim).succeeded();
+    }
+    cli.run("bitmap", "days", "--out", "b").succeeded();
+  }
+
+  @Test
+  void anInputMayLieBelowItsOutput() throws Exception {
+    run("load", "in", "--out", "day/coded").succeeded();
+    cli.run("bitmap", "day/coded", "--out", "day").succeeded();
+    run("load", "other", "--out", ".").succeeded();
+    run("load", write("raw.txt", "d\n")).succeeded();
+  }
+
+  @Test
+  void aGlobOrOneFileAnswersForEveryJobOfItsFolder() throws Exception {
+    run("load", "in", "--id", "first", "--out", "out").succeeded();
+    run("load", write("b.txt", "c\n"), "--id", "second", "--out", "out").succeeded();
+    run("load", write("more/day/c.txt", "d\n").replace("/day/c.txt", ""), "--out", "out")
+        .succeeded();
+    Cli glob = cli.inShell("exec \"$@\" out/*");
+    Files.delete(folder.resolve("out/day/c.txt"));
+    glob.run("bitmap", "--out", "b").failed(1, "day/c.txt is missing");
+    cli.run("bitmap", "out/a.txt", "--out", "b").succeeded();
+    Files.delete(folder.resolve("out/b.txt"));
+    cli.run("bitmap", "out/a.txt", "--out", "b").failed(1, "b.txt is missing");
+  }
+
+  @Test
+  void anOldDayCanBeDeletedAndForgotten() throws Exception {
+    write("raw/dt=1/a.txt", "a\n");
+    write("raw/dt=2/a.txt", "b\n");
+    run("load", "raw", "--id", "backfill", "--out", "out").succeeded();
+    Files.delete(folder.resolve("out/dt=1/a.txt"));
+    Files.delete(folder.resolve("out/dt=1"));
+
+    assertThat(run("decode", "out/dt=2", "--out", "-").succeeded().out()).isEqualTo("b\n");
+    run("decode", "out", "--out", "-").failed(1, "permacode forget", "out/dt=1)");
+    assertThat(cli.run("forget", "out/dt=2", "--json").json().get("files").asInt()).isZero();
+    assertThat(cli.run("forget", "out/dt=1", "--json").json().get("files").asInt()).isOne();
+    assertThat(run("decode", "out", "--out", "-").succeeded().out()).isEqualTo("b\n");
+  }
+
+  @Test
   void aLeftoverThatCannotBeRemovedFailsNoLoad() throws Exception {
     write("out/.permacode-" + UUID.randomUUID() + ".tmp/not-empty", "");
     run("load", "in", "--out", "out").succeeded();
@@ -219,7 +274,9 @@ final class OutputTest extends Workbench {
     Files.delete(folder.resolve("out/a.txt"));
 
     run("decode", "out", "--out", "values").failed(1, "incomplete", "a.txt");
-    run("decode", "out/day/b.txt", "--out", "values").failed(1, "incomplete");
+    write("out/day/c.txt", "1\n");
+    run("decode", "out/day", "--out", "values").failed(1, "c.txt is left over");
+    Files.delete(folder.resolve("out/day/c.txt"));
     write("out/a.txt", "1\n");
     run("decode", "out", "--out", "values").failed(1, "incomplete", "cut");
     run("decode", "out", "--out", "values", "--allow-incomplete").succeeded();

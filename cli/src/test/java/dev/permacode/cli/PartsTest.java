@@ -128,14 +128,15 @@ final class PartsTest extends Workbench {
   }
 
   @Test
-  void aKilledLoadLeavesItsFolderIncompleteButFree() throws Exception {
+  void aKilledLoadHoldsItsFolderUntilItIsOverwritten() throws Exception {
     write("a.txt", "a\n");
     run("load", write("b.txt", "b\n"), "--out", "out").succeeded();
     try (Running _ = part("0/2", "a.txt")) {
       awaitBegun("hour");
     }
     run("decode", "out", "--out", "values").failed(1, "incomplete", "load hour");
-    run("load", "a.txt", "--out", "out").succeeded();
+    run("load", "a.txt", "--out", "out").failed(1, "has not finished", "--id hour");
+    run("load", "a.txt", "--out", "out", "--overwrite").succeeded();
     run("decode", "out", "--out", "values").succeeded();
   }
 

@@ -58,7 +58,7 @@ final class ReplaysTest extends Workbench {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"load --id hour", "load", "encode"})
+  @ValueSource(strings = {"load --id hour", "encode"})
   void renamedInputsReplaceTheirOutputs(String command) throws Exception {
     run("load", "in", "--column", "user").succeeded();
     assertThat(code(command).json().get("replayed").asBoolean()).isFalse();
@@ -92,37 +92,63 @@ final class ReplaysTest extends Workbench {
   }
 
   @Test
-  void anotherLoadAddsItsFilesUnlessTheyAreTheSameFiles() throws Exception {
-    code("load --id first").succeeded();
-    write("day2/c.csv", "user,n\neve,3\n");
-    run("load", "day2", "--column", "user", "--id", "second", "--out", "out").succeeded();
+  void aLoadWithNoIdReplacesOnlyTheSameFiles() throws Exception {
+    code("load").succeeded();
+    write("in/c.csv", "user,n\ncat,4\n");
+    assertThat(code("load").json().get("replayed").asBoolean()).isTrue();
+    assertThat(manifestsIn("out")).hasSize(1);
 
-    rename("day2/c.csv", "day2/d.csv");
-    List<String> again = List.of("day2", "--column", "user", "--id", "third", "--out", "out");
-    run("load", again).failed(1, "c.csv", "same rows", "load second");
-    run("load", again, "--overwrite").succeeded();
-    assertThat(dataFilesIn("out")).containsExactly("a.csv", "b.csv", "d.csv");
+    rename("in", "loaded");
+    write("in/d.csv", "user,n\ncat,4\n");
+    code("load").failed(1, "c.csv", "same bytes", "--id");
+    run("load", write("e.csv", "user,n\ncat,4\n"), "--column", "user", "--out", "out").succeeded();
+    code("load --id next").succeeded();
+    assertThat(dataFilesIn("out")).containsExactly("a.csv", "b.csv", "c.csv", "d.csv", "e.csv");
   }
 
   @Test
-  void aRotatedInputIsKnownAgainByEitherCommand() throws Exception {
-    run("load", "in/a.csv", "--column", "user", "--out", "out").succeeded();
-    rename("in/a.csv", "in/a.1.csv");
-    write("in/a.csv", "user,n\n");
-    run("load", "in/a.1.csv", "--column", "user", "--out", "out").succeeded();
-    assertThat(dataFilesIn("out")).containsExactly("a.1.csv");
+  void aRefusalAdvisesRestatingOnlyWhereNoOtherJobWouldGo() throws Exception {
+    code("load --id hour").succeeded();
+    rename("in", "loaded");
+    write("in/c.csv", "user,n\nann,1\ncat,4\n");
+    String advice = "a new --id and --replace-partitions, which removes a.csv, b.csv.";
+    code("load --id hour --replace-partitions").failed(1, advice);
+    code("load --id hour --overwrite").failed(1, "not in it", advice);
 
-    rename("in/a.1.csv", "in/a.2.csv");
-    run("encode", "in/a.2.csv", "--column", "user", "--out", "out").succeeded();
-    assertThat(dataFilesIn("out")).containsExactly("a.2.csv");
+    run("load", write("d.csv", "user\ndan\n"), "--id", "next", "--out", "out").succeeded();
+    assertThat(code("load --id hour").failed(1, "--overwrite").err()).doesNotContain("partitions");
+  }
+
+  @Test
+  void restatingReplacesJustTheFoldersThatAreWrittenTo() throws Exception {
+    for (String name : List.of("dt=1/a.txt", "dt=1/b.txt", "dt=2/a.txt")) {
+      write("raw/" + name, "ann\n");
+    }
+    List<String> backfill = List.of("raw", "--id", "backfill", "--out", "out");
+    run("load", backfill).succeeded();
+    write("out/dt=1/foreign.txt", "7\n");
+    write("part0/dt=1/b.txt", "bob\n");
+    write("part1/dt=1/c.txt", "cat\n");
+    run("load", "part0/dt=1", "--out", "out/dt=1", "--replace-partitions")
+        .failed(1, "load backfill", "whose --out");
+
+    List<String> restate = List.of("--id", "v2", "--out", "out", "--replace-partitions", "--part");
+    try (Cli.Running first = start("load", "part0", restate, "0/2")) {
+      run("load", "part1", restate, "1/2").succeeded();
+      first.await().succeeded();
+    }
+    run("decode", "out", "--out", "values").succeeded();
+    assertThat(dataFilesIn("values")).containsExactly("dt=1/b.txt", "dt=1/c.txt", "dt=2/a.txt");
+    assertThat(lines("values/dt=1/b.txt")).containsExactly("bob");
+    run("load", backfill, "--replace-partitions").failed(1, "load v2", "has replaced");
   }
 
   @Test
   void aReplayRemovesNoFileThatSomeoneHasEdited() throws Exception {
-    code("load").succeeded();
+    code("load --id hour").succeeded();
     write("out/a.csv", "user,n,user_code,note\nann,1,1,checked by hand\n");
     rename("in/a.csv", "in/c.csv");
-    code("load").failed(1, "a.csv was changed", "--overwrite");
+    code("load --id hour").failed(1, "a.csv was changed", "--overwrite");
     assertThat(lines("out/a.csv")).last().asString().endsWith("by hand");
   }
 
@@ -130,12 +156,14 @@ final class ReplaysTest extends Workbench {
   void parquetIsKnownAgainWhicheverLayoutIsWritten() throws Exception {
     loadAndCheck(users(20_000, 0, 20_000));
     run("export", "--out", "export").succeeded();
-    Files.copy(folder.resolve("export/part-00000.parquet"), folder.resolve("0.parquet"));
+    Files.copy(
+        folder.resolve("export/part-00000.parquet"),
+        Files.createDirectory(folder.resolve("t")).resolve("0.parquet"));
     for (int time = 0; time < 3; time++) {
       List<String> layout = time == 1 ? List.of() : List.of("--codes-only");
-      run("encode", time + ".parquet", "--column", "value", "--out", "out", layout).succeeded();
+      run("encode", "t", "--column", "value", "--out", "out", layout).succeeded();
       assertThat(dataFilesIn("out")).containsExactly(time + ".parquet");
-      rename(time + ".parquet", (time + 1) + ".parquet");
+      rename("t/" + time + ".parquet", "t/" + (time + 1) + ".parquet");
     }
   }
 
@@ -163,7 +191,7 @@ final class ReplaysTest extends Workbench {
   @Test
   void loadsInOneProcessShareAFolderAndTakeTurnsAtItsMemory(TestCluster cluster) throws Exception {
     Pipeline pipeline = new Pipeline(128 << 20, 64 << 20, folder);
-    Outlet out = new FolderOutlet(new LocalFile(folder.resolve("out")), false, false);
+    Outlet out = new FolderOutlet(new LocalFile(folder.resolve("out")));
     ClientOptions options = pipeline.limit(ClientOptions.defaults());
     Semaphore room = new Semaphore(2);
     LoadTask.Committer committer =

@@ -7,9 +7,11 @@ import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.counts.Synonyms;
+import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.BitmapTask;
+import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,7 +55,8 @@ final class BitmapCommand extends CountingCommand {
     }
     ReadOptions options = framing.toReadCodes(exact);
     BitmapTask.Result report;
-    try (var opened = input.open(paths, "stdin", inputFormat, memory.spillFolder());
+    try (Closeable _ = output.claim("", null, Part.WHOLE, paths, column, by, format);
+        var opened = input.open(paths, "stdin", inputFormat, memory.spillFolder());
         ProgressLine progress = new ProgressLine()) {
       Outlet outlet = output.outlet(printer, progress);
       report =
@@ -61,7 +64,13 @@ final class BitmapCommand extends CountingCommand {
               .pipeline()
               .run(
                   new BitmapTask(
-                      opened.selection(), column, by, options, merging(), format, outlet),
+                      output.asReader(opened.selection()),
+                      column,
+                      by,
+                      options,
+                      merging(),
+                      format,
+                      outlet),
                   progress);
     }
     printer.print(

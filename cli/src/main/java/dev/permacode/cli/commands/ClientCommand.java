@@ -5,6 +5,7 @@ import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.security.Credential;
 import dev.permacode.pipeline.support.UsageException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,19 +35,28 @@ abstract class ClientCommand implements Callable<Integer> {
     return cluster.clientOptions();
   }
 
+  /** Claims the folder that the command writes to, if it has one. */
+  Closeable claim() throws IOException {
+    return () -> {};
+  }
+
   abstract void run(Permacode permacode) throws IOException, InterruptedException;
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
     checkUsage();
-    Preload.awaitNetwork();
-    try (Permacode permacode =
-        Permacode.connect(
-            cluster.addresses(),
-            clientOptions().withCredential(credential()).withStateFolder(stateFolder()))) {
+    try (Closeable _ = claim();
+        Permacode permacode = connect()) {
       run(permacode);
     }
     return Exit.DONE;
+  }
+
+  private Permacode connect() throws IOException {
+    Preload.awaitNetwork();
+    return Permacode.connect(
+        cluster.addresses(),
+        clientOptions().withCredential(credential()).withStateFolder(stateFolder()));
   }
 
   /** None for a user without a home that can be written to. */

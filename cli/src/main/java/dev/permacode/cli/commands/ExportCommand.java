@@ -6,9 +6,12 @@ import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
+import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.tasks.ExportTask;
+import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +35,11 @@ final class ExportCommand extends DictionaryCommand {
   @Override
   void checkUsage() {
     output.require();
+  }
+
+  @Override
+  Closeable claim() throws IOException {
+    return output.claim(name, null, Part.WHOLE, List.of(), format);
   }
 
   @Override

@@ -6,11 +6,13 @@ import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.Coding;
 import dev.permacode.pipeline.tasks.Target;
 import dev.permacode.pipeline.tasks.Task;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +58,11 @@ abstract class FileCommand extends DictionaryCommand {
     return memory.pipeline().limit(super.clientOptions());
   }
 
+  @Override
+  Closeable claim() throws IOException {
+    return output.claim(name, null, Part.WHOLE, paths, column);
+  }
+
   <R> R runTask(Permacode permacode, String standardInputStem, TaskMaker<R> maker)
       throws IOException, InterruptedException {
     // The cluster is asked while files are being opened, but before standard input is used up.
@@ -69,7 +76,8 @@ abstract class FileCommand extends DictionaryCommand {
           format != null || !opened.standardInputLooksStructured(),
           "Standard input's first line doesn't look like one value. Give its --format, such as csv,"
               + " jsonl.gz or parquet, or --format txt to take each line whole.");
-      Task<R> task = maker.make(opened.selection(), new Target(found, column), progress);
+      Task<R> task =
+          maker.make(output.asReader(opened.selection()), new Target(found, column), progress);
       return memory.pipeline().run(task, progress);
     }
   }

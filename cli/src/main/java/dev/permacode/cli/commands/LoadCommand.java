@@ -13,6 +13,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.LoadTask;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -72,9 +73,15 @@ final class LoadCommand extends FileCommand {
     UsageException.check(
         !split || !paths.contains(PathOptions.STANDARD_STREAM),
         "--split can't share out standard input.");
-    if (codesOnly || output.isGiven()) {
+    if (codesOnly || output.replacePartitions || output.isGiven()) {
       output.require();
     }
+  }
+
+  @Override
+  Closeable claim() throws IOException {
+    return output.claim(
+        name, givenId, Objects.requireNonNullElse(givenPart, Part.WHOLE), paths, column);
   }
 
   @Override
@@ -86,7 +93,10 @@ final class LoadCommand extends FileCommand {
       if (givenId != null && !commitAsked && e.kind() == Kind.UNAVAILABLE) {
         exit.loadMayCommit(givenId);
       }
-      throw e;
+      // Exit adds the advice, in the command line's terms.
+      throw e.kind() == Kind.OUTCOME_UNKNOWN && e.getCause() instanceof PermacodeException cause
+          ? cause
+          : e;
     }
   }
 
@@ -115,11 +125,9 @@ final class LoadCommand extends FileCommand {
       exit.loadCommitted(load.id(), result.version());
       return result;
     } catch (PermacodeException e) {
-      if (e.kind() == Kind.OUTCOME_UNKNOWN) {
-        // Exit adds the advice, in the command line's terms.
-        throw e.getCause() instanceof PermacodeException cause ? cause : e;
+      if (e.kind() != Kind.OUTCOME_UNKNOWN) {
+        exit.loadRefused();
       }
-      exit.loadRefused();
       throw e;
     }
   }

@@ -3,13 +3,24 @@ package dev.permacode.cli.commands;
 import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.cli.support.StandardOutput;
 import dev.permacode.formats.store.LocalFile;
+import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.support.UsageException;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Where a command writes. */
 final class OutputOptions {
@@ -19,8 +30,18 @@ final class OutputOptions {
   @Option(names = "--sync", description = "Flush the output files to disk before finishing.")
   boolean sync;
 
-  @Option(names = "--overwrite", description = "Replace files that hold other rows.")
+  @Option(names = "--overwrite", description = "Remove the jobs and files that are in the way.")
   boolean overwrite;
+
+  @Option(
+      names = "--replace-partitions",
+      description = "Remove other jobs' files from each folder that this one writes to.")
+  boolean replacePartitions;
+
+  @Spec(Spec.Target.MIXEE)
+  @Nullable CommandSpec command;
+
+  private @Nullable FolderOutlet folder;
 
   boolean isGiven() {
     return out != null;
@@ -35,11 +56,56 @@ final class OutputOptions {
         out != null && !out.isEmpty(), "Say where to write, with --out DIR or --out -.");
   }
 
+  /**
+   * Claims the folder, if there is one. It comes before any reading or connecting.
+   *
+   * @param id a load's, which then stands for its PATHs and options
+   */
+  Closeable claim(
+      String dictionary,
+      @Nullable String id,
+      Part part,
+      List<String> paths,
+      @Nullable Object... options)
+      throws IOException {
+    if (out == null || isStandardOutput()) {
+      return () -> {};
+    }
+    FolderOutlet.Option[] chosen =
+        Stream.of(FolderOutlet.Option.values())
+            .filter(this::isChosen)
+            .toArray(FolderOutlet.Option[]::new);
+    String name = Objects.requireNonNull(command).name();
+    List<Location> inputs = PathOptions.locationsOf(paths);
+    List<String> request = new ArrayList<>(List.of(name, dictionary, part.toString()));
+    request.addAll(
+        id == null ? Selection.of(inputs.toArray(Location[]::new)).request(options) : List.of(id));
+    folder = new FolderOutlet(new LocalFile(Path.of(out)), chosen);
+    folder.announce(
+        Job.announced(name, dictionary, Objects.toString(id, ""), part),
+        Job.digest(request),
+        inputs);
+    return folder;
+  }
+
+  private boolean isChosen(FolderOutlet.Option option) {
+    return switch (option) {
+      case SYNC -> sync;
+      case OVERWRITE -> overwrite;
+      case REPLACE_PARTITIONS -> replacePartitions;
+    };
+  }
+
+  /** The files, for the command whose claim this is. */
+  Selection asReader(Selection selection) {
+    return folder == null ? selection : selection.readBy(folder.request());
+  }
+
   Outlet outlet(Printer printer, ProgressLine progress) {
     if (isStandardOutput()) {
       printer.useStandardError();
       return new StandardOutput(progress);
     }
-    return new FolderOutlet(new LocalFile(Path.of(Objects.requireNonNull(out))), sync, overwrite);
+    return Objects.requireNonNull(folder);
   }
 }

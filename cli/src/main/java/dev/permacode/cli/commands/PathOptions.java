@@ -93,12 +93,18 @@ final class PathOptions {
   /** Standard input is read twice, as any file is, so it is copied into {@code scratch}. */
   Opened open(List<String> paths, String standardInputStem, @Nullable String format, Path scratch)
       throws IOException, InterruptedException {
-    List<Location> locations =
-        paths.stream().filter(path -> !path.equals(STANDARD_STREAM)).map(PathOptions::at).toList();
+    List<Location> locations = locationsOf(paths);
     NamelessFile copy = paths.contains(STANDARD_STREAM) ? copyStandardInput(scratch) : null;
     String name = standardInputStem + "." + Objects.requireNonNullElse(format, "txt");
     InputFile piped = copy == null ? null : InputFile.piped(name, new LocalFile(copy.path()));
     return new Opened(new Selection(locations, piped, format, hidden, allowIncomplete), copy);
+  }
+
+  static List<Location> locationsOf(List<String> paths) {
+    return paths.stream()
+        .filter(path -> !path.equals(STANDARD_STREAM))
+        .map(PathOptions::at)
+        .toList();
   }
 
   private static Location at(String path) {

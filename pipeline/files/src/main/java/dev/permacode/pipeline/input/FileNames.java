@@ -70,7 +70,7 @@ public final class FileNames {
     return !isHidden(name) && !isLeftover(name) && !isUnfinished(name);
   }
 
-  static boolean hasKnownEnding(String name) {
+  public static boolean hasKnownEnding(String name) {
     return Formats.knows(name) || BitmapFormat.of(name) != null;
   }
 }

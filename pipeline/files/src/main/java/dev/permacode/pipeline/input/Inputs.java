@@ -44,7 +44,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     for (Location path : selection.paths()) {
       searches.add(new Search(path, selection));
     }
-    Outputs outputs = new Outputs(searches, codes);
+    Outputs outputs = new Outputs(searches, codes, selection.reader());
     if (!selection.allowIncomplete()) {
       outputs.checkWhole(reader);
       Tables.refuseIfGlobbed(

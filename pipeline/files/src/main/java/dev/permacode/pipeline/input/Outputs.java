@@ -9,107 +9,156 @@ import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Part;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outputs that some PATHs reach, as their manifests and claims describe them. Those are in the
- * folders that were searched, or above a PATH, or above where a link leads.
+ * The jobs of the folders that some PATHs touch. A folder is touched if it is searched, or if a
+ * PATH or a link names a file in it. Its jobs are those that it has the claims and manifests of,
+ * and those of folders above it that put files there.
  */
 final class Outputs {
   private record Placed(Location folder, Account account) {}
 
-  private final List<Placed> reached = new ArrayList<>();
-  private final Set<Location> foldersReached = new HashSet<>();
+  /** How a search names what is in a folder. */
+  private record Way(Search search, String prefix) {}
+
+  private final List<Placed> jobs = new ArrayList<>();
+  private final Set<Location> outputFolders = new HashSet<>();
   private final Map<Location, List<Listed>> listings = new HashMap<>();
+  private final Map<Search, List<String>> namesBelow = new HashMap<>();
+
+  /** The folders that are read with all that is below them. A glob's is in no search. */
+  private final Map<Location, List<Way>> trees = new HashMap<>();
+
+  /** The folders of which only some files are read. */
+  private final Set<Location> parents = new HashSet<>();
+
   private final Map<Location, List<Location>> aliases = new HashMap<>();
-  private final Map<Location, Location> realFolders = new HashMap<>();
+  private final Map<Location, Location> realFolders = new ConcurrentHashMap<>();
 
   /**
    * Call it after the searches, so that it knows of every run that had put a file where they
    * looked.
    *
-   * @param codes whether the files are to hold codes, so that any may belong to a missing part
+   * @param codes whether the files are to hold codes. Other input may just lie beside an output.
+   * @param request of the command that reads, whose own claim may be on a folder above its input
    */
-  Outputs(List<Search> searches, boolean codes) throws IOException {
-    Set<Location> searched = new LinkedHashSet<>();
-    Set<Location> wanted = new HashSet<>();
+  Outputs(List<Search> searches, boolean codes, String request) throws IOException {
+    Set<Location> files = new HashSet<>();
+    Set<Location> spellings = new HashSet<>();
     for (Search search : searches) {
-      searched.addAll(search.folders.keySet());
-      wanted.addAll(aliasesOf(search.path));
+      search.folders.forEach((folder, prefix) -> waysTo(folder).add(new Way(search, prefix)));
+      spellings.addAll(aliasesOf(search.path));
+      if (search.folders.isEmpty()) {
+        Location parent = realFolder(Objects.requireNonNull(search.path.parent()));
+        parents.add(parent);
+        if (Manifest.isManifest(search.path.name())) {
+          var _ = waysTo(parent);
+        }
+      }
       for (Search.Found file : search.files) {
-        wanted.addAll(aliasesOf(file.location()));
+        files.addAll(aliasesOf(file.location()));
       }
     }
-    Set<Location> folders = new LinkedHashSet<>(searched);
-    for (Location above : foldersAbove(wanted)) {
+    for (Location file : files) {
+      parents.add(realFolder(Objects.requireNonNull(file.parent())));
+    }
+    spellings.addAll(files);
+    Set<Location> folders = new LinkedHashSet<>(trees.keySet());
+    for (Location above : foldersAbove(spellings)) {
       folders.add(realFolder(above));
     }
-    Map<Location, List<Account>> accounts = new LinkedHashMap<>();
     for (Location folder : folders) {
-      accounts.put(folder, accountsIn(folder, searched.contains(folder)));
-      index(folder, accounts.get(folder));
-    }
-    Set<Location> aboveUnlisted = codes ? foldersAboveUnlisted(searches) : Set.of();
-    for (var inFolder : accounts.entrySet()) {
-      Location folder = inFolder.getKey();
-      Set<String> jobs = new HashSet<>();
-      for (Account account : inFolder.getValue()) {
-        if (searched.contains(folder)
-            || (account.job().parts() > 1 && aboveUnlisted.contains(folder))
-            || namesAny(folder, account, wanted)) {
-          jobs.add(account.job().wholeKey());
-          foldersReached.add(folder);
-        }
-      }
-      inFolder.getValue().stream()
-          .filter(account -> jobs.contains(account.job().wholeKey()))
-          .forEach(account -> reached.add(new Placed(folder, account)));
+      takeIn(folder, codes, request, files);
     }
   }
 
-  private static List<Account> accountsIn(Location folder, boolean searched) throws IOException {
+  private List<Way> waysTo(Location folder) {
+    return trees.computeIfAbsent(folder, _ -> new ArrayList<>());
+  }
+
+  private void takeIn(Location folder, boolean codes, String request, Set<Location> files)
+      throws IOException {
+    boolean touched = isTouched(folder);
+    Ledger ledger = new Ledger(folder, (head, _) -> touched || anyIsTouched(folder, head.names()));
+    Ledger.View view;
     try {
-      return new Ledger(folder).read().accounts();
-    } catch (AccessDeniedException e) {
-      if (searched) {
-        throw e;
-      }
-      // Such as a home folder that can be passed through, or another user's output in /tmp.
-      return List.of();
+      view = trees.containsKey(folder) ? ledger.read() : ledger.readIfListable();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted");
     }
-  }
-
-  private void index(Location folder, List<Account> accounts) throws IOException {
-    for (Account account : accounts) {
+    boolean isRead = trees.containsKey(folder) || codes;
+    List<Placed> found = new ArrayList<>();
+    for (Account account : view.accounts()) {
+      if (account instanceof Claim claim && !concerns(folder, claim, request)) {
+        continue;
+      }
+      found.add(new Placed(folder, account));
       for (String name : account.names()) {
+        Location file = entryOf(folder.resolve(name));
         listings
-            .computeIfAbsent(entryOf(folder.resolve(name)), _ -> new ArrayList<>())
+            .computeIfAbsent(file, _ -> new ArrayList<>())
             .add(new Listed(folder, account, name));
-      }
-    }
-  }
-
-  private Set<Location> foldersAboveUnlisted(List<Search> searches) throws IOException {
-    List<Location> unlisted = new ArrayList<>();
-    for (Search search : searches) {
-      for (Search.Found file : search.files) {
-        if (listingOf(file.location()) == null) {
-          unlisted.addAll(aliasesOf(file.location()));
+        isRead |= files.contains(file) || treeAbove(file) != null;
+        if (account instanceof Manifest) {
+          addToSearches(file);
         }
       }
     }
-    return foldersAbove(unlisted);
+    if (isRead) {
+      jobs.addAll(found);
+      if (view.hasManifests() || !found.isEmpty()) {
+        outputFolders.add(folder);
+      }
+    }
+  }
+
+  private boolean concerns(Location folder, Claim claim, String request) throws IOException {
+    return claim.names().isEmpty()
+        ? !claim.isFor(request)
+        : isTouched(folder) || anyIsTouched(folder, claim.changes().toList());
+  }
+
+  private boolean anyIsTouched(Location folder, Collection<String> names) throws IOException {
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (seen.add(Account.folderOf(name)) && isTouched(folderOf(folder.resolve(name)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isTouched(Location real) {
+    return parents.contains(real) || trees.containsKey(real) || treeAbove(real) != null;
+  }
+
+  private @Nullable Location treeAbove(Location location) {
+    Location above = location.parent();
+    return above == null || trees.containsKey(above) ? above : treeAbove(above);
+  }
+
+  private void addToSearches(Location file) {
+    Location tree = treeAbove(file);
+    if (tree != null) {
+      for (Way way : waysTo(tree)) {
+        namesBelow
+            .computeIfAbsent(way.search, _ -> new ArrayList<>())
+            .add(way.prefix + tree.nameOf(file).orElseThrow());
+      }
+    }
   }
 
   private static Set<Location> foldersAbove(Collection<Location> locations) {
@@ -121,19 +170,6 @@ final class Outputs {
       }
     }
     return folders;
-  }
-
-  /** Whether one of the account's files is wanted, or is in a folder that is. */
-  private boolean namesAny(Location folder, Account account, Set<Location> wanted)
-      throws IOException {
-    for (String name : account.names()) {
-      Location file = folder.resolve(name);
-      if (wanted.contains(entryOf(file))
-          || foldersAbove(List.of(file)).stream().anyMatch(wanted::contains)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private List<Location> aliasesOf(Location location) throws IOException {
@@ -151,7 +187,11 @@ final class Outputs {
 
   /** As an entry of its real folder. Tools that keep versions of data put a link in its place. */
   private Location entryOf(Location file) throws IOException {
-    return realFolder(Objects.requireNonNull(file.parent())).resolve(file.name());
+    return folderOf(file).resolve(file.name());
+  }
+
+  private Location folderOf(Location file) throws IOException {
+    return realFolder(Objects.requireNonNull(file.parent()));
   }
 
   private Location realFolder(Location folder) throws IOException {
@@ -175,50 +215,38 @@ final class Outputs {
   }
 
   /** The names, relative to the search's PATH, of the files that manifests put below it. */
-  List<String> namesBelow(Search search) throws IOException {
-    List<String> names = new ArrayList<>();
-    for (Placed placed : reached) {
-      if (placed.account instanceof Manifest manifest) {
-        String prefix = search.folders.get(placed.folder);
-        for (String name : manifest.names()) {
-          if (prefix != null) {
-            names.add(prefix + name);
-          } else {
-            aliasesOf(search.path).stream()
-                .flatMap(path -> path.nameOf(placed.folder.resolve(name)).stream())
-                .findFirst()
-                .ifPresent(names::add);
-          }
-        }
-      }
-    }
-    return names;
+  List<String> namesBelow(Search search) {
+    return namesBelow.getOrDefault(search, List.of());
   }
 
   boolean hasManifestIn(Search search) {
-    return search.folders.keySet().stream().anyMatch(foldersReached::contains);
+    return search.folders.keySet().stream().anyMatch(outputFolders::contains);
   }
 
   /**
-   * Refuses an output that is unfinished, lacks a part or a file, or has a file twice.
+   * Refuses a job that is unfinished or lacks a part, and a touched folder that lacks a file or has
+   * one twice.
    *
    * @param reader a writer that passes on only its own part needs no other
    */
   void checkWhole(Part reader) throws IOException {
     Map<String, Manifest> finished = new HashMap<>();
-    for (Placed placed : reached) {
+    for (Placed placed : jobs) {
       switch (placed.account) {
         case Claim claim -> throw unfinished(placed.folder, claim);
-        case Manifest manifest -> finished.put(manifest.job().key(), manifest);
+        case Manifest manifest -> finished.put(manifest.job().partAfter(0).key(), manifest);
       }
     }
-    for (Placed placed : reached) {
+    for (Placed placed : jobs) {
       Manifest manifest = (Manifest) placed.account;
       Job job = manifest.job();
+      if (manifest.replacedBy() != null && manifest.files().isEmpty()) {
+        continue;
+      }
       // Each part vouches for the next, so together they vouch for all.
-      Manifest next = finished.get(job.nextPart().key());
+      Manifest next = finished.get(job.partAfter(1).key());
       if (next == null && !reader.equals(new Part(job.part(), job.parts()))) {
-        throw incomplete(placed.folder, job.nextPart() + " is not in it");
+        throw incomplete(placed.folder, job.partAfter(1) + " is not in it");
       } else if (next != null && next.listing() != manifest.listing()) {
         throw incomplete(placed.folder, job + " shared out other files than the next part did");
       }
@@ -230,12 +258,24 @@ final class Outputs {
 
   private void checkFile(Location folder, String name, long bytes) throws IOException {
     Location file = folder.resolve(name);
+    if (!isTouched(folderOf(file))) {
+      return;
+    }
     if (listings.getOrDefault(entryOf(file), List.of()).size() > 1) {
       throw incomplete(
           folder, name + " is in two manifests, so one job's file has replaced another's");
     }
     Location.Status status = file.status();
-    if (status == null || status.sizeBytes() != bytes) {
+    if (status == null) {
+      Location gone = file;
+      while (Objects.requireNonNull(gone.parent()).status() == null) {
+        gone = gone.parent();
+      }
+      throw incomplete(
+          folder,
+          "%s is missing (if it was deleted on purpose, run: permacode forget %s)"
+              .formatted(name, gone));
+    } else if (status.sizeBytes() != bytes) {
       throw changed(folder, name);
     }
   }
@@ -243,7 +283,7 @@ final class Outputs {
   /** Refuses a file that no manifest lists, in a folder that has manifests. */
   void checkNotLeftOver(Location unlisted) throws IOException {
     for (Location folder : foldersAbove(aliasesOf(unlisted))) {
-      if (foldersReached.contains(realFolder(folder))) {
+      if (outputFolders.contains(realFolder(folder))) {
         throw PermacodeException.invalid(
             "%s is left over: it is in the output %s, but in none of its manifests."
                     .formatted(unlisted, folder)
@@ -253,17 +293,17 @@ final class Outputs {
   }
 
   static PermacodeException changed(Location folder, String name) {
-    return incomplete(folder, name + " is missing, or was cut or changed");
+    return incomplete(folder, name + " was cut or changed");
   }
 
   private static PermacodeException unfinished(Location folder, Claim claim) {
     return incomplete(
         folder,
-        "%s %s (if it is not wanted any more, remove %s)"
+        "%s %s (if it is not wanted any more, run: permacode forget %s)"
             .formatted(
                 claim.job(),
                 claim.failed() ? "failed" : "has not finished writing",
-                claim.fileName()));
+                folder.resolve(claim.fileName())));
   }
 
   static PermacodeException incomplete(Location folder, String reason) {

@@ -16,13 +16,28 @@ import org.jspecify.annotations.Nullable;
  * @param format the ending for files that have no known one, as Hive's have none. If all have one,
  *     it overrules theirs.
  * @param allowIncomplete whether to take what there is of an output or an input that is not whole
+ * @param reader the request in the claim of the command that reads them, if it has one
  */
 public record Selection(
     List<Location> paths,
     @Nullable InputFile piped,
     @Nullable String format,
     Hidden hidden,
-    boolean allowIncomplete) {
+    boolean allowIncomplete,
+    String reader) {
+
+  public Selection(
+      List<Location> paths,
+      @Nullable InputFile piped,
+      @Nullable String format,
+      Hidden hidden,
+      boolean allowIncomplete) {
+    this(paths, piped, format, hidden, allowIncomplete, "");
+  }
+
+  public Selection readBy(String request) {
+    return new Selection(paths, piped, format, hidden, allowIncomplete, request);
+  }
 
   public static Selection of(Location... paths) {
     return new Selection(List.of(paths), null, null, Hidden.REFUSE, false);

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.manifest;
 
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a job says of its files in a folder: a claim while it runs, and then a manifest. */
@@ -11,9 +12,17 @@ public sealed interface Account permits Claim, Manifest {
   /** Relative to the folder. */
   Collection<String> names();
 
+  /** What the file is made from, if that is known. */
+  Optional<Manifest.Input> inputOf(String name);
+
   /** The file's columns of codes. */
   Map<String, Origin> codeColumnsOf(String name);
 
   /** Of the codes that the job itself gave out or summed up, if it did and that is known. */
   @Nullable Origin origin();
+
+  /** What comes before the last part of a file's name: {@code day=1/}, or nothing. */
+  static String folderOf(String name) {
+    return name.substring(0, name.lastIndexOf('/') + 1);
+  }
 }

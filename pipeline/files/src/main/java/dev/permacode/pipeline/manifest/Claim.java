@@ -8,25 +8,35 @@ import dev.permacode.pipeline.support.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files that one run of a job means to write into a folder. While it is there, the folder is
- * unfinished. Nothing tells whether its run is still alive.
+ * What one run of a job means to do in a folder. While it is there, the job is unfinished. Nothing
+ * tells whether its run is still alive. One with no names stands for the whole folder.
  *
+ * @param request stands for the command as it was given, or is empty if that is not known
+ * @param names of the files that it writes
+ * @param removes the names of other files, which it deletes
  * @param inputs the real paths of the files that it reads
+ * @param sources by name, once a load has read them and may commit
  * @param failed whether the run has given up, and only says so to those who would read the folder
  */
 public record Claim(
     Job job,
     String run,
+    String request,
     List<String> names,
+    Set<String> removes,
     Map<String, Map<String, Origin>> codeColumns,
     Set<String> inputs,
+    Map<String, Manifest.Input> sources,
     boolean failed)
     implements Account {
   static final String PREFIX = ".permacode-";
@@ -34,23 +44,63 @@ public record Claim(
   private static final String DRAFT = ".tmp";
   private static final Pattern OWN_DRAFT = Pattern.compile("\\.permacode-[0-9a-f-]{36}\\.tmp");
 
+  /** A run's drafts, apart from those of its files. */
+  public enum Draft {
+    MANIFEST,
+    INVALID,
+    AMENDMENT
+  }
+
   /** The layout of docs/storage-format.md. */
   record Stored(
       Job job,
       String run,
+      Optional<String> request,
       List<String> files,
+      Optional<Set<String>> removes,
       List<CodeColumn> codeColumns,
       Optional<List<String>> marks,
       Optional<Set<String>> inputs,
+      Optional<Map<String, Manifest.Input>> sources,
       Optional<Boolean> failed) {}
 
-  static boolean isClaim(String name) {
-    return name.endsWith(ENDING);
+  /** Of a new run. */
+  public static Claim of(
+      Job job,
+      String request,
+      List<String> names,
+      Map<String, Map<String, Origin>> codeColumns,
+      Set<String> inputs) {
+    String run = UUID.randomUUID().toString();
+    return new Claim(job, run, request, names, Set.of(), codeColumns, inputs, Map.of(), false);
   }
 
-  /**
-   * Whether the name is that of a claim which is being written, or whose run was killed at that.
-   */
+  public static Claim withNoNames(Job job, String request) {
+    return of(job, request, List.of(), Map.of(), Set.of());
+  }
+
+  public Claim removing(Set<String> others) {
+    return new Claim(job, run, request, names, others, codeColumns, inputs, sources, failed);
+  }
+
+  public Claim havingRead(Map<String, Manifest.Input> read) {
+    return new Claim(job, run, request, names, removes, codeColumns, inputs, read, failed);
+  }
+
+  /** What is left of it when its run gives up: it holds no names. */
+  public Claim asFailed() {
+    return new Claim(job, run, request, List.of(), Set.of(), Map.of(), Set.of(), Map.of(), true);
+  }
+
+  public static boolean isClaim(String name) {
+    return name.startsWith(PREFIX) && name.endsWith(ENDING);
+  }
+
+  /** A new one, for a claim that is to be written. */
+  public static String newDraftTag() {
+    return PREFIX + UUID.randomUUID() + DRAFT;
+  }
+
   static boolean isDraftOfClaim(String name) {
     return OWN_DRAFT.matcher(name).matches();
   }
@@ -60,48 +110,73 @@ public record Claim(
     return new Claim(
         stored.job,
         stored.run,
+        stored.request.orElse(""),
         stored.files,
+        stored.removes.orElse(Set.of()),
         CodeColumn.originsOf(stored.codeColumns, stored.marks.orElse(List.of())),
         stored.inputs.orElse(Set.of()),
+        stored.sources.orElse(Map.of()),
         stored.failed.orElse(false));
   }
 
   public byte[] text() {
     List<String> marks = new ArrayList<>();
-    List<CodeColumn> columns = CodeColumn.listOf(codeColumns, marks);
     Stored stored =
         new Stored(
-            job, run, names, columns, Optional.of(marks), Optional.of(inputs), Optional.of(failed));
+            job,
+            run,
+            Optional.of(request),
+            names,
+            Optional.of(removes),
+            CodeColumn.listOf(codeColumns, marks),
+            Optional.of(marks),
+            Optional.of(inputs),
+            Optional.of(sources),
+            Optional.of(failed));
     return Json.stored(stored).getBytes(UTF_8);
-  }
-
-  /** What is left of it when its run gives up: it holds no names. */
-  public Claim asFailed() {
-    return new Claim(job, run, List.of(), Map.of(), Set.of(), true);
   }
 
   public String fileName() {
     return PREFIX + run + ENDING;
   }
 
-  public String draftTag() {
-    return PREFIX + run + DRAFT;
+  /** The names that it writes or removes. */
+  public Stream<String> changes() {
+    return Stream.concat(names.stream(), removes.stream());
+  }
+
+  public boolean isFor(String otherRequest) {
+    return !request.isEmpty() && request.equals(otherRequest);
   }
 
   public String draftTagOf(int file) {
     return PREFIX + run + "-" + file + DRAFT;
   }
 
-  public String draftTagOfManifest() {
-    return PREFIX + run + "-manifest" + DRAFT;
+  public String draftTagOf(Draft kind) {
+    return PREFIX + run + "-" + kind.name().toLowerCase(Locale.ROOT) + DRAFT;
   }
 
   /** After this its run, if it lives, can publish nothing that it has written so far. */
   public void discardDrafts(Location folder) throws IOException {
-    folder.resolve(Manifest.PREFIX + job.key()).discardDraft(draftTagOfManifest());
+    for (Draft kind : Draft.values()) {
+      folder.resolve(Manifest.PREFIX + job.key()).discardDraft(draftTagOf(kind));
+    }
     for (int file = 0; file < names.size(); file++) {
       folder.resolve(names.get(file)).discardDraft(draftTagOf(file));
     }
+  }
+
+  /** Ends another run's claim. That run may write more drafts until it finds the claim gone. */
+  public void drop(Location folder) throws IOException {
+    discardDrafts(folder);
+    folder.resolve(fileName()).delete();
+    discardDrafts(folder);
+  }
+
+  @Override
+  public Optional<Manifest.Input> inputOf(String name) {
+    return Optional.ofNullable(sources.get(name));
   }
 
   @Override

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.permacode.client.Mark;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.support.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -25,9 +28,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mark of the job's own codes
  * @param listing stands for the files that the job's parts shared out, if they did
+ * @param replacedBy the job that has restated some of its folders, or all, in words
  */
 public record Manifest(
-    Job job, long version, @Nullable Mark mark, long listing, SortedMap<String, Entry> files)
+    Job job,
+    long version,
+    @Nullable Mark mark,
+    long listing,
+    SortedMap<String, Entry> files,
+    @Nullable String replacedBy)
     implements Account {
   static final String PREFIX = "_permacode-";
   private static final String ENDING = ".json";
@@ -38,17 +47,43 @@ public record Manifest(
   private static final String NOT_DATA = "# This is Permacode's manifest, and not data.\n";
   private static final Pattern JSON_DATA = Pattern.compile("(?is).*\\.(nd)?jsonl?(\\.\\w+)?");
 
+  /** What comes first in a manifest's file, and is enough to tell whether the rest matters. */
+  public record Head(Job job, Collection<String> names) {
+    static Head parse(Location file, InputStream in) throws IOException {
+      PushbackInputStream text = new PushbackInputStream(in);
+      int first = text.read();
+      if (first == '#') {
+        var _ = text.readNBytes(NOT_DATA.length() - 1);
+      } else {
+        text.unread(first);
+      }
+      return Json.skim(file.toString(), text, Head::parse);
+    }
+
+    private static @Nullable Head parse(Json.Fields fields) {
+      Job job = null;
+      List<String> names = null;
+      while (job == null || names == null) {
+        switch (fields.next()) {
+          case null -> {
+            return null;
+          }
+          case "job" -> job = fields.valueAs(Job.class);
+          case "files" -> names = fields.keysOfValue();
+          default -> fields.skipValue();
+        }
+      }
+      return new Head(job, names);
+    }
+  }
+
   /**
    * One file.
    *
    * @param codeColumns whether the job added them or found them in its input
    * @param content null in a manifest of release 0.1.0
    */
-  public record Entry(long bytes, Map<String, Origin> codeColumns, @Nullable Content content) {
-    public Optional<Input> input() {
-      return content == null ? Optional.empty() : content.input();
-    }
-  }
+  public record Entry(long bytes, Map<String, Origin> codeColumns, @Nullable Content content) {}
 
   /** What tells a file from any other of its size. */
   public record Content(String crc32c, long rows, Optional<Input> input) {
@@ -75,9 +110,14 @@ public record Manifest(
       Optional<String> mark,
       Optional<List<String>> marks,
       Optional<Map<String, Content>> contents,
-      Optional<String> listing) {}
+      Optional<String> listing,
+      Optional<String> replacedBy) {}
 
-  static boolean isManifest(String name) {
+  public static boolean isBesideJson(String name) {
+    return name.endsWith(ENDING_BESIDE_JSON);
+  }
+
+  public static boolean isManifest(String name) {
     return name.startsWith(PREFIX) && (name.endsWith(ENDING) || name.endsWith(ENDING_BESIDE_JSON));
   }
 
@@ -99,7 +139,16 @@ public record Manifest(
         stored.version,
         stored.mark.isPresent() ? Mark.parse(stored.mark.get()) : unmarked,
         stored.listing.map(HexFormat::fromHexDigitsToLong).orElse(0L),
-        files);
+        files,
+        stored.replacedBy.orElse(null));
+  }
+
+  /** The same job, with only its other files. */
+  public Manifest without(Collection<String> names, @Nullable Job restater) {
+    TreeMap<String, Entry> others = new TreeMap<>(files);
+    names.forEach(others::remove);
+    return new Manifest(
+        job, version, mark, listing, others, restater == null ? replacedBy : restater.toString());
   }
 
   public byte[] text(boolean besideJson) {
@@ -110,7 +159,9 @@ public record Manifest(
         (name, entry) -> {
           sizes.put(name, entry.bytes);
           origins.put(name, entry.codeColumns);
-          contents.put(name, Objects.requireNonNull(entry.content));
+          if (entry.content != null) {
+            contents.put(name, entry.content);
+          }
         });
     List<String> marks = new ArrayList<>();
     Stored stored =
@@ -123,7 +174,8 @@ public record Manifest(
             Optional.ofNullable(mark).map(Mark::toString),
             Optional.of(marks),
             Optional.of(contents),
-            listing == 0 ? Optional.empty() : Optional.of(HexFormat.of().toHexDigits(listing)));
+            listing == 0 ? Optional.empty() : Optional.of(HexFormat.of().toHexDigits(listing)),
+            Optional.ofNullable(replacedBy));
     return ((besideJson ? NOT_DATA : "") + Json.stored(stored) + "\n").getBytes(UTF_8);
   }
 
@@ -138,6 +190,12 @@ public record Manifest(
   @Override
   public Collection<String> names() {
     return files.keySet();
+  }
+
+  @Override
+  public Optional<Input> inputOf(String name) {
+    return Optional.ofNullable(Objects.requireNonNull(files.get(name)).content)
+        .flatMap(Content::input);
   }
 
   @Override

@@ -9,8 +9,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
-/** Who may read each of a run's files: those who can read all that it is made from. */
+/** Who may read each of a run's files: the strictest mode of those that it is made from. */
 final class Audiences {
   private final Plan plan;
   private final Map<Location, Audience> byInput = new HashMap<>();
@@ -18,7 +19,7 @@ final class Audiences {
   /** By identity, as all of a summary's files share one long list. */
   private final IdentityHashMap<List<InputFile>, Audience> byInputs = new IdentityHashMap<>();
 
-  Audiences(Plan plan, Location realFolder) throws IOException {
+  Audiences(Plan plan) throws IOException {
     this.plan = plan;
     for (Plan.File file : plan.files()) {
       if (!byInputs.containsKey(file.from())) {
@@ -26,7 +27,7 @@ final class Audiences {
         for (InputFile input : file.from()) {
           Location real = input.real();
           if (real != null) {
-            Audience ofInput = real.audienceSeenFrom(realFolder);
+            Audience ofInput = real.audience();
             byInput.put(real, ofInput);
             audience = audience.and(ofInput);
           }
@@ -45,7 +46,7 @@ final class Audiences {
     return byInput.values().stream().reduce(Audience.EVERYONE, Audience::and);
   }
 
-  boolean isInput(Location real) {
-    return byInput.containsKey(real);
+  Set<Location> inputs() {
+    return byInput.keySet();
   }
 }

@@ -4,11 +4,15 @@ import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.SpareCores;
+import dev.permacode.formats.store.Audience;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.input.Hidden;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.manifest.Claim;
+import dev.permacode.pipeline.manifest.Job;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,13 +21,93 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A folder for outputs, which several jobs may share.
- *
- * @param sync whether the files must outlast a power failure
- * @param overwrite whether files that hold other rows may be replaced
- */
-public record FolderOutlet(Location folder, boolean sync, boolean overwrite) implements Outlet {
+/** A folder for outputs, which several jobs may share. */
+public final class FolderOutlet implements Outlet, Closeable {
+  public enum Option {
+    /** The files must outlast a power failure. */
+    SYNC,
+    /** Jobs that are in the way are removed. */
+    OVERWRITE,
+    /** Other ids' files are removed from the folders that the job writes to. */
+    REPLACE_PARTITIONS
+  }
+
+  private final Location folder;
+  private final Set<Option> options;
+
+  /** On the whole folder, from {@link #announce} until the run's files have names. */
+  private @Nullable Stake notice;
+
+  private boolean madeFolder;
+
+  public FolderOutlet(Location folder, Option... options) {
+    this.folder = folder;
+    this.options = Set.of(options);
+  }
+
+  /**
+   * Claims the folder for one run, before that has read or connected. So however early the run
+   * ends, its folder doesn't pass for a day with no rows.
+   *
+   * @param request stands for the command. Only the same again takes over the claim of a killed
+   *     one.
+   */
+  public void announce(Job job, String request, List<Location> paths) {
+    try {
+      Set<Location> inputFolders = new HashSet<>();
+      for (Location path : paths) {
+        inputFolders.add(path.real());
+      }
+      checkOutside(inputFolders);
+      madeFolder = folder.status() == null;
+      Stake stake = new Stake(folder, Audience.EVERYONE, Claim.withNoNames(job, request));
+      folder.resolve(stake.claim().fileName()).checkWritable();
+      notice = stake;
+      stake.put(stake.claim());
+    } catch (IOException e) {
+      throw unwritable(e);
+    }
+  }
+
+  /** What {@link #announce} was given, or else empty. */
+  public String request() {
+    return notice == null ? "" : notice.claim().request();
+  }
+
+  Location folder() {
+    return folder;
+  }
+
+  boolean has(Option option) {
+    return options.contains(option);
+  }
+
+  /** Whether the claim is this run's own, with no names. */
+  boolean isNotice(Claim claim) {
+    return notice != null && notice.claim().run().equals(claim.run());
+  }
+
+  /** The names in a folder can say as much as its files do, as those of groups' bitmaps do. */
+  void restrictTo(Audience audience) throws IOException {
+    if (madeFolder) {
+      folder.restrictTo(audience);
+    }
+  }
+
+  void withdrawNotice() throws IOException {
+    if (notice != null) {
+      notice.withdraw();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    Stake stake = notice;
+    if (stake != null) {
+      Stake.despiteInterrupts(stake::giveUp);
+    }
+  }
+
   @Override
   public boolean isStream() {
     return false;
@@ -31,8 +115,14 @@ public record FolderOutlet(Location folder, boolean sync, boolean overwrite) imp
 
   @Override
   public void checkOutside(Inputs inputs) throws IOException {
+    checkOutside(inputs.folders());
+  }
+
+  private void checkOutside(Set<Location> inputFolders) throws IOException {
     for (Location above = folder.real(); above != null; above = above.parent()) {
-      if (inputs.folders().contains(above)) {
+      if (inputFolders.contains(above) && above.isFolder()) {
+        // Word of this failure would stop all who read the input.
+        withdrawNotice();
         throw PermacodeException.invalid(
             "--out %s is in the input folder %s, where a later run would read its codes as input."
                     .formatted(folder, above)

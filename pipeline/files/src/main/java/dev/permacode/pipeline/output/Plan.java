@@ -3,6 +3,7 @@ package dev.permacode.pipeline.output;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Input.Layout;
+import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
@@ -17,16 +18,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files that a run is to write.
  *
- * @param named whether the user named the job, so that no other job's run is a run of it
+ * @param unnamedFrom the PATHs of a load that was given no id, or else null
  * @param sharedOut the files of all the job's parts, if they share them out
  */
-public record Plan(Job job, boolean named, @Nullable Inputs sharedOut, List<File> files) {
+public record Plan(
+    Job job, @Nullable List<Location> unnamedFrom, @Nullable Inputs sharedOut, List<File> files) {
   /**
    * One of them.
    *
    * @param from the files whose rows go into it
    * @param keptCodes the columns of codes that it copies
-   * @param fingerprint of its one input, if another run that has the same rows is to be a replay
+   * @param fingerprint of its one input, if that is to be known again by other jobs
    */
   public record File(
       String name,
@@ -57,28 +59,46 @@ public record Plan(Job job, boolean named, @Nullable Inputs sharedOut, List<File
   /**
    * Stands for an input's rows, and for how they are coded, whatever its name.
    *
+   * @param input null if all of the file always counts
    * @param layout how much of the input the output depends on
    * @param request the dictionary, the column, and the options that change the codes
    */
-  public record Fingerprint(InputFile file, Input input, Layout layout, List<String> request) {
+  public record Fingerprint(
+      InputFile file, @Nullable Input input, Layout layout, List<String> request) {
     /** Once the output is written, this reads next to nothing. */
     Manifest.Input take() {
+      return take(layout == Layout.WHOLE_TABLE);
+    }
+
+    Manifest.Input take(boolean whole) {
       return new Manifest.Input(
-          Objects.toString(file.real(), ""),
-          file.source().sizeBytes(),
-          layout == Layout.WHOLE_TABLE,
-          as(layout == Layout.WHOLE_TABLE));
+          Objects.toString(file.real(), ""), file.source().sizeBytes(), whole, as(whole));
     }
 
     String as(boolean whole) {
-      long content = whole ? file.source().fingerprint() : input.fingerprintOfColumn();
+      long content =
+          whole || input == null ? file.source().fingerprint() : input.fingerprintOfColumn();
       return Job.digest(
           Stream.concat(request.stream(), Stream.of(Long.toString(content))).toList());
     }
   }
 
   public Plan(Job job, List<File> files) {
-    this(job, false, null, files);
+    this(job, null, null, files);
+  }
+
+  /** Whether it may take the place of another job that made the same files from the same bytes. */
+  boolean repeatsOtherJobs() {
+    return job.isLoad()
+        ? unnamedFrom != null
+        : files.stream().allMatch(file -> file.fingerprint != null);
+  }
+
+  /** Null for a file that is not made from one input. */
+  @Nullable Fingerprint fingerprintOf(File file) {
+    return file.fingerprint != null || job.sumsUp() || file.from.isEmpty()
+        ? file.fingerprint
+        : new Fingerprint(file.from.getFirst(), null, Layout.WHOLE_TABLE, List.of(job.id()));
   }
 
   /** Whether any of the job's files is known to be JSON. */

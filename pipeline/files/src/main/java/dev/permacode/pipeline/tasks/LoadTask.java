@@ -5,6 +5,7 @@ import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
 import dev.permacode.core.values.Doubts;
+import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Encoding;
 import dev.permacode.pipeline.columns.PendingLoad;
@@ -85,7 +86,8 @@ public record LoadTask(
         means
             .progress()
             .show(part.count() == 1 ? "Committing" : "Waiting for all parts, and the commit");
-        LoadResult result = committer.commit(load);
+        LoadResult result =
+            out == null ? committer.commit(load) : out.commit(() -> committer.commit(load));
         phases.putAll(result.phases());
         if (out != null) {
           long writeStartNanos = System.nanoTime();
@@ -104,9 +106,10 @@ public record LoadTask(
       return null;
     }
     Dictionary dictionary = coding.target().dictionary().get();
-    Job job = Job.load(dictionary, loadId, part);
+    Job job = Job.load(dictionary, coding.target().column(), loadId, part);
     List<Plan.File> files = coding.outputsOf(columns, dictionary, "");
-    return outlet.open(new Plan(job, id != null, split ? table : null, files), means.cores());
+    List<Location> unnamedFrom = id == null ? coding.selection().paths() : null;
+    return outlet.open(new Plan(job, unnamedFrom, split ? table : null, files), means.cores());
   }
 
   private static Duration since(long startNanos) {

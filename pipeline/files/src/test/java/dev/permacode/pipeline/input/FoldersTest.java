@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.formats.store.Audience;
 import dev.permacode.formats.store.LocalFile;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.counts.Merging;
@@ -52,9 +53,9 @@ final class FoldersTest {
     return Inputs.ofValues(selection, Part.WHOLE).files().stream().map(InputFile::name).toList();
   }
 
-  private void bitmap(String text, String out, boolean overwrite) throws Exception {
+  private void bitmap(String text, String out, FolderOutlet.Option... options) throws Exception {
     Selection rows = Selection.of(new LocalFile(write(out.replace('/', '-') + ".csv", text)));
-    Outlet outlet = new FolderOutlet(at(out), false, overwrite);
+    Outlet outlet = new FolderOutlet(at(out), options);
     run(
         new BitmapTask(
             rows, "code", "g", ReadOptions.DEFAULT, Merging.DEFAULT, BitmapFormat.ROARING, outlet));
@@ -212,8 +213,8 @@ final class FoldersTest {
 
   @Test
   void aChangedFileOfTheSameSizeIsRefusedUnderAnyOfItsNames() throws Exception {
-    bitmap("g,code\na,1\n", "one", false);
-    bitmap("g,code\na,2\n", "two", false);
+    bitmap("g,code\na,1\n", "one");
+    bitmap("g,code\na,2\n", "two");
     Path file = folder.resolve("one/a.roaring");
     Files.createSymbolicLink(file, Files.move(file, folder.resolve("cached")));
     Files.createSymbolicLink(folder.resolve("link.roaring"), file);
@@ -227,8 +228,8 @@ final class FoldersTest {
 
   @Test
   void mergedFoldersAndLeftoversAreRefused() throws Exception {
-    bitmap("g,code\na,1\n", "one", false);
-    bitmap("g,code\na,1\nb,2\n", "two", false);
+    bitmap("g,code\na,1\n", "one");
+    bitmap("g,code\na,1\nb,2\n", "two");
     Files.copy(folder.resolve("two/b.roaring"), folder.resolve("one/b.roaring"));
     assertThatThrownBy(() -> count("one")).hasMessageContaining("b.roaring is left over");
     assertThatThrownBy(() -> count("one/a.roaring", "one/b.roaring"))
@@ -244,38 +245,47 @@ final class FoldersTest {
 
   @Test
   void aManifestThatLeadsOutOfItsFolderDeletesNothing() throws Exception {
-    bitmap("g,code\na,1\n", "out", false);
+    bitmap("g,code\na,1\n", "out");
     Path outside = write("keep.roaring", "x");
     Path manifest = folder.resolve("out").resolve(at("out").list("_").firstKey());
     Files.writeString(manifest, Files.readString(manifest).replace("a.roaring", "../keep.roaring"));
-    assertThatThrownBy(() -> bitmap("g,code\nb,1\n", "out", true)).hasMessageContaining("damaged");
+    assertThatThrownBy(() -> bitmap("g,code\nb,1\n", "out", FolderOutlet.Option.OVERWRITE))
+        .hasMessageContaining("damaged");
     assertThat(outside).exists();
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "rw-------, rwxr-xr-x, ------",
-    "rw-r-----, rwxr-xr-x, ...---",
-    "rw-r--r--, rwx------, ------",
-    "rw-r--r--, rwxr-x---, ...---"
-  })
-  void nobodyCanReadAnOutputWhoCouldNotReadItsInput(String file, String above, String others)
-      throws Exception {
+  @CsvSource({"rw-------, ------", "rw-r-----, r-.---", "r--r-----, r-.---"})
+  void nobodyCanReadAnOutputWhoCouldNotReadItsInput(String mode, String others) throws Exception {
     Path input = write("in/t.txt", "1\n");
-    Files.setPosixFilePermissions(input, PosixFilePermissions.fromString(file));
-    Files.setPosixFilePermissions(input.getParent(), PosixFilePermissions.fromString(above));
-    assertThat(modesOfAnOutputOf(input)).hasSize(3).allMatch(mode -> mode.matches("rw." + others));
+    Files.setPosixFilePermissions(input, PosixFilePermissions.fromString(mode));
+    write("in/open.txt", "2\n");
+    assertThat(modesOfAnOutputOf(input.getParent()))
+        .hasSize(3)
+        .contains(mode)
+        .allMatch(each -> each.endsWith("---") && each.substring(3).matches(others));
   }
 
   @Test
-  void anInputThatAllCanReadLeavesItToTheUmask() throws Exception {
-    Path input = write("t.txt", "1\n");
+  void anInputThatAllCanReadLeavesItToTheUmaskWhereverItIsStaged() throws Exception {
+    Path input = write("in/t.txt", "1\n");
     String usual = PosixFilePermissions.toString(Files.getPosixFilePermissions(input));
-    assertThat(modesOfAnOutputOf(input)).contains(usual);
+    Files.setPosixFilePermissions(input, PosixFilePermissions.fromString("rwxrwxrwx"));
+    Files.setPosixFilePermissions(input.getParent(), PosixFilePermissions.fromString("rwx------"));
+    assertThat(modesOfAnOutputOf(input)).filteredOn(usual::equals).hasSize(2);
+  }
+
+  @Test
+  void aGroupGetsNothingThatWasMeantForAnother() {
+    Audience staff = new Audience(0660, 50);
+    assertThat(staff.and(new Audience(0644, 50)).mode()).isEqualTo(0640);
+    assertThat(staff.and(new Audience(0640, 51)).mode()).isEqualTo(0600);
+    assertThat(new Audience(0664, 50).and(new Audience(0664, 51)).mode()).isEqualTo(0644);
+    assertThat(staff.and(new Audience(0644, 51))).isEqualTo(new Audience(0640, 50));
   }
 
   private List<String> modesOfAnOutputOf(Path input) throws Exception {
-    Outlet outlet = new FolderOutlet(at("out"), false, false);
+    Outlet outlet = new FolderOutlet(at("out"));
     Selection rows = Selection.of(new LocalFile(input));
     run(
         new BitmapTask(

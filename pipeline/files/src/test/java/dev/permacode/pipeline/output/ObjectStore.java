@@ -7,7 +7,8 @@ import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
 
 /** Objects under keys, as in S3: no folders, renames or locks, and uploads that nobody can see. */
@@ -28,6 +30,15 @@ final class ObjectStore {
 
   final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   final Map<String, byte[]> uploads = new ConcurrentHashMap<>();
+
+  /** Tells apart two writes of the same bytes, as a time of change does. */
+  private final Map<byte[], Integer> serials = Collections.synchronizedMap(new IdentityHashMap<>());
+
+  private int serialOf(byte[] bytes) {
+    return serials.computeIfAbsent(bytes, _ -> written.incrementAndGet());
+  }
+
+  private final AtomicInteger written = new AtomicInteger();
 
   Location at(String key, Hook hook) {
     return new Key(this, key, hook);
@@ -49,8 +60,7 @@ final class ObjectStore {
       return at(key + "/" + below);
     }
 
-    @Override
-    public Location at(String spelling) {
+    private Location at(String spelling) {
       return new Key(store, spelling, hook);
     }
 
@@ -73,7 +83,7 @@ final class ObjectStore {
     private Status statusNow() {
       byte[] bytes = store.objects.get(key);
       if (bytes != null) {
-        return new Status(Kind.FILE, bytes.length, "etag-" + Arrays.hashCode(bytes));
+        return new Status(Kind.FILE, bytes.length, "v" + store.serialOf(bytes));
       }
       return keysFrom("").isEmpty() ? null : new Status(Kind.FOLDER, 0, "");
     }
@@ -105,8 +115,16 @@ final class ObjectStore {
     }
 
     @Override
-    public Audience audienceSeenFrom(Location other) {
+    public Audience audience() {
       return Audience.EVERYONE;
+    }
+
+    @Override
+    public void restrictTo(Audience audience) {}
+
+    @Override
+    public boolean isSafeToShare(String tag) {
+      return true;
     }
 
     @Override
@@ -141,6 +159,14 @@ final class ObjectStore {
     public void delete() throws IOException {
       hook.beforeRequest();
       store.objects.remove(key);
+    }
+
+    @Override
+    public void delete(Status expected) throws IOException {
+      hook.beforeRequest();
+      if (expected.equals(statusNow())) {
+        store.objects.remove(key);
+      }
     }
 
     @Override

@@ -82,7 +82,7 @@ final class RacesTest {
         new Plan(
             Job.bitmap(null, List.of(), List.of()),
             names.stream().map(n -> new Plan.File(n, List.of(), Plan.NewColumns.NONE)).toList());
-    try (Output out = new FolderOutlet(store.at("/out", hook), false, false).open(plan, CORES)) {
+    try (Output out = new FolderOutlet(store.at("/out", hook)).open(plan, CORES)) {
       out.write(
           null,
           (file, to) -> {

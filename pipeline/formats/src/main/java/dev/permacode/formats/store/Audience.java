@@ -1,15 +1,27 @@
 package dev.permacode.formats.store;
 
-/** Who may read a file, besides its owner: everyone, nobody, or the group of that number. */
-public record Audience(long group) {
-  public static final Audience EVERYONE = new Audience(-1);
-  public static final Audience NOBODY = new Audience(-2);
+/**
+ * Who may use a file, before the umask has had its say.
+ *
+ * @param mode POSIX bits for reading and writing
+ * @param group the number of the group that the mode's middle bits are meant for
+ */
+public record Audience(int mode, int group) {
+  private static final int ANY_GROUP = -1;
+  public static final Audience EVERYONE = new Audience(0666, ANY_GROUP);
 
   /** Those who are certainly in both. */
   public Audience and(Audience other) {
-    if (equals(other) || other.equals(EVERYONE)) {
-      return this;
+    if (group == other.group || group == ANY_GROUP || other.group == ANY_GROUP) {
+      return new Audience(mode & other.mode, group == ANY_GROUP ? other.group : group);
     }
-    return equals(EVERYONE) ? other : NOBODY;
+    // Keep the group that has more than everyone, if only one has.
+    return inAnyGroup().mode == mode ? inAnyGroup().and(other) : and(other.inAnyGroup());
+  }
+
+  /** For a file of another group, whose members may have only what everyone has. */
+  Audience inAnyGroup() {
+    int everyones = (mode >> 3) & mode & 07;
+    return new Audience((mode & 0700) | (everyones << 3) | everyones, ANY_GROUP);
   }
 }

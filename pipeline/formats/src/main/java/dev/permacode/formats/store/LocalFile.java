@@ -10,6 +10,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -41,11 +42,6 @@ public record LocalFile(Path path) implements Location {
   @Override
   public Location resolve(String below) {
     return new LocalFile(path.resolve(below));
-  }
-
-  @Override
-  public Location at(String spelling) {
-    return new LocalFile(Path.of(spelling));
   }
 
   @Override
@@ -84,8 +80,9 @@ public record LocalFile(Path path) implements Location {
       BasicFileAttributes found = Files.readAttributes(path, BasicFileAttributes.class);
       Kind kind =
           found.isDirectory() ? Kind.FOLDER : found.isRegularFile() ? Kind.FILE : Kind.OTHER;
+      // Not the inode's number, which a FUSE mount changes whenever the kernel forgets the file.
       long modified = found.lastModifiedTime().to(TimeUnit.NANOSECONDS);
-      return new Status(kind, found.size(), found.fileKey() + "@" + modified);
+      return new Status(kind, found.size(), Long.toString(modified));
     } catch (NoSuchFileException absent) {
       return Files.isSymbolicLink(path) ? LEADS_NOWHERE : null;
     }
@@ -114,9 +111,33 @@ public record LocalFile(Path path) implements Location {
   }
 
   @Override
-  public Audience audienceSeenFrom(Location other) throws IOException {
-    return LocalPermissions.of(
-        path.toRealPath(), other instanceof LocalFile(Path local) ? local : Path.of("/"));
+  public Audience audience() throws IOException {
+    return LocalPermissions.of(path);
+  }
+
+  @Override
+  public void restrictTo(Audience audience) throws IOException {
+    LocalPermissions.restrict(path, audience);
+  }
+
+  /** Mounts of object stores have no hard links, and they keep their listings for minutes. */
+  @Override
+  public boolean isSafeToShare(String tag) throws IOException {
+    boolean links = link(path.resolveSibling(tag), path);
+    discardDraft(tag);
+    return links;
+  }
+
+  /** Unlike a rename, it leaves it to the server to say whether the name is free. */
+  private static boolean link(Path name, Path existing) throws IOException {
+    try {
+      Files.createLink(name, existing);
+      return true;
+    } catch (FileAlreadyExistsException | NoSuchFileException refused) {
+      throw refused;
+    } catch (FileSystemException unsupported) {
+      return false;
+    }
   }
 
   @Override
@@ -140,7 +161,7 @@ public record LocalFile(Path path) implements Location {
   public Draft draft(String tag, Audience audience, boolean durable, Contents contents)
       throws IOException {
     if (!Files.isDirectory(folder())) {
-      LocalPermissions.createFolder(folder(), audience);
+      LocalPermissions.restrict(Files.createDirectories(folder()), audience);
     }
     Path draft = path.resolveSibling(tag);
     try (FileChannel channel = LocalPermissions.create(draft, audience)) {
@@ -155,6 +176,8 @@ public record LocalFile(Path path) implements Location {
     return mayReplace -> {
       if (mayReplace) {
         Files.move(draft, path, ATOMIC_MOVE);
+      } else if (link(path, draft)) {
+        Files.deleteIfExists(draft);
       } else {
         Files.move(draft, path);
       }

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file or folder, which need not exist. It asks only what an object store can do too: there are
- * no locks, renames or appends, and a file appears whole or not at all. Two locations are equal if
- * they are spelled alike, and {@code toString} is that spelling.
+ * no locks, renames or appends. A file appears whole or not at all, and every listing that begins
+ * after that shows it. Two locations are equal if they are spelled alike, and {@code toString} is
+ * that spelling.
  */
 public interface Location {
   enum Kind {
@@ -51,9 +52,6 @@ public interface Location {
   /** Takes a name, or several with {@code /} between them. */
   Location resolve(String below);
 
-  /** Another location in the same store, as it is spelled from the top. */
-  Location at(String spelling);
-
   /** What {@link #resolve} would make the other from, if it is spelled as being below this. */
   default Optional<String> nameOf(Location below) {
     String prefix = toString().endsWith("/") ? toString() : this + "/";
@@ -74,16 +72,31 @@ public interface Location {
   /** Null if nothing is here. */
   @Nullable Status status() throws IOException;
 
+  default boolean isFolder() throws IOException {
+    Status status = status();
+    return status != null && status.kind == Kind.FOLDER;
+  }
+
   /** The folder's entries whose names start so. A folder that doesn't exist has none. */
   SortedMap<String, Status> list(String prefix) throws IOException;
 
   SeekableByteChannel open() throws IOException;
 
-  /** Who can read this file, of those who can get to the other location, which is a real one. */
-  Audience audienceSeenFrom(Location other) throws IOException;
+  Audience audience() throws IOException;
+
+  /** Shuts this folder to those who may not read its files. */
+  void restrictTo(Audience audience) throws IOException;
 
   /** Fails if no file could be written here. */
   void checkWritable() throws IOException;
+
+  /**
+   * Whether a new file in this one's folder is sure not to replace one that another machine has
+   * just put there. This file exists.
+   *
+   * @param tag as for a draft
+   */
+  boolean isSafeToShare(String tag) throws IOException;
 
   /**
    * Writes what is to become this file, and makes the folders above it.
@@ -98,6 +111,13 @@ public interface Location {
 
   /** Removes the file, if it is there. */
   void delete() throws IOException;
+
+  /** The same, unless another file has taken its place. Not every store can do that in one step. */
+  default void delete(Status expected) throws IOException {
+    if (expected.equals(status())) {
+      delete();
+    }
+  }
 
   /** Makes the changes to this folder's entries outlast a power failure. */
   void flush() throws IOException;

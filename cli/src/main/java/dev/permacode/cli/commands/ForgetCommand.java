@@ -1,0 +1,50 @@
+package dev.permacode.cli.commands;
+
+import static dev.permacode.cli.support.Words.counted;
+
+import dev.permacode.cli.support.Exit;
+import dev.permacode.formats.store.LocalFile;
+import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.manifest.Claim;
+import dev.permacode.pipeline.output.Forgetting;
+import dev.permacode.pipeline.support.UsageException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(description = "Have an output forget files that were deleted, or an unfinished job.")
+final class ForgetCommand implements Callable<Integer> {
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "PATH",
+      description = "A file or folder that is wholly or partly deleted, or a job's claim.")
+  List<String> paths = new ArrayList<>();
+
+  @Mixin final Printer printer = new Printer();
+
+  record Report(int files, int claims) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    UsageException.check(!paths.contains(""), "A PATH is empty.");
+    int files = 0;
+    int claims = 0;
+    for (String path : paths) {
+      Location location = new LocalFile(Path.of(path));
+      if (Claim.isClaim(location.name())) {
+        claims += Forgetting.dropClaim(location) ? 1 : 0;
+      } else {
+        files += Forgetting.forgetMissing(location);
+      }
+    }
+    printer.print(
+        new Report(files, claims),
+        "Forgot %s and %s.".formatted(counted(files, "missing file"), counted(claims, "claim")));
+    return Exit.DONE;
+  }
+}

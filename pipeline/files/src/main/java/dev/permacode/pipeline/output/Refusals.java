@@ -1,0 +1,72 @@
+package dev.permacode.pipeline.output;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.manifest.Account;
+import dev.permacode.pipeline.manifest.Claim;
+import dev.permacode.pipeline.manifest.Job;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Words a run's refusal, with what each way past it would remove. */
+record Refusals(Location folder, Survey survey, Survey.Findings found) {
+  private static final int NAMES_SHOWN = 3;
+
+  PermacodeException of(String name, String reason, String remedy) {
+    return PermacodeException.invalid("%s %s. %s".formatted(folder.resolve(name), reason, remedy));
+  }
+
+  /** For a file of a job that is in the way. */
+  PermacodeException of(String name, String reason, Account other) throws IOException {
+    Job job = other.job();
+    String unfinished =
+        "That has not finished: wait for it, or run it again with all of its input%s. "
+            .formatted(job.isLoad() ? " and --id " + job.id() : "");
+    Collection<String> going =
+        job.sharesIdWith(survey.plan.job()) ? other.names() : found.namesOf(job).toList();
+    return of(
+        name,
+        reason,
+        (other instanceof Claim ? unfinished : "")
+            + "Choose another --out, or remove all that it wrote (%s), as --overwrite does."
+                .formatted(describe(going))
+            + adviceToRestate(job));
+  }
+
+  String dropping(Claim claim) {
+    return "drop its claim: permacode forget " + folder.resolve(claim.fileName());
+  }
+
+  /** Empty unless the folders that this run writes to hold that load's files, and no others. */
+  String adviceToRestate(Job restated) throws IOException {
+    Job own = survey.plan.job();
+    Set<String> going =
+        found.namesOf(restated).filter(found::isInOwnFolders).collect(Collectors.toSet());
+    boolean othersAreWriting =
+        found.view().claims().stream()
+            .filter(claim -> !claim.job().sharesIdWith(restated) && !claim.job().sharesIdWith(own))
+            .flatMap(Claim::changes)
+            .anyMatch(found::isInOwnFolders);
+    if (!own.isLoad()
+        || !restated.isLoad()
+        || going.isEmpty()
+        || othersAreWriting
+        || !going.containsAll(survey.filesIn(found.folders()).keySet())) {
+      return "";
+    }
+    return " If this input restates load %s, give %s--replace-partitions, which removes %s."
+        .formatted(
+            restated.id(), restated.sharesIdWith(own) ? "a new --id and " : "", describe(going));
+  }
+
+  private static String describe(Collection<String> names) {
+    List<String> all = names.stream().distinct().sorted().toList();
+    int more = all.size() - NAMES_SHOWN;
+    return more <= 0
+        ? all.isEmpty() ? "no file" : String.join(", ", all)
+        : "%s and %,d more".formatted(String.join(", ", all.subList(0, NAMES_SHOWN)), more);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.permacode.pipeline.output;
+
+import dev.permacode.formats.store.Audience;
+import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.manifest.Claim;
+import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.pipeline.manifest.Manifest;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/** A run's own claim in a folder, and what the run may do to the ledger while it holds that. */
+final class Stake {
+  private final Location folder;
+  private final Audience audience;
+  private Claim claim;
+
+  Stake(Location folder, Audience audience, Claim claim) {
+    this.folder = folder;
+    this.audience = audience;
+    this.claim = claim;
+  }
+
+  Claim claim() {
+    return claim;
+  }
+
+  /**
+   * It is always flushed, as manifests are: an empty one would stop every command in the folder.
+   */
+  void put(Claim current) throws IOException {
+    claim = current;
+    file()
+        .draft(Claim.newDraftTag(), audience, true, out -> out.write(current.text()))
+        .publish(true);
+  }
+
+  /** False once a run that took this one's place has finished. */
+  boolean isHeld() throws IOException {
+    return file().status() != null;
+  }
+
+  void withdraw() throws IOException {
+    file().delete();
+  }
+
+  /**
+   * For a run that has failed and changed nothing. A folder with nothing in it would pass for a day
+   * with no rows, so there it leaves word of that.
+   */
+  void giveUp() throws IOException, InterruptedException {
+    if (isHeld()
+        && folder.list("_").keySet().stream().noneMatch(Manifest::isManifest)
+        && isBare(folder)
+        && !hasFailedBefore()) {
+      put(claim.asFailed());
+    } else {
+      withdraw();
+    }
+  }
+
+  private boolean hasFailedBefore() throws IOException, InterruptedException {
+    return new Ledger(folder, (_, _) -> false).read().claims().stream().anyMatch(Claim::failed);
+  }
+
+  private static boolean isBare(Location folder) throws IOException {
+    for (var entry : folder.list("").entrySet()) {
+      String name = entry.getKey();
+      boolean counts =
+          entry.getValue().kind() == Location.Kind.FOLDER
+              ? !name.equals("lost+found") && !isBare(folder.resolve(name))
+              : Manifest.isManifest(name) || !Ledger.isBookkeeping(name);
+      if (counts) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Takes files out of other jobs' manifests. A job that is left with none goes altogether.
+   *
+   * @param left what is to stay of each, by its file's name
+   * @param all the manifests of those jobs as they are, with all of their parts
+   * @throws NoSuchFileException if the claim is no longer held
+   */
+  void amend(Map<String, Manifest> left, Map<String, Manifest> all) throws IOException {
+    List<String> staying =
+        all.entrySet().stream()
+            .map(entry -> left.getOrDefault(entry.getKey(), entry.getValue()))
+            .filter(manifest -> !manifest.files().isEmpty() || manifest.replacedBy() != null)
+            .map(manifest -> manifest.job().wholeKey())
+            .toList();
+    Collection<String> emptied = left.values().stream().map(each -> each.job().wholeKey()).toList();
+    for (var entry : all.entrySet()) {
+      String job = entry.getValue().job().wholeKey();
+      if (emptied.contains(job) && !staying.contains(job) && !left.containsKey(entry.getKey())) {
+        remove(entry.getKey(), entry.getValue());
+      }
+    }
+    for (var entry : left.entrySet()) {
+      if (staying.contains(entry.getValue().job().wholeKey())) {
+        rewrite(entry.getKey(), entry.getValue());
+      } else {
+        remove(entry.getKey(), entry.getValue());
+      }
+    }
+  }
+
+  void remove(String name, Manifest manifest) throws IOException {
+    folder.resolve(manifest.job().invalidRowsName()).delete();
+    folder.resolve(name).delete();
+  }
+
+  private void rewrite(String name, Manifest manifest) throws IOException {
+    if (manifest.files().isEmpty()) {
+      folder.resolve(manifest.job().invalidRowsName()).delete();
+    }
+    Location file = folder.resolve(name);
+    byte[] text = manifest.text(Manifest.isBesideJson(name));
+    Location.Draft draft =
+        file.draft(
+            claim.draftTagOf(Claim.Draft.AMENDMENT), file.audience(), true, out -> out.write(text));
+    if (!isHeld()) {
+      throw new NoSuchFileException(file().toString());
+    }
+    draft.publish(true);
+  }
+
+  /** A step of cleaning up. */
+  @FunctionalInterface
+  interface Step {
+    void run() throws IOException, InterruptedException;
+  }
+
+  static void despiteInterrupts(Step step) throws IOException {
+    boolean interrupted = Thread.interrupted();
+    try {
+      step.run();
+    } catch (InterruptedException again) {
+      interrupted = true;
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private Location file() {
+    return folder.resolve(claim.fileName());
+  }
+}

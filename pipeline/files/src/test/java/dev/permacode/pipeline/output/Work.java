@@ -1,0 +1,170 @@
+package dev.permacode.pipeline.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.formats.Input.Layout;
+import dev.permacode.formats.Source;
+import dev.permacode.formats.SpareCores;
+import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Account;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.output.FolderOutlet.Option;
+import dev.permacode.pipeline.support.Parallel;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/**
+ * One load command into the folder {@code /out}, for the property tests. An output has its input's
+ * bytes, and all inputs have one size, so that nothing can be told by sizes.
+ *
+ * @param id null for none
+ * @param files each one's bytes, by its name
+ */
+record Work(String id, Part part, Map<String, String> files, Set<Option> options) {
+  static final List<String> DAYS = List.of("d1/", "d2/", "d3/");
+  private static final String IDENTITY = "0123456789abcdef";
+  private static final SpareCores CORES = new SpareCores(new SystemScheduler(), 0);
+
+  /** New rows, in one day or in several. */
+  static Work fresh(Random random, String id, Part part) {
+    Map<String, String> files = new TreeMap<>();
+    String day = DAYS.get(random.nextInt(DAYS.size()));
+    for (int left = 1 + random.nextInt(3); left > 0; left--) {
+      day = random.nextInt(4) == 0 ? DAYS.get(random.nextInt(DAYS.size())) : day;
+      files.put(day + anyName(random), newRows(random));
+    }
+    return new Work(id, part, files, anyOptions(random));
+  }
+
+  private static String anyName(Random random) {
+    return (char) ('a' + random.nextInt(6)) + ".txt";
+  }
+
+  private static String newRows(Random random) {
+    return "%016x".formatted(random.nextLong());
+  }
+
+  private static Set<Option> anyOptions(Random random) {
+    return switch (random.nextInt(12)) {
+      case 0, 1, 2 -> EnumSet.of(Option.REPLACE_PARTITIONS);
+      case 3 -> EnumSet.of(Option.OVERWRITE);
+      case 4 -> EnumSet.of(Option.OVERWRITE, Option.REPLACE_PARTITIONS);
+      default -> Set.of();
+    };
+  }
+
+  /** The same job, perhaps with a file renamed, lost, changed or added. */
+  Work varied(Random random) {
+    Map<String, String> other = new TreeMap<>(files);
+    String one = List.copyOf(files.keySet()).get(random.nextInt(files.size()));
+    String free = Account.folderOf(one) + anyName(random);
+    switch (files.containsKey(free) ? 0 : random.nextInt(6)) {
+      case 1, 2 -> other.put(free, other.remove(one));
+      case 3 -> other.keySet().removeIf(name -> name.equals(one) && files.size() > 1);
+      case 4 -> other.put(one, newRows(random));
+      case 5 -> other.put(free, newRows(random));
+      default -> {}
+    }
+    return new Work(id, part, other, random.nextBoolean() ? options : anyOptions(random));
+  }
+
+  boolean has(Option option) {
+    return options.contains(option);
+  }
+
+  Set<String> days() {
+    return files.keySet().stream().map(Account::folderOf).collect(Collectors.toSet());
+  }
+
+  boolean clashesWith(Map<String, String> others) {
+    return !Collections.disjoint(files.keySet(), others.keySet());
+  }
+
+  /** As the command does it. Returns the refusal or failure, or null if it is done. */
+  String run(ObjectStore store, ObjectStore.Hook hook, Parallel.Pending<?> commit) {
+    ObjectStore landing = new ObjectStore();
+    List<Location> paths = List.of(landing.at("/in", () -> {}));
+    List<Plan.File> planned = new ArrayList<>();
+    files.forEach(
+        (name, rows) -> {
+          landing.objects.put("/in/" + name, rows.getBytes(UTF_8));
+          Location at = paths.getFirst().resolve(name);
+          InputFile input = new InputFile(name, new Source(at, name), at, null);
+          Plan.Fingerprint print = new Plan.Fingerprint(input, null, Layout.WHOLE_TABLE, List.of());
+          planned.add(new Plan.File(name, List.of(input), Plan.NewColumns.NONE, Map.of(), print));
+        });
+    String loadId = id == null ? UUID.randomUUID().toString() : id;
+    Job job =
+        new Job(
+            "load",
+            "d",
+            IDENTITY,
+            loadId,
+            part.index(),
+            part.count(),
+            Optional.empty(),
+            Optional.empty());
+    try (FolderOutlet outlet =
+        new FolderOutlet(store.at("/out", hook), options.toArray(Option[]::new))) {
+      outlet.announce(
+          Job.announced("load", "d", id == null ? "" : id, part), id + " " + part, paths);
+      try (Output out =
+          outlet.open(new Plan(job, id == null ? paths : null, null, planned), CORES)) {
+        var _ = out.commit(commit);
+        out.write(
+            null,
+            (file, to) -> {
+              to.out().write(files.get(planned.get(file).name()).getBytes(UTF_8));
+              return 1;
+            });
+      }
+      return null;
+    } catch (PermacodeException | IOException failed) {
+      return String.valueOf(failed.getMessage());
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** What a reader takes for the whole of a day, or of "", by names below /out. Null if refused. */
+  static Map<String, String> read(ObjectStore store, String day, ObjectStore.Hook hook)
+      throws IOException, InterruptedException {
+    Location path = store.at(("/out/" + day).replaceAll("/$", ""), hook);
+    Map<String, String> found = new TreeMap<>();
+    try {
+      for (InputFile file : Inputs.ofCodes(Selection.of(path)).checked()) {
+        try (InputStream in = Channels.newInputStream(file.source().open())) {
+          found.put(day + file.name(), new String(in.readAllBytes(), UTF_8));
+        }
+      }
+      return found;
+    } catch (PermacodeException | NoSuchFileException refused) {
+      return null;
+    }
+  }
+
+  static Map<String, String> in(String day, Map<String, String> files) {
+    Map<String, String> some = new TreeMap<>(files);
+    some.keySet().removeIf(name -> !name.startsWith(day));
+    return some;
+  }
+}

@@ -4,6 +4,7 @@ import dev.permacode.core.Bytes;
 import dev.permacode.core.strings.Strings;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link Rule} to cells: first the canonical text, then the nulls. Thread-safe. */
 public final class Canonizer {
@@ -12,7 +13,10 @@ public final class Canonizer {
   private final Rule rule;
   private final ValueKind kind;
   private final boolean standard;
-  private final boolean capitalUuids;
+  private final boolean capitals;
+
+  /** With hyphens, and nothing around them. */
+  private final boolean plainUuids;
 
   /** Each in canonical text, if it is of the kind. */
   private final byte[][] nulls;
@@ -21,7 +25,8 @@ public final class Canonizer {
     this.rule = rule;
     this.kind = rule.kind();
     this.standard = rule.forms().get(0).equals(Form.STANDARD);
-    this.capitalUuids = kind == ValueKind.UUID && rule.forms().get(0).equals(CAPITALS);
+    this.capitals = rule.forms().get(0).equals(CAPITALS);
+    this.plainUuids = kind == ValueKind.UUID && (standard || capitals);
     this.nulls =
         rule.nulls().stream()
             .map(Cells::ofText)
@@ -41,22 +46,28 @@ public final class Canonizer {
     Strings values = new Strings(cells.count(), cells.totalBytes());
     values.addAll(cells, 0, row);
     while (row < cells.count()) {
-      String cell = Cells.of(cells, row);
-      Optional<String> value = canonical(cell);
-      byte[] text = Cells.bytes(value.orElse(cell));
-      if (isNull(text, 0, text.length)) {
-        values.addNull();
-      } else if (value.isPresent()) {
-        values.add(text, 0, text.length);
-      } else {
+      byte[] text = canonical(cells, row);
+      if (text == null && !isNull(cells.bytes(), cells.start(row), cells.length(row))) {
         invalid.accept(row);
+      }
+      if (text == null || isNull(text, 0, text.length)) {
         values.addNull();
+      } else {
+        values.add(text, 0, text.length);
       }
       int next = nextToChange(cells, row + 1);
       values.addAll(cells, row + 1, next);
       row = next;
     }
     return values;
+  }
+
+  private byte @Nullable [] canonical(Strings cells, int row) {
+    // All rows of a source may be in the other case.
+    if (plainUuids && Uuids.isText(cells.bytes(), cells.start(row), cells.length(row), !capitals)) {
+      return Uuids.inOtherCase(cells.bytes(), cells.start(row));
+    }
+    return canonical(Cells.of(cells, row)).map(Cells::bytes).orElse(null);
   }
 
   private Optional<String> canonical(String cell) {
@@ -78,8 +89,7 @@ public final class Canonizer {
     boolean canonical =
         switch (kind) {
           case BYTES -> true;
-          case UUID ->
-              (standard || capitalUuids) && Uuids.isText(bytes, start, length, capitalUuids);
+          case UUID -> plainUuids && Uuids.isText(bytes, start, length, capitals);
           case INTEGER -> standard && Integers.isPlain(bytes, start, length);
         };
     return canonical && !isNull(bytes, start, length);
@@ -87,7 +97,9 @@ public final class Canonizer {
 
   private boolean isNull(byte[] bytes, int start, int length) {
     for (byte[] text : nulls) {
-      if (length == text.length && Bytes.equal(bytes, start, text, 0, length)) {
+      if (length == text.length
+          && (length == 0 || bytes[start] == text[0])
+          && Bytes.equal(bytes, start, text, 0, length)) {
         return true;
       }
     }

@@ -67,6 +67,17 @@ public final class Uuids {
     return (low + (0x80 - lowest) * ONES) & ~(low + (0x7F - highest) * ONES);
   }
 
+  /** For a UUID's text in one case. Only its letters have the bit above that of the case. */
+  static byte[] inOtherCase(byte[] bytes, int start) {
+    byte[] text = new byte[CHARACTERS];
+    for (int at = 0; at < CHARACTERS; at += Long.BYTES) {
+      int place = Math.min(at, CHARACTERS - Long.BYTES);
+      long word = Bytes.getLong(bytes, start + place);
+      Bytes.setLong(text, place, word ^ ((word & 0x40 * ONES) >>> 1));
+    }
+    return text;
+  }
+
   /** Whether it has a UUID's length, with hyphens in their places and nowhere else. */
   static boolean hasHyphens(byte[] bytes, int start, int length) {
     long hyphens = 0;

@@ -8,6 +8,7 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.SpellingScan;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +38,7 @@ public final class Rehearsal {
     ChunkBuilder builder = new ChunkBuilder(hash, shapes, 1, PARTITIONS, ROWS, Integer.MAX_VALUE);
     Spool spool = new Spool(scheduler, disk, new AtomicLong(Long.MAX_VALUE));
     for (int round = 0; round < ROUNDS; round++) {
+      new SpellingScan().scan(rows, (spelling, row) -> {});
       for (int row = 0; row < ROWS; ) {
         row = builder.add(rows, row);
       }

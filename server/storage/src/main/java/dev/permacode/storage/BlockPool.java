@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Aligned memory for writing around the page cache. */
 final class BlockPool {
-  static final int ALIGNMENT = 4096;
+  private static final int LEAST_ALIGNMENT = 4096;
   private static final long MAX_BYTES = 256 << 20;
   private static final int MIN_BLOCK_BYTES = 256 << 10;
   private static final int MAX_BLOCK_BYTES = 4 << 20;
@@ -55,6 +55,9 @@ final class BlockPool {
     }
   }
 
+  /** What positions and lengths in a file must be multiples of. */
+  final int alignment;
+
   final int blockBytes;
 
   /** How many blocks of one file may wait for the disk. */
@@ -63,9 +66,14 @@ final class BlockPool {
   private final Queue<ByteBuffer> free = new ArrayDeque<>();
 
   /** A file's backlog may take a thirty-second of a node's memory. */
-  BlockPool(long memoryBytes) {
+  BlockPool(long memoryBytes, long fileSystemBlockBytes) {
+    this.alignment =
+        Integer.highestOneBit(
+            Math.clamp(fileSystemBlockBytes, LEAST_ALIGNMENT, PageCache.HUGE_PAGE_BYTES));
     long bytes = Math.min(MAX_BYTES, memoryBytes / 32);
-    this.blockBytes = Math.clamp(Long.highestOneBit(bytes / 16), MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+    this.blockBytes =
+        Math.clamp(
+            Long.highestOneBit(bytes / 16), Math.max(MIN_BLOCK_BYTES, alignment), MAX_BLOCK_BYTES);
     this.backlog = (int) Math.max(1, bytes / blockBytes);
   }
 

@@ -1,6 +1,5 @@
 package dev.permacode.storage;
 
-import static dev.permacode.storage.BlockPool.ALIGNMENT;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -166,8 +165,9 @@ final class DirectFile implements Disk.File {
   private void readStored(long number, int at, byte[] into, int offset, int length) {
     Block scratch = pool.take();
     try {
-      int first = at & -ALIGNMENT;
-      ByteBuffer memory = scratch.memory().limit((at + length + ALIGNMENT - 1) & -ALIGNMENT);
+      int first = at & -pool.alignment;
+      ByteBuffer memory =
+          scratch.memory().limit((at + length + pool.alignment - 1) & -pool.alignment);
       memory.position(first);
       while (memory.hasRemaining()) {
         if (disk.io(() -> direct().read(memory, number * pool.blockBytes + memory.position()))

@@ -6,6 +6,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.LocalDisk;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -16,12 +17,14 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * A folder whose finished files are read through memory maps, so a cached page costs no call. The
  * kernel's own guesses at what comes next are turned off: readers say it, with {@code readAhead}.
  */
 public final class MappedDisk extends LocalDisk {
+  private static final System.Logger LOG = System.getLogger(MappedDisk.class.getName());
   private static final int CACHE_LINE_BYTES = 64;
 
   /** The blocks that may wait for the disk in all files: enough for a load and a merge (R12). */
@@ -30,13 +33,16 @@ public final class MappedDisk extends LocalDisk {
   private final PageCache cache;
 
   private final long memoryBytes;
+  private final long fileSystemBlockBytes;
   private final BlockPool blocks;
+  private final AtomicBoolean warned = new AtomicBoolean();
 
   public MappedDisk(Path folder, long memoryBytes) {
     super(folder);
     this.cache = new PageCache(memoryBytes);
     this.memoryBytes = memoryBytes;
-    this.blocks = new BlockPool(memoryBytes);
+    this.fileSystemBlockBytes = io(() -> Files.getFileStore(folder).getBlockSize());
+    this.blocks = new BlockPool(memoryBytes, fileSystemBlockBytes);
     this.sharedBacklog = new Semaphore(2 * blocks.backlog, true);
   }
 
@@ -53,7 +59,7 @@ public final class MappedDisk extends LocalDisk {
   /** Opens a file around the page cache, if its file system allows that. */
   FileChannel openDirect(String name, OpenOption... access) throws IOException {
     Path file = folder.resolve(name);
-    if (Files.getFileStore(file).getBlockSize() <= BlockPool.ALIGNMENT) {
+    if (blocks.alignment % fileSystemBlockBytes == 0) {
       try {
         OpenOption[] options = Arrays.copyOf(access, access.length + 1);
         options[access.length] = directOption();
@@ -62,7 +68,14 @@ public final class MappedDisk extends LocalDisk {
         // If the cause is anything else, the next line fails too.
       }
     }
-    return FileChannel.open(file, access);
+    FileChannel cached = FileChannel.open(file, access);
+    if (!warned.getAndSet(true)) {
+      LOG.log(
+          Level.WARNING,
+          "The file system of {0} offers no direct I/O, so checks of its files may read the page cache and miss damage on the disk.",
+          folder);
+    }
+    return cached;
   }
 
   /** The JDK exports this option, but naming it draws a warning that can't be suppressed. */

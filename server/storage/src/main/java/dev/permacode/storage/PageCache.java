@@ -28,7 +28,7 @@ final class PageCache {
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_POPULATE_READ = 22;
-  private static final int HUGE_PAGE_BYTES = 2 << 20;
+  static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int FILL_STEP_BYTES = 8 << 20;
   private static final int RUSAGE_SELF = 0;
   private static final int RUSAGE_BYTES = 144;

@@ -45,7 +45,7 @@ final class UncachedFile implements FinishedFile {
   }
 
   private void moveWindowTo(long position) {
-    windowStart = position & -BlockPool.ALIGNMENT;
+    windowStart = position & -pool.alignment;
     windowEnd = windowStart;
     try {
       windowEnd += Math.max(0, channel.read(window.memory(), windowStart));

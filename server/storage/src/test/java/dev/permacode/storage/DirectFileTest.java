@@ -52,6 +52,16 @@ class DirectFileTest {
     assertThat(Arrays.mismatch(Files.readAllBytes(folder.resolve("a")), bytes)).isEqualTo(-1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"512", "4096", "16384", "131072", "1048576"})
+  void memoryIsAlignedAsDirectIoOnSuchBlocksNeeds(int fileSystemBlockBytes) {
+    BlockPool pool = new BlockPool(0, fileSystemBlockBytes);
+
+    assertThat(pool.alignment % fileSystemBlockBytes).isZero();
+    assertThat(pool.blockBytes % pool.alignment).isZero();
+    assertThat(pool.take().memory().alignmentOffset(0, fileSystemBlockBytes)).isZero();
+  }
+
   private static void assertHolds(Disk.File file, byte[] bytes, int[] range) {
     byte[] read = new byte[range[1]];
     file.read(range[0], read, 0, read.length);
@@ -73,7 +83,7 @@ class DirectFileTest {
   void aFileWaitsWhileOthersFillTheBacklogAndGivesBackItsPlaces() throws IOException {
     MappedDisk disk = new MappedDisk(folder, 0);
     int places = disk.sharedBacklog.drainPermits();
-    byte[] block = new byte[new BlockPool(0).blockBytes];
+    byte[] block = new byte[new BlockPool(0, 4096).blockBytes];
     try (Disk.File sound = disk.createBulk("a");
         Disk.File failing = disk.createBulk("b")) {
       CompletableFuture<Void> write =
@@ -95,7 +105,7 @@ class DirectFileTest {
   void aBlockThatCouldNotBeStoredFailsTheSync() throws IOException {
     try (Disk.File file = new MappedDisk(folder, 1 << 30).createBulk("a")) {
       Files.delete(folder.resolve("a"));
-      int length = new BlockPool(1 << 30).blockBytes;
+      int length = new BlockPool(1 << 30, 4096).blockBytes;
       file.write(0, new byte[length], 0, length);
       assertThatThrownBy(file::sync)
           .isInstanceOf(PermacodeException.class)

@@ -134,31 +134,45 @@ class Values(GatewayTest):
         self.assertEqual(rows(self.call("decode", [first], dictionary=wide)), ["a"])
 
 
-class Doubts(GatewayTest):
+class Rule(GatewayTest):
     def test_another_spelling_is_refused_until_a_field_settles_it(self) -> None:
         ids = [str(uuid.uuid5(uuid.NAMESPACE_OID, str(number))) for number in range(50)]
         upper = [each.upper() for each in ids]
         codes = rows(self.call("load", ids))
-        with self.assertRaisesRegex(pa.ArrowInvalid, 'index 0: .*"as": "uuid".*"exact": true'):
-            self.call("load", upper)
+        with self.assertRaisesRegex(pa.ArrowInvalid, "index 50: .*--as uuid"):
+            self.call("load", ids, upper[:1])
         for op in ("load", "encode"):
             self.assertEqual(rows(self.call(op, upper, **{"as": "uuid"})), codes)
-            with self.assertRaisesRegex(pa.ArrowInvalid, "index 50: .* not a UUID"):
+            with self.assertRaisesRegex(pa.ArrowInvalid, "index 50.* not a UUID"):
                 self.call(op, upper, ["ann"], **{"as": "uuid"})
         self.assertEqual(report(self.call("load", upper, exact=True))["new"], "50")
 
-    def test_a_rerun_raises_no_doubts(self) -> None:
-        with self.assertRaisesRegex(pa.ArrowInvalid, '"as": "integer"'):
-            self.call("load", ["1.0", "2.0"], id="floats")
-        first = self.call("load", ["1.0", "2.0"], id="floats", exact=True)
-        self.assertEqual(rows(self.call("load", ["1.0", "2.0"], id="floats")), rows(first))
+    def test_invalid_values_get_nulls_up_to_the_share(self) -> None:
+        ruled = new_dictionary("--as", "integer", "--null", "0", "--max-invalid", "1%")
+        cells = ["007"] * 200_000 + ["ann", "0.0"]
+        for op, fields in (("load", {}), ("encode", {"missing": "null"})):
+            answer = self.call(op, cells, dictionary=ruled, **fields)
+            self.assertEqual(rows(answer), [1] * 200_000 + [None, None])
+            self.assertEqual(report(answer)["invalid"], "1")
+        with self.assertRaisesRegex(pa.ArrowInvalid, '"ann", at index 200000'):
+            self.call("encode", cells, dictionary=ruled)
+        with self.assertRaisesRegex(pa.ArrowInvalid, "index 1: .*--max-invalid 50%"):
+            self.call("load", ["7", "ann"], dictionary=ruled)
 
-    def test_a_part_that_refuses_ends_the_others(self) -> None:
+    def test_a_refusal_ends_every_part(self) -> None:
         with ThreadPoolExecutor() as threads:
             good = threads.submit(self.call, "load", ["ann"], id="parts", part=0, parts=2)
-            with self.assertRaisesRegex(pa.ArrowInvalid, "index 1: the value NULL"):
+            with self.assertRaisesRegex(pa.ArrowInvalid, 'index 1: the value "NULL"'):
                 self.call("load", ["bob", "NULL"], id="parts", part=1, parts=2)
-            with self.assertRaisesRegex(pa.ArrowInvalid, "Part 1 refused.*the value NULL"):
+            with self.assertRaisesRegex(pa.ArrowInvalid, 'the value "NULL"'):
+                good.result()
+
+    def test_a_part_whose_column_is_refused_ends_the_others(self) -> None:
+        with ThreadPoolExecutor() as threads:
+            good = threads.submit(self.call, "load", ["ann"], id="types", part=0, parts=2)
+            with self.assertRaises(pa.ArrowInvalid):
+                self.call("load", [1.5], id="types", part=1, parts=2)
+            with self.assertRaisesRegex(pa.ArrowInvalid, "Part 1 refused"):
                 good.result()
 
     def test_a_column_of_codes_has_a_mark(self) -> None:

@@ -47,11 +47,12 @@ class LoadResult:
         self.version: int = java.version()
         self.rows: int = java.rows()
         self.nulls: int = java.nulls()
+        self.invalid: int = java.invalid()
         self.new: int = java.added()
         self.size: int = java.size()
 
     def __repr__(self) -> str:
-        shown = ("load_id", "version", "rows", "nulls", "new", "size")
+        shown = ("load_id", "version", "rows", "nulls", "invalid", "new", "size")
         return f"{type(self).__name__}({', '.join(f'{n}={getattr(self, n)!r}' for n in shown)})"
 
 
@@ -77,11 +78,11 @@ class Snapshot:
         self.size: int = java.size()
 
     def encode(self, frame: DataFrame, column: str, *, as_: str | None = None) -> DataFrame:
-        """Adds the column `C_code`. A value that is not in this version fails the job."""
+        """Adds the column `C_code`. A value that is invalid or not here fails the job."""
         return _add_column(_reading(self._java, as_).encode, frame, column)
 
     def find(self, frame: DataFrame, column: str, *, as_: str | None = None) -> DataFrame:
-        """Like `encode`, but a value that is not in this version gets null."""
+        """Like `encode`, but such a value gets null."""
         return _add_column(_reading(self._java, as_).find, frame, column)
 
     def decode(self, frame: DataFrame, column: str) -> DataFrame:
@@ -122,8 +123,8 @@ class Dictionary:
     ) -> Loaded:
         """Commits the column's values as one version. The same id again gives the same codes.
 
-        `as_="uuid"` or `"integer"` loads the canonical text of any lossless spelling, and refuses
-        any other value. `exact=True` raises no doubt about any value.
+        `as_="uuid"` or `"integer"` loads the canonical text of any lossless spelling. Any other
+        value is invalid. `exact=True` lets the load add another spelling, or a marker of nulls.
         """
         java = _reading(self._java, as_, exact)
         ids = [] if load_id is None else [load_id]

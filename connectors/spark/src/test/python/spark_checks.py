@@ -18,7 +18,7 @@ class WrapperChecks(unittest.TestCase):
         loaded = users.load(numbers, "n")
 
         self.assertEqual((loaded.rows, loaded.nulls, loaded.new), (1000, 10, 99))
-        self.assertIn("rows=1000, nulls=10, new=99", repr(loaded))
+        self.assertIn("rows=1000, nulls=10, invalid=0, new=99", repr(loaded))
         self.assertEqual((loaded.version, loaded.size), (before.version + 1, before.size + 99))
         self.assertEqual(loaded.frame.collect(), users.latest().encode(numbers, "n").collect())
         decoded = users.latest().decode(loaded.frame, "n_code").collect()
@@ -35,7 +35,7 @@ class WrapperChecks(unittest.TestCase):
         floats = numbers.selectExpr("id || '.0' AS id")
         codes = users.load(numbers, "id").frame.select("id_code").collect()
 
-        with self.assertRaisesRegex(PermacodeError, '"integer"'):
+        with self.assertRaisesRegex(PermacodeError, "--as integer"):
             users.load(floats, "id")
         for frame in (
             users.load(floats, "id", as_="integer").frame,

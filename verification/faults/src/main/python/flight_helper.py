@@ -25,8 +25,6 @@ def call(request: dict[str, Any]) -> dict[str, Any]:
     decoding = request["op"] == "decode"
     rows = request.pop("codes" if decoding else "values")
     table = pa.table({"rows": pa.array(rows, pa.int64() if decoding else pa.string())})
-    if request["op"] == "load":
-        request["exact"] = True  # The traffic has both 7 and 07, on purpose.
     ending = request.pop("ending", "commit")
     with connect() as client:
         writer, reader = client.do_exchange(

@@ -44,7 +44,7 @@ final class InputTest extends Workbench {
         new GZIPOutputStream(Files.newOutputStream(folder.resolve("in/é.txt.gz")))) {
       out.write("id\n7\n".getBytes(UTF_8));
     }
-    run("load", "in", "--column", "id").failed(1, "b.csv", "the empty string");
+    run("load", "in", "--column", "id").failed(1, "b.csv", "--null ''");
     run(
             "encode",
             "in/a.txt",

@@ -11,17 +11,23 @@ import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.RowStream;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.testkit.Cli.Result;
 import dev.permacode.testkit.Cli.Running;
 import dev.permacode.testkit.Page;
 import dev.permacode.testkit.TestCluster;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
-/** Doubts about values, and the options that settle them. */
+/** A dictionary's rule for values, as the command applies it. */
 final class ValuesTest extends Workbench {
   @BeforeEach
   void createDictionary(TestCluster cluster) throws Exception {
@@ -38,38 +44,127 @@ final class ValuesTest extends Workbench {
     return ids.stream().map(id -> id.toUpperCase(Locale.ROOT)).toList();
   }
 
-  @Test
-  void aNullMarkerIsRefusedUntilAnOptionSaysWhatItIs() throws Exception {
-    write("a.csv", "id\nann\n\"\"\n\\N\n");
-    run("load", "a.csv").failed(1, "a.csv, row 2", "--null ''", "--exact");
-    run("load", "a.csv", "--null", "").failed(1, "a.csv, row 3", "--null '\\N'");
-    assertThat(committedLoads()).isEmpty();
+  private List<Long> counts(JsonNode result, String... names) {
+    return Stream.of(names).map(name -> result.required(name).asLong()).toList();
+  }
 
-    List<String> nulls = List.of("--null", "", "--null", "\\N");
-    assertThat(run("load", "a.csv", nulls, "--json").json().get("nulls").asInt()).isEqualTo(2);
-    run("encode", "a.csv", "--out", "-").failed(1, "--null ''");
-    assertThat(run("encode", "a.csv", nulls, "--out", "-").succeeded().out().lines())
-        .containsExactly("id,id_code", "ann,1", "\"\",", "\\N,");
+  private List<String> invalidListIn(String out) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (String file : filesIn(out)) {
+      if (file.startsWith("_permacode_invalid")) {
+        lines.addAll(lines(out + "/" + file));
+      }
+    }
+    return lines;
+  }
 
-    run("load", "a.csv", "--exact", "--id", "old").succeeded();
-    assertThat(run("load", "a.csv", "--id", "old", "--json").json().get("size").asInt())
-        .isEqualTo(3);
+  /** Runs the first command that the refusal advises. */
+  private void follow(Result refusal) throws Exception {
+    String advice = refusal.err().split("`", -1)[1];
+    assertThat(advice).startsWith("permacode alter " + dictionary);
+    new Page("```sh\n" + advice + "\n```\n").runShell(cli);
   }
 
   @Test
-  void oneFileOf32InAnotherSpellingIsRefusedOrReadAsUuids() throws Exception {
+  void aNullMarkerIsRefusedUntilTheRunOrTheRuleSaysWhatItIs() throws Exception {
+    write("a.csv", "id\nann\n\"\"\nNULL\n");
+    Result refusal = run("load", "a.csv").failed(1, "a.csv, row 2", "--null '' --null 'NULL'");
+    run("load", "a.csv", "--null", "").failed(1, "a.csv, row 3", "--null 'NULL'");
+    assertThat(committedLoads()).isEmpty();
+
+    List<String> nulls = List.of("--null", "", "--null", "NULL");
+    assertThat(run("load", "a.csv", nulls, "--json").json().get("nulls").asInt()).isEqualTo(2);
+    run("encode", "a.csv", "--out", "-").failed(1, "a.csv, row 2");
+    follow(refusal);
+    assertThat(run("encode", "a.csv", "--out", "-").succeeded().out().lines())
+        .containsExactly("id,id_code", "ann,1", "\"\",", "NULL,");
+    assertThat(counts(run("load", "a.csv", "--exact", "--json").json(), "nulls", "size"))
+        .containsExactly(2L, 1L);
+  }
+
+  @Test
+  void aMarkerThatWasLetInStopsNoLaterLoad() throws Exception {
+    write("a.txt", "shoes\nnull\n");
+    run("load", "a.txt", "--exact").succeeded();
+    assertThat(run("load", "a.txt", "--json").json().get("size").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void oneRowInAnotherSpellingIsRefusedUntilTheDictionaryHasAKind() throws Exception {
     loadAndCheck(uuids(0, 4_000));
     for (int file = 0; file < 32; file++) {
-      List<String> ids = uuids(100 * file, 100 * file + 1_500);
-      write("in/" + file + ".txt", file == 30 ? upper(ids) : ids);
+      List<String> ids = new ArrayList<>(uuids(100 * file, 100 * file + 1_500));
+      if (file == 30) {
+        ids.set(776, ids.get(776).toUpperCase(Locale.ROOT));
+      }
+      write("in/" + file + ".txt", ids);
     }
-    run("load", "in").failed(1, "30.txt, row", "lower case", "--as uuid");
+    Result refusal = run("load", "in").failed(1, "30.txt, row 777", "upper case", "--as uuid");
+    run("encode", "in", "--missing", "null", "--out", "x").failed(1, "30.txt, row 777");
     assertThat(committedLoads()).hasSize(1);
 
-    run("load", "in", "--as", "uuid", "--out", "out").succeeded();
+    follow(refusal);
+    run("load", "in", "--out", "out").succeeded();
     model.load(uuids(0, 4_600));
     assertThat(lines("out/30.txt")).isEqualTo(model.codes(uuids(3_000, 4_500)));
-    run("load", write("b.txt", "ann\n"), "--as", "uuid").failed(1, "b.txt, row 1", "not a UUID");
+  }
+
+  @Test
+  void aRunsOwnKindGivesNoHeldIdASecondCodeAndTheDictionarysKeepsItsSpelling() throws Exception {
+    List<String> held = upper(uuids(0, 5));
+    loadAndCheck(held);
+    write("lower.txt", uuids(0, 6));
+    follow(run("load", "lower.txt", "--as", "uuid", "--exact").failed(1, "second code"));
+
+    run("load", "lower.txt", "--out", "out").succeeded();
+    assertThat(lines("out/lower.txt")).startsWith(model.codes(held).toArray(String[]::new));
+    assertThat(run("decode", "out", "--out", "-").succeeded().out().lines())
+        .isEqualTo(upper(uuids(0, 6)));
+  }
+
+  @Test
+  void invalidValuesWithinTheShareKeepTheirRowsAndAreListed() throws Exception {
+    run("alter", "--as", "integer", "--null", "0").succeeded();
+    write("in/a.csv", "n,id\n1,7\n2,{IFA}\n3,007\n4,0.0\n5,\"say \"\"é\"\"\"\n");
+    write("in/b/c.jsonl", "{\"id\":\"{IFA}\"}\n");
+    List<String> in = List.of("in", "--column", "id");
+    Result refusal = run("load", in, "--out", "out").failed(1, "3 of 6 rows", "\"{IFA}\" (2)");
+    assertThat(committedLoads()).isEmpty();
+
+    follow(refusal);
+    JsonNode load = run("load", in, "--out", "out", "--json").json();
+    assertThat(counts(load, "rows", "nulls", "invalid", "size")).containsExactly(6L, 1L, 3L, 1L);
+    assertThat(lines("out/a.csv")).contains("1,7,1", "2,{IFA},", "3,007,1", "4,0.0,");
+    assertThat(invalidListIn("out"))
+        .containsExactlyInAnyOrder(
+            "{\"file\":\"a.csv\",\"row\":2,\"value\":\"{IFA}\"}",
+            "{\"file\":\"a.csv\",\"row\":5,\"value\":\"say \\\"é\\\"\"}",
+            "{\"file\":\"b/c.jsonl\",\"row\":1,\"value\":\"{IFA}\"}");
+    run("mark", "out", "--column", "id", "--out", "marked").succeeded();
+
+    run("encode", in, "--out", "x").failed(1, "\"{IFA}\"", "a.csv, row 2", "--missing null");
+    JsonNode encode =
+        run("encode", in, "--missing", "null", "--codes-only", "--out", "codes", "--json").json();
+    assertThat(counts(encode, "nulls", "invalid", "missing")).containsExactly(1L, 3L, 0L);
+    assertThat(invalidListIn("codes")).hasSize(3).contains("{\"file\":\"a.csv\",\"row\":5}");
+  }
+
+  @Test
+  void moreInvalidRowsThanMemoryHoldsAreListedWithTheirRowsInTheWholeFile() throws Exception {
+    run("alter", "--as", "integer", "--max-invalid", "50%").succeeded();
+    IntFunction<String> junk = row -> "x".repeat(2_000) + row;
+    int rows = 60_000;
+    Stream<String> cells =
+        IntStream.rangeClosed(1, rows).mapToObj(row -> row % 2 == 0 ? junk.apply(row) : "7");
+    write("a.csv", Stream.concat(Stream.of("id"), cells).toList());
+
+    assertThat(run("load", "a.csv", "--out", "out", "--memory", "96m").succeeded().out())
+        .contains("30,000 invalid rows got a null code: see out/_permacode_invalid");
+    List<String> listed = invalidListIn("out");
+    assertThat(listed).hasSize(rows / 2);
+    for (int row = 2; row <= rows; row += 2) {
+      assertThat(listed.get(row / 2 - 1)).endsWith(row + ",\"value\":\"" + junk.apply(row) + "\"}");
+    }
   }
 
   @Test
@@ -101,6 +196,7 @@ final class ValuesTest extends Workbench {
 
   @Test
   void noKindIsSetThatWouldGiveAKnownIdASecondCode() throws Exception {
+    run("alter", "--as", "bytes").succeeded();
     loadAndCheck(List.of("8", "7", "007"));
     run("alter", "--as", "integer").failed(1, "\"007\"", "unchanged");
     loadAndCheck(List.of("ann"));
@@ -108,7 +204,7 @@ final class ValuesTest extends Workbench {
 
   @Test
   void theExampleRuns() throws Exception {
-    Page.read("docs/values.md").section("One spelling").runShell(cli);
+    Page.read("docs/values.md").section("The rule").runShell(cli);
   }
 
   private Running part(int part, String file, Object... options) throws Exception {
@@ -117,20 +213,39 @@ final class ValuesTest extends Workbench {
   }
 
   @Test
+  void theShareIsOfAllPartsRowsTogether() throws Exception {
+    run("alter", "--as", "integer", "--max-invalid", "20%").succeeded();
+    write("good.txt", "1\n2\n");
+    write("junk.txt", "ann\n");
+    try (Running first = part(0, "good.txt");
+        Running second = part(1, "junk.txt")) {
+      part(2, "junk.txt").await().failed(1, "2 of 4 rows");
+      first.await().failed(1, "junk.txt, row 1", "--max-invalid 50%");
+      second.await().failed(1, "2 of 4 rows");
+    }
+    try (Running first = part(0, "good.txt");
+        Running second = part(1, "good.txt")) {
+      assertThat(part(2, "junk.txt", "--json").await().json().get("invalid").asInt()).isOne();
+      first.await().succeeded();
+      second.await().succeeded();
+    }
+  }
+
+  @Test
   void aPartThatRefusesEndsTheLoadForEarlyAndLatePartsButNotItsRerun() throws Exception {
     write("good.txt", "ann\n");
-    write("bad.txt", "bob\nNULL\n");
+    write("bad.csv", "id\nbob,eve\n");
     try (Running early = part(0, "good.txt")) {
       awaitBegun("h");
-      part(1, "bad.txt").await().failed(1, "bad.txt, row 2");
-      early.await().failed(1, "Part 1 refused", "bad.txt, row 2", "--null 'NULL'");
+      part(1, "bad.csv").await().failed(1, "bad.csv, line 2");
+      early.await().failed(1, "Part 1 refused", "bad.csv, line 2");
     }
     part(2, "good.txt").await().failed(1, "Part 1 refused");
     assertThat(committedLoads()).isEmpty();
 
     try (Running first = part(0, "good.txt");
         Running last = part(2, "good.txt")) {
-      part(1, "bad.txt", "--null", "NULL").await().succeeded();
+      part(1, "good.txt").await().succeeded();
       first.await().succeeded();
       last.await().succeeded();
     }

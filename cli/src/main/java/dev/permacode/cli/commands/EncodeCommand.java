@@ -25,11 +25,17 @@ final class EncodeCommand extends FileCommand {
   @Option(
       names = "--missing",
       paramLabel = "error|null",
-      description = "What a value that has no code gives. Default: error.")
+      description = "What a value gives that is invalid or has no code. Default: error.")
   Missing missing = Missing.ERROR;
 
   record Report(
-      String dictionary, long version, long rows, long nulls, long missing, boolean replayed) {}
+      String dictionary,
+      long version,
+      long rows,
+      long nulls,
+      long invalid,
+      long missing,
+      boolean replayed) {}
 
   @Override
   void checkUsage() {
@@ -55,15 +61,17 @@ final class EncodeCommand extends FileCommand {
             result.version(),
             result.rows(),
             result.nulls(),
+            result.invalid(),
             result.misses(),
             result.replayed()),
-        "Encoded %s at version %d of %s: %,d null, %,d missing.%s"
+        "Encoded %s at version %d of %s: %,d null, %,d missing.%s%s"
             .formatted(
                 counted(result.rows(), "row"),
                 result.version(),
                 name,
                 result.nulls(),
                 result.misses(),
+                noteOnInvalid(result.invalid(), result.invalidList()),
                 noteOf(result.replayed())));
   }
 }

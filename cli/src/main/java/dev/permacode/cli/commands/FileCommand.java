@@ -1,5 +1,7 @@
 package dev.permacode.cli.commands;
 
+import static dev.permacode.cli.support.Words.counted;
+
 import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Dictionary;
@@ -89,6 +91,13 @@ abstract class FileCommand extends DictionaryCommand {
 
   static Layout layout(boolean newColumnOnly) {
     return newColumnOnly ? Layout.NEW_COLUMN_ONLY : Layout.WHOLE_TABLE;
+  }
+
+  static String noteOnInvalid(long rows, @Nullable String list) {
+    return rows == 0
+        ? ""
+        : " %s got a null code%s."
+            .formatted(counted(rows, "invalid row"), list == null ? "" : ": see " + list);
   }
 
   /** What follows a summary. */

@@ -49,6 +49,7 @@ final class LoadCommand extends FileCommand {
       long version,
       long rows,
       long nulls,
+      long invalid,
       @JsonProperty("new") long added,
       long size,
       Map<String, Double> seconds,
@@ -147,12 +148,13 @@ final class LoadCommand extends FileCommand {
             result.version(),
             result.rows(),
             result.nulls(),
+            result.invalid(),
             result.added(),
             result.size(),
             seconds,
             result.strikes(),
             run.replayed()),
-        "Load %s is version %d of %s: %s, %,d null, %s, %,d in all (%.1f s).%s"
+        "Load %s is version %d of %s: %s, %,d null, %s, %,d in all (%.1f s).%s%s"
             .formatted(
                 result.loadId(),
                 result.version(),
@@ -162,6 +164,7 @@ final class LoadCommand extends FileCommand {
                 counted(result.added(), "new string"),
                 result.size(),
                 total,
+                noteOnInvalid(result.invalid(), run.invalidList()),
                 noteOf(run.replayed())));
   }
 }

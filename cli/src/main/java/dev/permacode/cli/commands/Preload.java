@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.load.Rehearsal;
-import dev.permacode.client.values.Inspection;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.Envelope;
@@ -43,7 +42,6 @@ final class Preload {
       tasks.add(Preload::annotations);
       tasks.add(Formats::preload);
       tasks.add(Preload::messages);
-      tasks.add(Inspection::preload);
       // The launcher says so when the input is small.
       if (args[0].matches("load|encode") && !Boolean.getBoolean("permacode.short")) {
         tasks.add(Preload::loops);

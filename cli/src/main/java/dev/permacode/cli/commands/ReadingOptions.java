@@ -6,18 +6,23 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
 
-/** How a column's cells become values. */
+/** What one run adds to its dictionary's rule for values. */
 final class ReadingOptions {
-  @Option(names = "--exact", description = "Take every value as its bytes, and doubt none.")
+  @Option(
+      names = "--exact",
+      description = "Doubt nothing in this run. The dictionary's rule still applies.")
   boolean exact;
 
-  @Option(names = "--null", paramLabel = "TEXT", description = "This cell is a null. Repeatable.")
+  @Option(
+      names = "--null",
+      paramLabel = "TEXT",
+      description = "How these files write a null. Repeatable.")
   List<String> nulls = new ArrayList<>();
 
   @Option(
       names = "--as",
       paramLabel = "uuid|integer",
-      description = "Take the canonical text of any lossless spelling, and refuse other values.")
+      description = "Read these files as this kind, in a dictionary that has none.")
   ValueKind kind = ValueKind.BYTES;
 
   Reading reading() {

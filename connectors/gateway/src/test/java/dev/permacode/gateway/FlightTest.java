@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ExtendWith(SharedCluster.class)
 final class FlightTest {
   @ParameterizedTest
-  @ValueSource(strings = {"Values", "Doubts", "Versions", "BrokenStreams", "ManyRows"})
+  @ValueSource(strings = {"Values", "Rule", "Versions", "BrokenStreams", "ManyRows"})
   void pyarrow(String suite, TestCluster cluster, @TempDir Path folder) throws Exception {
     int idleSeconds = suite.equals("BrokenStreams") ? 8 : 600;
     try (TestGateway gateway =

@@ -8,6 +8,7 @@ import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.SharedCluster;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -60,7 +61,7 @@ final class JsonTest {
   void valuesComeBackAsTheyWereSent() throws Exception {
     String values =
         "'values': ['007', 7, '7', null, '', 'é\\n\\ud83d\\ude00', 123456789012345678901]";
-    JsonNode loaded = answer("load", "'id': 'first', " + values);
+    JsonNode loaded = answer("load", "'id': 'first', 'exact': true, " + values);
     assertThat(loaded.get("new").intValue()).isEqualTo(5);
     assertThat(answer("load", "'id': 'first', " + values)).isEqualTo(loaded);
     assertThat(answer("encode", values).get("codes")).isEqualTo(loaded.get("codes"));
@@ -81,8 +82,18 @@ final class JsonTest {
   }
 
   @Test
-  void aSmallCallRaisesNoDoubts() throws Exception {
-    assertThat(answer("load", "'values': ['NULL', '1.0']").get("new").intValue()).isEqualTo(2);
+  void theDictionarysRuleHolds() throws Exception {
+    gateway.cli().run("create", "ruled").succeeded();
+    String dirty = "{'dictionary': 'ruled', 'values': ['7', '007', 'NULL', 'ann']";
+    assertThat(post("load", dirty + "}")).contains("alter ruled --null 'NULL'").endsWith("400");
+    assertThat(post("load", dirty + ", 'as': 'integer'}")).contains("2 of 4 rows").endsWith("400");
+
+    List<String> rule = List.of("--as", "integer", "--null", "NULL", "--max-invalid", "25%");
+    gateway.cli().run("alter", "ruled", rule).succeeded();
+    String codes = "\"codes\":[1,1,null,null]";
+    assertThat(post("load", dirty + "}")).contains("\"nulls\":1,\"invalid\":1,", codes);
+    assertThat(post("encode", dirty + ", 'missing': 'null'}")).contains("\"invalid\":1,", codes);
+    assertThat(post("encode", dirty + "}")).contains("\"ann\", at index 3").endsWith("400");
   }
 
   @Test

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 record Duties(Target target, Reading reading, String crew, boolean wantCodes)
     implements Serializable {
   /** A partition has been read, by this task attempt, into that pool. */
-  record Share(
-      String place, String pool, long attempt, Receipt receipt, Tally tally, List<byte[]> scraps)
+  record Share(String place, String pool, long attempt, Receipt receipt, Tally tally)
       implements Passes.Result {}
 
   /** A partition has been looked up in a version. */
@@ -38,7 +37,7 @@ record Duties(Target target, Reading reading, String crew, boolean wantCodes)
   }
 
   /** First attempts share their executor's pool. Any other has its own, and sends it at once. */
-  Share gather(Passes.Turn turn, Window rows, Ticket ticket, Mark base) {
+  Share gather(Passes.Turn turn, Window rows, Ticket ticket) {
     long attempt = TaskContext.get().taskAttemptId();
     boolean shared = !turn.isRepeat() && TaskContext.get().attemptNumber() == 0;
     String key = shared ? Pools.sharedKey(crew, turn.pass()) : Pools.privateKey(crew, attempt);
@@ -46,13 +45,10 @@ record Duties(Target target, Reading reading, String crew, boolean wantCodes)
     Pools.dropPassesBefore(crew, turn.pass());
     Pool pool = Pools.open(key, shared, () -> dictionary.contribute(ticket, shared && wantCodes));
     try {
-      Inspector inspector =
-          new Inspector(turn.partition(), reading, target.snapshotForTask(base)::find);
-      Tally tally = pool.gather(turn.partition(), rows, inspector);
-      List<byte[]> scraps = inspector.end();
+      Tally tally = pool.gather(turn.partition(), rows);
       Receipt receipt =
           shared ? pool.promise() : pool.deliver(Set.of(attempt), ticket).orElseThrow();
-      return new Share(PlacedRdd.here(), key, attempt, receipt, tally, scraps);
+      return new Share(PlacedRdd.here(), key, attempt, receipt, tally);
     } catch (RuntimeException failure) {
       if (!shared) {
         pool.close();
@@ -100,15 +96,15 @@ record Duties(Target target, Reading reading, String crew, boolean wantCodes)
   }
 
   Check check(Window rows, Mark version) {
-    Snapshot snapshot = target.snapshotForTask(version);
+    Snapshot snapshot = target.snapshotForTask(version).reading(reading);
     Tally tally = Tally.ZERO;
-    long misses = 0;
+    long withoutCode = 0;
     while (rows.canAdvance()) {
       rows.advance(Encoding.WINDOW_ROWS);
-      Strings values = rows.values();
-      tally = tally.plus(Tally.of(values));
-      misses += snapshot.find(reading.values(values)).gaps() - values.nullCount();
+      Strings cells = rows.values();
+      tally = tally.plus(Tally.of(cells, snapshot));
+      withoutCode += snapshot.find(cells).gaps();
     }
-    return new Check(misses, tally);
+    return new Check(withoutCode - tally.nulls() - tally.invalid(), tally);
   }
 }

@@ -5,18 +5,20 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.Rule;
 import dev.permacode.spark.plan.Addition;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 
 /** Codes, found by asking the shards about each window's strings. */
-record Encoding(Target target, Mark mark, Reading reading, OnMiss onMiss) implements Addition {
+record Encoding(Target target, Mark mark, Rule rule, Reading reading, OnMiss onMiss)
+    implements Addition {
   static final int WINDOW_ROWS = 1 << 16;
 
   /** What to do about a value that is not in the version. */
   enum OnMiss {
     NULL(""),
-    FAIL("Load it first, or use find to get null for it."),
+    FAIL("To get null for it, use find."),
     INPUT_CHANGED(
         "The rows that were loaded have left Spark's cache, and the input has changed since. Load it"
             + " again under a new id.");
@@ -43,15 +45,16 @@ record Encoding(Target target, Mark mark, Reading reading, OnMiss onMiss) implem
   }
 
   Snapshot snapshot() {
-    return target.snapshotForTask(mark);
+    return target.snapshotForTask(mark).under(rule).reading(reading);
   }
 
   Cells lookUp(Snapshot snapshot, int partition, Strings cells) {
-    Strings values = reading.values(cells);
-    return cells(
-        onMiss == OnMiss.NULL
-            ? snapshot.find(values)
-            : snapshot.encode(values, row -> place(partition), onMiss.advice));
+    if (onMiss == OnMiss.NULL) {
+      return cells(snapshot.find(cells));
+    }
+    // The load has counted its invalid rows, and they stay null.
+    Strings values = onMiss == OnMiss.INPUT_CHANGED ? snapshot.values(cells, row -> {}) : cells;
+    return cells(snapshot.encode(values, row -> place(partition), onMiss.advice));
   }
 
   static String place(int partition) {

@@ -1,27 +1,48 @@
 package dev.permacode.spark;
 
+import dev.permacode.client.Origin;
 import dev.permacode.client.RowStream;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.spark.plan.Window;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
 
 /** One read of a partition that went into a load. Its codes can be had once, in order. */
 final class Gathered {
   private final RowStream stream;
-  private Tally tally = Tally.ZERO;
+  private final Tally tally;
   private long origin;
 
-  /** Reads all of the rows into the stream. */
-  Gathered(Window window, Inspector inspector, RowStream stream) {
-    this.stream = stream;
-    while (window.canAdvance()) {
+  /** Reads all of the rows into a new stream. */
+  Gathered(int partition, Window window, Function<Origin, RowStream> newStream) {
+    NavigableMap<Long, String> fileFromRow = new TreeMap<>();
+    stream =
+        newStream.apply(
+            new Origin() {
+              @Override
+              public String place(long row) {
+                String file = Objects.requireNonNull(fileFromRow.floorEntry(row)).getValue();
+                return "row %d of partition %d%s"
+                    .formatted(row + 1, partition, file.isEmpty() ? "" : ", from " + file);
+              }
+            });
+    long hashes = 0;
+    for (String file = null; window.canAdvance(); ) {
       window.advance(1);
       origin = window.origin();
+      if (!window.file().equals(file)) {
+        file = window.file();
+        fileFromRow.put(stream.rows(), file);
+      }
       Strings cells = window.values();
-      tally = tally.plus(Tally.of(cells));
-      stream.add(inspector.read(cells, window.file()));
+      hashes += Tally.hashesOf(cells);
+      stream.add(cells);
     }
     stream.end();
+    tally = new Tally(stream.rows(), stream.nulls(), stream.invalid(), hashes);
   }
 
   Tally tally() {

@@ -45,7 +45,7 @@ record KeptCodes(
         snapshot = snapshot == null ? byString.snapshot() : snapshot;
         lookedUp.add(window.count());
         Strings values = window.values();
-        seen = seen.plus(Tally.of(values));
+        seen = seen.plus(Tally.of(values, snapshot));
         return byString.lookUp(snapshot, partition, values);
       }
 

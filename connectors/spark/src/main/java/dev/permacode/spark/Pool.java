@@ -1,6 +1,7 @@
 package dev.permacode.spark;
 
 import dev.permacode.client.Contribution;
+import dev.permacode.client.Origin;
 import dev.permacode.client.Receipt;
 import dev.permacode.client.RowStream;
 import dev.permacode.client.Ticket;
@@ -41,16 +42,16 @@ final class Pool {
     this.shared = shared;
   }
 
-  Tally gather(int partition, Window rows, Inspector inspector) {
-    Gathered gathered = new Gathered(rows, inspector, enter());
+  Tally gather(int partition, Window rows) {
+    Gathered gathered = new Gathered(partition, rows, this::enter);
     synchronized (this) {
       partitions.put(partition, gathered);
     }
     return gathered.tally();
   }
 
-  private synchronized RowStream enter() {
-    RowStream stream = contribution.newStream();
+  private synchronized RowStream enter(Origin origin) {
+    RowStream stream = contribution.newStream(origin);
     entered.add(TaskContext.get().taskAttemptId());
     useUntilTaskEnds();
     return stream;

@@ -1,7 +1,6 @@
 package dev.permacode.spark;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.spark.plan.Addition;
 import dev.permacode.spark.plan.DataFrames;
@@ -38,22 +37,20 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
   }
 
   /** Strings and bytes are taken as they are, and integers as their decimal text. */
-  static Source ofValues(Dataset<Row> frame, String column, Reading reading) {
+  static Source ofValues(Dataset<Row> frame, String column, ValueKind kind) {
     StructField field = field(frame, column);
     DataType type = field.dataType();
     boolean isBytes = type instanceof StringType || type instanceof BinaryType;
     // A double's text shows whether it may have lost digits. A float's doesn't.
     boolean mayBeInteger = type instanceof DoubleType || type instanceof DecimalType;
-    if (!isBytes && !isInteger(type) && !(mayBeInteger && reading.kind() == ValueKind.INTEGER)) {
+    if (!isBytes && !isInteger(type) && !(mayBeInteger && kind == ValueKind.INTEGER)) {
       throw PermacodeException.invalid(
           "Column '%s' is %s, which has no one exact text. Values are strings, bytes or integers: %scast it to one of those."
               .formatted(
                   field.name(),
                   type.simpleString(),
                   mayBeInteger
-                      ? "if it holds integers, read it with "
-                          + Inspector.WORDING.as(ValueKind.INTEGER)
-                          + ", and otherwise "
+                      ? "if it holds integers, set the option as to \"integer\", and otherwise "
                       : ""));
     }
     return new Source(frame, field.name(), isBytes ? type : DataTypes.StringType, "_code");

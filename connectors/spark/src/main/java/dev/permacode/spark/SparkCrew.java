@@ -8,11 +8,11 @@ import dev.permacode.client.Crew;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Receipt;
-import dev.permacode.client.Snapshot;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.Duties.Deliveries;
 import dev.permacode.spark.Duties.Share;
+import dev.permacode.spark.plan.Provenance;
 import java.io.Serializable;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,33 +34,35 @@ final class SparkCrew implements Crew {
   }
 
   private final Duties duties;
-  private final Snapshot base;
   private final Passes passes;
 
   private final Map<Integer, Share> shares = new TreeMap<>();
   private final Map<String, Receipt> receiptOfPool = new LinkedHashMap<>();
   private final Set<String> placesUsed = new HashSet<>();
 
-  /** New values are judged against {@code base}. */
-  SparkCrew(Duties duties, Snapshot base, Passes passes) {
+  SparkCrew(Duties duties, Passes passes) {
     this.duties = duties;
-    this.base = base;
     this.passes = passes;
   }
 
   void gather(Ticket ticket) {
-    enlist(
-        passes.readAll(
-            gathering(ticket), column -> Inspector.judgeOrigin(column, duties.reading())));
-    List<byte[]> scraps =
-        shares.values().stream().flatMap(share -> share.scraps().stream()).toList();
-    Inspector.judgeTogether(scraps, duties.reading(), base::find);
+    enlist(passes.readAll(gathering(ticket), this::refuseCodes));
+  }
+
+  /** Their digits would get codes of their own for ever. */
+  private void refuseCodes(Provenance column) {
+    if (!duties.reading().exact()) {
+      for (String holder : Marks.along(column).values()) {
+        throw PermacodeException.invalid(
+            "These are codes already, as the mark on %s shows. Load the column of their values, or use the option exact."
+                .formatted(holder));
+      }
+    }
   }
 
   private Passes.Task<Share> gathering(Ticket ticket) {
     Duties tasks = duties;
-    Mark version = base.mark();
-    return (turn, rows) -> tasks.gather(turn, rows, ticket, version);
+    return (turn, rows) -> tasks.gather(turn, rows, ticket);
   }
 
   /** The shares take the place of those of the same partitions. */

@@ -35,13 +35,13 @@ public final class SparkDictionary {
 
   /**
    * The same dictionary, whose loads and snapshots take any lossless spelling of a {@code "uuid"}
-   * or an {@code "integer"} as its canonical text, and refuse any other value.
+   * or an {@code "integer"} as its canonical text. Any other value is invalid.
    */
   public SparkDictionary as(String kind) {
     return new SparkDictionary(target, reading.withKind(ValueKind.named(kind)));
   }
 
-  /** The same dictionary, whose loads raise no doubt about any value. */
+  /** The same dictionary, whose loads may add another spelling, or a marker of nulls. */
   public SparkDictionary exact() {
     return new SparkDictionary(target, reading.withExact(true));
   }
@@ -65,54 +65,58 @@ public final class SparkDictionary {
    * The same id again gives the same version and codes.
    */
   public LoadedFrame load(Dataset<Row> frame, String column, String id) {
-    Source source = Source.ofValues(frame, column, reading());
-    Passes passes = Passes.cached(source, "Permacode load " + id);
-    try {
-      String crew = UUID.randomUUID().toString();
-      LoadResult result = commit(passes, id, crew, true);
-      LongAccumulator lookedUp = passes.context().sc().longAccumulator("Permacode: rows looked up");
-      Encoding byString =
-          new Encoding(target, result.mark(), reading(), Encoding.OnMiss.INPUT_CHANGED);
-      KeptCodes kept = new KeptCodes(crew, passes.pass(), passes.tallies(), byString, lookedUp);
-      Dataset<Row> withCodes = DataFrames.stashed(source.addCodes(byString), passes.rows(), kept);
-      return new LoadedFrame(withCodes, result, passes.rows().batches(), lookedUp);
-    } catch (PermacodeException failure) {
-      passes.free();
-      throw failure;
+    try (Load load = begin(id)) {
+      Source source = Source.ofValues(frame, column, load.rule().kind());
+      Passes passes = Passes.cached(source, "Permacode load " + id);
+      try {
+        return withCodes(load, source, passes);
+      } catch (PermacodeException failure) {
+        passes.free();
+        throw failure;
+      }
     }
+  }
+
+  private LoadedFrame withCodes(Load load, Source source, Passes passes) {
+    String crew = UUID.randomUUID().toString();
+    LoadResult result = commit(load, passes, crew, true);
+    LongAccumulator lookedUp = passes.context().sc().longAccumulator("Permacode: rows looked up");
+    Encoding byString =
+        new Encoding(target, result.mark(), load.rule(), reading, Encoding.OnMiss.INPUT_CHANGED);
+    KeptCodes kept = new KeptCodes(crew, passes.pass(), passes.tallies(), byString, lookedUp);
+    Dataset<Row> withCodes = DataFrames.stashed(source.addCodes(byString), passes.rows(), kept);
+    return new LoadedFrame(withCodes, result, passes.rows().batches(), lookedUp);
   }
 
   /** For a backfill: reads no other column, caches nothing and gives no codes. */
   public LoadResult loadValues(Dataset<Row> frame, String column, String id) {
-    Passes passes = Passes.streamed(Source.ofValues(frame, column, reading()).columnAlone());
-    return commit(passes, id, UUID.randomUUID().toString(), false);
-  }
-
-  /** With the dictionary's own kind, as of the last word with the cluster. */
-  private Reading reading() {
-    return target.dictionary().reading(reading);
-  }
-
-  private LoadResult commit(Passes passes, String id, String crewName, boolean wantCodes) {
-    try (Load load = target.dictionary().begin(LoadOptions.defaults().withId(id))) {
-      Duties duties = new Duties(target, reading(), crewName, wantCodes);
-      SparkCrew crew = new SparkCrew(duties, load.base(), passes);
-      Optional<Ticket> forCodes = Optional.empty();
-      LoadResult result;
-      try {
-        if (!load.ticket().isCommitted()) {
-          crew.gather(load.ticket());
-        }
-        result = load.commit(crew);
-        forCodes = load.wasCommittedByAnother() ? forCodes : Optional.of(load.ticket());
-      } finally {
-        crew.disband(forCodes);
-      }
-      if (forCodes.isEmpty()) {
-        crew.requireAllIn(result);
-      }
-      Tally tally = passes.total();
-      return result.withRows(tally.rows(), tally.nulls(), 0);
+    try (Load load = begin(id)) {
+      Source source = Source.ofValues(frame, column, load.rule().kind()).columnAlone();
+      return commit(load, Passes.streamed(source), UUID.randomUUID().toString(), false);
     }
+  }
+
+  private Load begin(String id) {
+    return target.dictionary().begin(LoadOptions.defaults().withId(id).withReading(reading));
+  }
+
+  private LoadResult commit(Load load, Passes passes, String crewName, boolean wantCodes) {
+    SparkCrew crew = new SparkCrew(new Duties(target, reading, crewName, wantCodes), passes);
+    Optional<Ticket> forCodes = Optional.empty();
+    LoadResult result;
+    try {
+      if (!load.ticket().isCommitted()) {
+        crew.gather(load.ticket());
+      }
+      result = load.commit(crew);
+      forCodes = load.wasCommittedByAnother() ? forCodes : Optional.of(load.ticket());
+    } finally {
+      crew.disband(forCodes);
+    }
+    if (forCodes.isEmpty()) {
+      crew.requireAllIn(result);
+    }
+    Tally tally = passes.total();
+    return result.withRows(tally.rows(), tally.nulls(), tally.invalid());
   }
 }

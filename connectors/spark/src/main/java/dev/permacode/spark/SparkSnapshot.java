@@ -33,20 +33,22 @@ public final class SparkSnapshot {
     return snapshot.size();
   }
 
-  /** Adds the column {@code C_code}. A value that is not in this version fails the job. */
+  /**
+   * Adds the column {@code C_code}. A value that is invalid, or is not in this version, fails the
+   * job.
+   */
   public Dataset<Row> encode(Dataset<Row> frame, String column) {
     return encode(frame, column, Encoding.OnMiss.FAIL);
   }
 
-  /** Like {@link #encode}, but a value that is not in this version gets null. */
+  /** Like {@link #encode}, but such a value gets null. */
   public Dataset<Row> find(Dataset<Row> frame, String column) {
     return encode(frame, column, Encoding.OnMiss.NULL);
   }
 
   private Dataset<Row> encode(Dataset<Row> frame, String column, Encoding.OnMiss onMiss) {
-    Reading own = target.dictionary().reading(reading);
-    return Source.ofValues(frame, column, own)
-        .addCodes(new Encoding(target, snapshot.mark(), own, onMiss));
+    return Source.ofValues(frame, column, snapshot.reading(reading).rule().kind())
+        .addCodes(new Encoding(target, snapshot.mark(), snapshot.rule(), reading, onMiss));
   }
 
   /**

@@ -1,27 +1,36 @@
 package dev.permacode.spark;
 
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.strings.Strings;
 import java.io.Serializable;
 import org.apache.spark.sql.catalyst.expressions.XXH64;
 import org.apache.spark.unsafe.Platform;
 
 /**
- * How many rows there were and how many were null, and the sum of their values' hashes. Two that
- * are equal are of the same values, in whatever order.
+ * How many rows there were, how many were null and how many invalid, and the sum of their cells'
+ * hashes. Two that are equal are of the same cells, in whatever order.
  */
-record Tally(long rows, long nulls, long hashes) implements Serializable {
-  static final Tally ZERO = new Tally(0, 0, 0);
+record Tally(long rows, long nulls, long invalid, long hashes) implements Serializable {
+  static final Tally ZERO = new Tally(0, 0, 0, 0);
 
-  static Tally of(Strings values) {
+  /** As the version's rule sees them. */
+  static Tally of(Strings cells, Snapshot version) {
+    int[] invalid = {0};
+    int withoutValue = version.values(cells, row -> invalid[0]++).nullCount();
+    return new Tally(cells.count(), withoutValue - invalid[0], invalid[0], hashesOf(cells));
+  }
+
+  static long hashesOf(Strings cells) {
     long hashes = 0;
-    for (int row = 0; row < values.count(); row++) {
-      long start = (long) Platform.BYTE_ARRAY_OFFSET + values.start(row);
-      hashes += XXH64.hashUnsafeBytes(values.bytes(), start, values.length(row), 0);
+    for (int row = 0; row < cells.count(); row++) {
+      long start = (long) Platform.BYTE_ARRAY_OFFSET + cells.start(row);
+      hashes += XXH64.hashUnsafeBytes(cells.bytes(), start, cells.length(row), 0);
     }
-    return new Tally(values.count(), values.nullCount(), hashes);
+    return hashes;
   }
 
   Tally plus(Tally other) {
-    return new Tally(rows + other.rows, nulls + other.nulls, hashes + other.hashes);
+    return new Tally(
+        rows + other.rows, nulls + other.nulls, invalid + other.invalid, hashes + other.hashes);
   }
 }

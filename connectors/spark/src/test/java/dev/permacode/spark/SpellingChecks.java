@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.ValueKind;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,9 +13,7 @@ import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Values that may be other spellings of ids are refused, unless an option says how to read them.
- */
+/** The dictionary's rule for values holds for every row of a frame. */
 class SpellingChecks extends Checks {
   private static final String UUID =
       "regexp_replace(md5(string(id)), '(.{8})(.{4})(.{4})(.{4})', '$1-$2-$3-$4-')";
@@ -46,7 +45,7 @@ class SpellingChecks extends Checks {
     List<Row> expected = codes(users().load(ids(UUID), "id").frame());
 
     for (String spelling : List.of("upper(" + UUID + ")", "unhex(md5(string(id)))")) {
-      assertRefused(users(), ids(spelling), "Partition", "\"uuid\"", "exact");
+      assertRefused(users(), ids(spelling), "of partition", "--as uuid");
       LoadedFrame loaded = users().as("uuid").load(ids(spelling), "id", spelling.substring(0, 5));
       assertThat(loaded.result().added()).isZero();
       assertThat(codes(loaded.frame())).isEqualTo(expected);
@@ -70,7 +69,7 @@ class SpellingChecks extends Checks {
             integer + " || '.0'",
             "double(" + integer + ")",
             "cast(" + integer + " AS decimal(38,10))")) {
-      assertRefused(users(), ids(spelling), "\"integer\"");
+      assertRefused(users(), ids(spelling), "integer");
       assertThat(codes(users().as("integer").load(ids(spelling), "id").frame()))
           .isEqualTo(expected);
     }
@@ -96,24 +95,45 @@ class SpellingChecks extends Checks {
   void oneOddFileInAPartitionIsNamed(@TempDir Path folder) {
     users().load(ids(UUID), "id");
     ids(UUID, 1000, 21_000, 1).write().parquet(folder.resolve("good").toString());
-    ids("upper(" + UUID + ")", 0, 20, 1).write().parquet(folder.resolve("odd").toString());
+    ids("upper(" + UUID + ")", 0, 1, 1).write().parquet(folder.resolve("odd").toString());
     spark.conf().set("spark.sql.files.minPartitionNum", 1);
 
-    assertRefused(users(), spark.read().parquet(folder + "/*"), "/odd/part-", "second code");
+    assertRefused(users(), spark.read().parquet(folder + "/*"), "/odd/part-", "two codes");
   }
 
   @Test
-  void partitionsTooSmallToJudgeAreJudgedTogether() {
-    String name = "'u' || left(md5(string(id)), 7)";
-    users().load(ids(name), "id");
+  void twoSpellingsAreFoundThoughNoPartitionHasBoth() {
+    assertRefused(users(), ids("if(id = 7, 'USER_', 'user_') || id", 0, 12, 12), "two codes");
+  }
 
-    assertRefused(users(), ids("upper(" + name + ")", 0, 12, 12), "The frame", "second code");
+  @Test
+  void invalidValuesGetNullsUpToTheShareOfTheWholeFrame() {
+    plain.alter(rule -> rule.withKind(ValueKind.UUID).withNulls(List.of("none")));
+    String cell = "CASE WHEN id < 4 THEN 'guest' WHEN id = 399 THEN 'none' ELSE " + UUID + " END";
+    Dataset<Row> dirty = ids(cell, 0, 400, 4);
+    assertRefused(users(), dirty, "4 of 400 rows", "\"guest\" (4)", "--max-invalid 1%");
+
+    plain.alter(rule -> rule.withMaxInvalid(Fraction.parse("1%")));
+    LoadedFrame loaded = users().load(dirty, "id", "hour");
+    List<Row> expected = codes(loaded.frame());
+    assertThat(expected).hasSize(400).filteredOn(row -> row.isNullAt(0)).hasSize(5);
+    assertThat(codes(users().latest().find(dirty, "id"))).isEqualTo(expected);
+    assertThatThrownBy(() -> codes(users().latest().encode(dirty, "id")))
+        .hasMessageContaining("not a UUID");
+
+    // Rows that are read again, and a rerun, go by the version's own rule.
+    plain.alter(rule -> rule.withKind(ValueKind.BYTES).withNulls(List.of()));
+    loaded.unpersist();
+    for (LoadedFrame run : List.of(loaded, users().load(dirty, "id", "hour"))) {
+      assertThat(List.of(run.result().nulls(), run.result().invalid())).containsExactly(1L, 4L);
+      assertThat(codes(run.frame())).isEqualTo(expected);
+    }
   }
 
   @Test
   void exactAndARerunRaiseNoDoubt() {
     Dataset<Row> withMarkers = ids("if(id % 9 = 0, 'NULL', " + UUID + ")");
-    assertRefused(users(), withMarkers, "NULL", "real null");
+    assertRefused(users(), withMarkers, "--null 'NULL'");
 
     assertCodes(users().exact().load(withMarkers, "id", "hour-1").frame(), 400);
 

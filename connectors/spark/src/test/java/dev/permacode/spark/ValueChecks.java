@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.client.LoadResult;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -136,6 +137,7 @@ class ValueChecks extends Checks {
     Strings same = new Strings();
     hex.stream().map(HexFormat.of()::parseHex).forEach(value -> same.add(value, 0, value.length));
 
+    plain.alter(ValueKind.BYTES);
     Dataset<Row> asText = users().load(bytes.selectExpr("string(id) AS id"), "id").frame();
 
     List<Long> codes = Arrays.stream(plain.at(1).encode(same).array()).boxed().toList();

@@ -1,5 +1,6 @@
 package dev.permacode.bench.data;
 
+import java.util.List;
 import java.util.Locale;
 
 /** What the ids look like, and how lopsided the traffic is. */
@@ -28,6 +29,11 @@ public enum Workload {
   /** The share of an hour's rows that carry id 0. */
   double hotShare() {
     return hotShare;
+  }
+
+  /** Options of create. The mixed ids have digests of 32 digits, which might be their UUIDs. */
+  public List<String> rule() {
+    return this == MIXED ? List.of("--as", "bytes") : List.of();
   }
 
   @Override

@@ -181,7 +181,13 @@ public final class Lab implements Closeable {
   /** Starts a new cluster and times its first load. Like DuckDB's build, it writes no codes. */
   public void build(Input base, Report report) throws IOException {
     cluster.start();
-    cluster.run("create", DICTIONARY, "--replicas", replicas(), options.createArguments);
+    cluster.run(
+        "create",
+        DICTIONARY,
+        "--replicas",
+        replicas(),
+        traffic.workload().rule(),
+        options.createArguments);
     List<Object> memory =
         options.buildMemory == null ? List.of() : List.of("--memory", options.buildMemory);
     List<Object> out = options.buildWithCodes ? codesOut(base) : List.of();

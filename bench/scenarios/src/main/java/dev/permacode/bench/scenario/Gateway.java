@@ -64,7 +64,8 @@ public final class Gateway extends Scenario {
 
   @Override
   String run(Lab lab, Report report) throws IOException {
-    lab.cluster().run("create", small, "--replicas", lab.replicas());
+    lab.cluster()
+        .run("create", small, "--replicas", lab.replicas(), lab.traffic().workload().rule());
     List<Figures> java = new ArrayList<>();
     List<Figures> flight = new ArrayList<>();
     try (Permacode client = lab.cluster().connect();

@@ -7,7 +7,6 @@ import dev.permacode.client.Load;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
-import dev.permacode.client.values.Inspection;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.LocalDisk;
@@ -16,17 +15,12 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.security.Role;
-import dev.permacode.core.values.Doubts;
-import dev.permacode.core.values.Reading;
-import dev.permacode.core.values.Wording;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
 import dev.permacode.gateway.service.Budget;
 import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Fields;
 import dev.permacode.gateway.service.Request;
-import dev.permacode.gateway.service.Rules;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -35,10 +29,6 @@ import java.util.function.Consumer;
  * most clients write everything before they read.
  */
 public final class BulkCalls {
-  private static final Wording WORDING = new Wording("\"exact\": true", "\"as\": \"%s\"");
-  private static final Inspection.Subject STREAM =
-      new Inspection.Subject("The stream", Rules::place, false);
-
   private final Scheduler scheduler = new SystemScheduler();
   private final Dictionaries dictionaries;
   private final Budget budget;
@@ -61,10 +51,9 @@ public final class BulkCalls {
         switch (op) {
           case "load" -> {
             caller.require(Role.LOAD);
-            yield () -> load(Request.reading(fields), fields.whole(Request.Load::bulk), exchange);
+            yield () -> load(fields.whole(Request.Load::bulk), exchange);
           }
-          case "encode" ->
-              () -> encode(Request.reading(fields), fields.whole(Request.Encode::of), exchange);
+          case "encode" -> () -> encode(fields.whole(Request.Encode::of), exchange);
           case "decode" -> () -> decode(fields.whole(Request.Decode::of), exchange);
           default ->
               throw PermacodeException.invalid(
@@ -78,11 +67,10 @@ public final class BulkCalls {
         });
   }
 
-  private void load(Reading reading, Request.Load request, Exchange exchange) {
+  private void load(Request.Load request, Exchange exchange) {
     Dictionary dictionary = dictionaries.named(request.dictionary());
     try (Load load = dictionary.begin(request.options())) {
-      Doubts doubts = new Doubts(reading, WORDING, load::wasCommittedByAnother);
-      ValueRows rows = valueRows(dictionary.reading(reading), doubts, load.base());
+      ValueRows rows = new ValueRows(scheduler, lanes);
       try {
         rows.read(column(exchange, BulkCalls::refuseCodes), load::newStream);
       } catch (PermacodeException failure) {
@@ -100,27 +88,20 @@ public final class BulkCalls {
     }
   }
 
-  /** An encode adds nothing, so it raises no doubts. */
-  private void encode(Reading reading, Request.Encode request, Exchange exchange) {
-    Snapshot snapshot = dictionaries.at(request.pin());
+  private void encode(Request.Encode request, Exchange exchange) {
+    Snapshot snapshot = dictionaries.at(request.pin()).reading(request.reading());
     try (BulkEncoder encoder = snapshot.bulkEncoder()) {
-      Reading own = dictionaries.named(request.pin().dictionary()).reading(reading);
-      ValueRows rows = valueRows(own, new Doubts(Reading.EXACT, WORDING), snapshot);
+      ValueRows rows = new ValueRows(scheduler, lanes);
       rows.read(column(exchange, BulkCalls::refuseCodes), encoder::newStream);
       encoder.finish();
-      OptionalLong miss = rows.firstMiss();
-      if (miss.isPresent() && !request.missesAreNull()) {
-        throw snapshot.missing(Rules.place(miss.getAsLong()), Rules.MISSING_ADVICE);
+      if (!request.missesAreNull()) {
+        rows.requireCodes(snapshot);
       }
       exchange.send(
-          ColumnWriter.codeSchema(snapshot.mark(), dictionaries.report(request.pin(), snapshot)));
+          ColumnWriter.codeSchema(
+              snapshot.mark(), dictionaries.report(request, snapshot, rows.invalid())));
       rows.sendCodes(exchange::send);
     }
-  }
-
-  private ValueRows valueRows(Reading reading, Doubts doubts, Snapshot version) {
-    Inspection inspection = new Inspection(STREAM, reading, doubts, 1, version::find);
-    return new ValueRows(scheduler, lanes, inspection.section(0));
   }
 
   private static void refuseCodes(Mark mark) {

@@ -1,43 +1,48 @@
 package dev.permacode.gateway.flight;
 
+import dev.permacode.client.Origin;
 import dev.permacode.client.RowStream;
-import dev.permacode.client.values.Inspection;
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.env.InOrder;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
 import dev.permacode.gateway.arrow.IpcMessage;
+import dev.permacode.gateway.service.Rules;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deals one call's rows out to several streams of the client, and gathers their codes in order. */
 final class ValueRows {
   private record Run(RowStream stream, long firstIndex, int rows) {}
 
+  private record Cell(long index, String bytes) {}
+
   private final Scheduler scheduler;
   private final int laneCount;
-  private final Inspection.Section inspection;
   private final List<Lane> lanes = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
 
-  ValueRows(Scheduler scheduler, int laneCount, Inspection.Section inspection) {
+  ValueRows(Scheduler scheduler, int laneCount) {
     this.scheduler = scheduler;
     this.laneCount = laneCount;
-    this.inspection = inspection;
   }
 
   /** Run n goes to lane n modulo their count, which the run before has left by then. */
-  void read(ColumnReader column, Supplier<RowStream> newStream) {
+  void read(ColumnReader column, Function<Origin, RowStream> newStream) {
     try (InOrder<Lane> work = inLanes(() -> readRun(column, newStream))) {
       work.forEach(_ -> {});
     }
-    inspection.end();
     scheduler.parallel(lanes.size(), number -> lanes.get(number).stream.end());
   }
 
@@ -45,38 +50,45 @@ final class ValueRows {
     return new InOrder<>(scheduler, new Semaphore(laneCount), tasks);
   }
 
-  private @Nullable Supplier<Lane> readRun(ColumnReader column, Supplier<RowStream> newStream) {
+  private @Nullable Supplier<Lane> readRun(
+      ColumnReader column, Function<Origin, RowStream> newStream) {
     int number = runs.size() % laneCount;
     if (number == lanes.size()) {
-      lanes.add(new Lane(newStream.get(), new Strings()));
+      lanes.add(new Lane(number, newStream));
     }
     Lane lane = lanes.get(number);
     if (!column.readValues(lane.cells)) {
       return null;
     }
-    Strings values = inspection.read(lane.cells);
     long index = runs.isEmpty() ? 0 : runs.getLast().firstIndex + runs.getLast().rows;
-    runs.add(new Run(lane.stream, index, values.count()));
+    runs.add(new Run(lane.stream, index, lane.cells.count()));
     return () -> {
-      lane.stream.add(values);
+      lane.stream.add(lane.cells);
       return lane;
     };
   }
 
-  /** Once an encoder has finished: the index of the first value that has no code. */
-  OptionalLong firstMiss() {
-    return lanes.stream()
-        .flatMapToLong(lane -> lane.stream.firstMiss().stream().map(row -> indexOf(lane, row)))
-        .min();
+  /** Once an encoder has finished: refuses the first invalid value, or else the first miss. */
+  void requireCodes(Snapshot snapshot) {
+    Optional<Cell> invalid =
+        lanes.stream()
+            .flatMap(lane -> Stream.ofNullable(lane.firstInvalid).map(lane::inCall))
+            .min(Comparator.comparingLong(Cell::index));
+    if (invalid.isPresent()) {
+      Cell cell = invalid.get();
+      throw snapshot.invalid(cell.bytes, Rules.place(cell.index), Rules.MISSING_ADVICE);
+    }
+    OptionalLong miss =
+        lanes.stream()
+            .flatMapToLong(lane -> lane.stream.firstMiss().stream().map(lane::indexOf))
+            .min();
+    if (miss.isPresent()) {
+      throw snapshot.missing(Rules.place(miss.getAsLong()), Rules.MISSING_ADVICE);
+    }
   }
 
-  private long indexOf(Lane lane, long rowInStream) {
-    long left = rowInStream;
-    int number = lanes.indexOf(lane);
-    for (; left >= runs.get(number).rows; number += laneCount) {
-      left -= runs.get(number).rows;
-    }
-    return runs.get(number).firstIndex + left;
+  long invalid() {
+    return lanes.stream().mapToLong(lane -> lane.stream.invalid()).sum();
   }
 
   void sendCodes(Consumer<IpcMessage> send) {
@@ -89,5 +101,38 @@ final class ValueRows {
     return ColumnWriter.batch(run.stream.nextCodes(run.rows));
   }
 
-  private record Lane(RowStream stream, Strings cells) {}
+  private final class Lane implements Origin {
+    final int number;
+    final RowStream stream;
+    final Strings cells = new Strings();
+    @Nullable Cell firstInvalid;
+
+    Lane(int number, Function<Origin, RowStream> newStream) {
+      this.number = number;
+      this.stream = newStream.apply(this);
+    }
+
+    @Override
+    public void invalid(long row, String cell) {
+      firstInvalid = firstInvalid == null ? new Cell(row, cell) : firstInvalid;
+    }
+
+    @Override
+    public String place(long row) {
+      return Rules.place(indexOf(row));
+    }
+
+    Cell inCall(Cell inLane) {
+      return new Cell(indexOf(inLane.index), inLane.bytes);
+    }
+
+    long indexOf(long rowInStream) {
+      long left = rowInStream;
+      int run = number;
+      for (; left >= runs.get(run).rows; run += laneCount) {
+        left -= runs.get(run).rows;
+      }
+      return runs.get(run).firstIndex + left;
+    }
+  }
 }

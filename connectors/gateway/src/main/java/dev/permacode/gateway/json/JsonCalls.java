@@ -18,6 +18,7 @@ import dev.permacode.web.WebResponse;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -61,7 +62,7 @@ public final class JsonCalls {
   private Map<String, Object> load(Fields fields) {
     Strings values = JsonRows.values(fields.requiredArray("values"), fields.binary());
     Request.Load request = fields.whole(Request.Load::of);
-    Loaded loaded = dictionaries.named(request.dictionary()).load(request.options().id(), values);
+    Loaded loaded = dictionaries.named(request.dictionary()).load(request.options(), values);
     Map<String, Object> answer = dictionaries.report(request, loaded.result());
     answer.put("codes", JsonRows.of(loaded.codes()));
     return answer;
@@ -70,12 +71,13 @@ public final class JsonCalls {
   private Map<String, Object> encode(Fields fields) {
     Strings values = JsonRows.values(fields.requiredArray("values"), fields.binary());
     Request.Encode request = fields.whole(Request.Encode::of);
-    Snapshot snapshot = dictionaries.at(request.pin());
+    Snapshot snapshot = dictionaries.at(request.pin()).reading(request.reading());
+    LongAdder invalid = new LongAdder();
     Codes codes =
         request.missesAreNull()
-            ? snapshot.find(values)
+            ? snapshot.find(snapshot.values(values, _ -> invalid.increment()))
             : snapshot.encode(values, Rules.places(0), Rules.MISSING_ADVICE);
-    Map<String, Object> answer = dictionaries.report(request.pin(), snapshot);
+    Map<String, Object> answer = dictionaries.report(request, snapshot, invalid.sum());
     answer.put("codes", JsonRows.of(codes));
     return answer;
   }

@@ -37,11 +37,18 @@ public final class Dictionaries {
     return report(pin.dictionary(), snapshot.mark());
   }
 
+  public Map<String, Object> report(Request.Encode encode, Snapshot snapshot, long invalid) {
+    Map<String, Object> report = report(encode.pin(), snapshot);
+    report.put("invalid", invalid);
+    return report;
+  }
+
   public Map<String, Object> report(Request.Load load, LoadResult result) {
     Map<String, Object> report = report(load.dictionary(), result.mark());
     report.put("load_id", result.loadId());
     report.put("rows", result.rows());
     report.put("nulls", result.nulls());
+    report.put("invalid", result.invalid());
     report.put("new", result.added());
     return report;
   }

@@ -16,9 +16,8 @@ public final class Request {
   public record Load(String dictionary, LoadOptions options) {
     public static Load of(Fields fields) {
       String dictionary = fields.requiredText("dictionary");
-      Optional<String> id = fields.text("id");
-      return new Load(
-          dictionary, id.map(LoadOptions.defaults()::withId).orElseGet(LoadOptions::defaults));
+      LoadOptions options = LoadOptions.defaults().withReading(reading(fields));
+      return new Load(dictionary, fields.text("id").map(options::withId).orElse(options));
     }
 
     /** With the fields that only a load of many rows has. */
@@ -40,8 +39,8 @@ public final class Request {
     }
   }
 
-  /** The fields that say how a stream's cells become values. */
-  public static Reading reading(Fields fields) {
+  /** The fields that say how cells become values. */
+  private static Reading reading(Fields fields) {
     return Reading.DEFAULT
         .withExact(fields.flag("exact").orElse(false))
         .withKind(fields.text("as").map(ValueKind::named).orElse(ValueKind.BYTES));
@@ -67,12 +66,14 @@ public final class Request {
     }
   }
 
-  public record Encode(Pin pin, boolean missesAreNull) {
+  public record Encode(Pin pin, Reading reading, boolean missesAreNull) {
     public static Encode of(Fields fields) {
       Pin pin = Pin.of(fields);
+      // It adds nothing, so another spelling is only a miss.
+      Reading reading = Request.reading(fields).withExact(true);
       return switch (fields.text("missing").orElse("error")) {
-        case "error" -> new Encode(pin, false);
-        case "null" -> new Encode(pin, true);
+        case "error" -> new Encode(pin, reading, false);
+        case "null" -> new Encode(pin, reading, true);
         default -> throw PermacodeException.invalid("\"missing\" must be \"error\" or \"null\".");
       };
     }

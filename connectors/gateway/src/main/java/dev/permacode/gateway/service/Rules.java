@@ -7,7 +7,7 @@ import java.util.function.IntFunction;
 
 /** What both ports refuse in a row. Rows are named by their index in the whole call, from 0. */
 public final class Rules {
-  public static final String MISSING_ADVICE = "Load it, or ask for \"missing\": \"null\".";
+  public static final String MISSING_ADVICE = "To get null for it, ask for \"missing\": \"null\".";
 
   private Rules() {}
 

@@ -1,10 +1,6 @@
 package dev.permacode.pipeline.columns;
 
-import dev.permacode.client.Snapshot;
-import dev.permacode.client.values.Inspection;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.values.Doubts;
-import dev.permacode.core.values.Reading;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Input.Layout;
@@ -53,12 +49,6 @@ public record Column(InputFile file, Input input) {
             && listed.account().origin() != null
             && listed.account().codeColumnsOf(listed.name()).isEmpty();
     return Formats.open(file.source(), listsCodes ? null : name, options.fromFirstLine());
-  }
-
-  /** For the column's values on their way to a load, or to an encoder, at this version. */
-  public Inspection inspection(Reading reading, Doubts doubts, Snapshot version) {
-    Inspection.Subject subject = new Inspection.Subject(source().name(), input.emptyMayBeNull());
-    return new Inspection(subject, reading, doubts, input.sections(), version::find);
   }
 
   /** Opens a second column of the same files, in the same order. The option is what named it. */

@@ -4,16 +4,14 @@ import dev.permacode.client.Dictionary;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.values.Doubts;
-import dev.permacode.core.values.Reading;
-import dev.permacode.core.values.Wording;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A load that begins when it is first needed. That is once its files are open, unless one of them
- * is doubted or refused before.
+ * needs its kind or is refused before.
  */
 public final class PendingLoad implements AutoCloseable {
   private final Parallel.Pending<Dictionary> dictionary;
@@ -32,9 +30,10 @@ public final class PendingLoad implements AutoCloseable {
     return load;
   }
 
-  public Doubts doubts(Reading reading) {
+  /** It begins the load, so that the answer is by the load's own rule. */
+  public ValueKind kind() {
     Parallel.Pending<Load> begun = this::get;
-    return new Doubts(reading, Wording.COMMAND, () -> begun.getUnchecked().wasCommittedByAnother());
+    return begun.getUnchecked().rule().kind();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.tasks;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
@@ -15,6 +16,7 @@ import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Which values are to get codes, and how their files are read.
@@ -31,17 +33,13 @@ public record Coding(
     return targets.getFirst();
   }
 
-  /** With what the dictionary asks of every column. It waits for the dictionary. */
-  Reading fullReading() {
-    return target().dictionary().getUnchecked().reading(reading);
-  }
-
   /**
    * Opens the column in one writer's share of a table's files. It refuses one that holds codes,
    * whose digits would be taken for ids.
    */
-  List<Column> open(Inputs share) throws IOException, InterruptedException {
-    ReadOptions options = new ReadOptions(framing, () -> fullReading().kind(), reading.exact());
+  List<Column> open(Inputs share, Supplier<ValueKind> kind)
+      throws IOException, InterruptedException {
+    ReadOptions options = new ReadOptions(framing, kind, reading.exact());
     List<Column> columns = Column.open(share.checked(), target().column(), options);
     columns.forEach(Provenance::checkHoldsValues);
     return columns;

@@ -3,8 +3,7 @@ package dev.permacode.pipeline.tasks;
 import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Snapshot;
-import dev.permacode.core.values.Doubts;
-import dev.permacode.core.values.Wording;
+import dev.permacode.core.env.Spool;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Encoding;
 import dev.permacode.pipeline.input.Inputs;
@@ -17,26 +16,34 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes files with a column's codes at one version, and adds nothing to the dictionary.
  *
- * @param missesAreNull whether a value that has no code gives a null, or else is refused
+ * @param missesAreNull whether a value that is invalid or has no code gives a null, or else is
+ *     refused
  */
 public record EncodeTask(
     Coding coding, Function<Dictionary, Snapshot> version, boolean missesAreNull, Outlet outlet)
     implements Task<EncodeTask.Result> {
 
-  public record Result(long version, long rows, long nulls, long misses, boolean replayed) {}
+  public record Result(
+      long version,
+      long rows,
+      long nulls,
+      long invalid,
+      long misses,
+      boolean replayed,
+      @Nullable String invalidList) {}
 
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
     Inputs inputs = Inputs.ofValues(coding.selection(), Part.WHOLE);
     outlet.checkApart(inputs);
-    Doubts doubts = new Doubts(coding.reading(), Wording.COMMAND);
-    List<Column> columns = coding.open(inputs);
     Dictionary dictionary = coding.target().dictionary().get();
-    Snapshot snapshot = version.apply(dictionary);
+    Snapshot snapshot = version.apply(dictionary).reading(coding.reading());
+    List<Column> columns = coding.open(inputs, snapshot.rule()::kind);
     // Only misses depend on the version. Without them, a run after later loads is a rerun.
     Long missesAt = missesAreNull ? snapshot.version() : null;
     Job job =
@@ -44,16 +51,21 @@ public record EncodeTask(
     Plan plan =
         new Plan(job, coding.outputsOf(columns, dictionary, Objects.toString(missesAt, "")));
     try (Output out = outlet.open(plan, means.cores());
-        BulkEncoder encoder = snapshot.bulkEncoder()) {
-      Encoding encoding =
-          Encoding.lookUp(
-              columns, coding.fullReading(), doubts, snapshot, encoder, means.progress());
+        BulkEncoder encoder = snapshot.bulkEncoder();
+        Spool spool = means.spoolFor(missesAreNull ? outlet : null)) {
+      Encoding encoding = Encoding.lookUp(columns, encoder, spool, means.progress());
       if (!missesAreNull) {
-        encoding.refuseMisses(snapshot.version());
+        encoding.requireCodes(snapshot);
       }
-      encoding.write(out, snapshot.mark(), coding.layout());
+      String invalidList = encoding.write(out, snapshot.mark(), coding.layout());
       return new Result(
-          snapshot.version(), encoding.rows(), encoding.nulls(), encoding.misses(), out.isReplay());
+          snapshot.version(),
+          encoding.rows(),
+          encoding.nulls(),
+          encoding.invalid(),
+          encoding.misses(),
+          out.isReplay(),
+          invalidList);
     }
   }
 }

@@ -4,7 +4,7 @@ import dev.permacode.client.Dictionary;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
-import dev.permacode.core.values.Doubts;
+import dev.permacode.core.env.Spool;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Encoding;
@@ -48,16 +48,23 @@ public record LoadTask(
    * A finished run.
    *
    * @param replayed whether the id was committed before, or the same rows were in the output
+   * @param invalidList the file that lists the invalid rows, if there is one
    * @param phases where the time went, in order
    */
-  public record Result(LoadResult load, boolean replayed, Map<String, Duration> phases) {}
+  public record Result(
+      LoadResult load,
+      boolean replayed,
+      @Nullable String invalidList,
+      Map<String, Duration> phases) {}
 
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Map<String, Duration> phases = new LinkedHashMap<>();
     String loadId = id == null ? LoadOptions.defaults().id() : id;
-    LoadOptions options = new LoadOptions(loadId, part.index(), part.count(), outlet != null);
+    LoadOptions options =
+        new LoadOptions(loadId, part.index(), part.count(), outlet != null)
+            .withReading(coding.reading());
     Inputs table;
     // This one begins only to tell the other parts of a refusal.
     try (PendingLoad unlisted = new PendingLoad(coding.target().dictionary(), options)) {
@@ -70,18 +77,13 @@ public record LoadTask(
     }
     options = options.withListing(split ? table.listing() : 0);
     try (PendingLoad pending = new PendingLoad(coding.target().dictionary(), options)) {
-      Doubts doubts = pending.doubts(coding.reading());
       List<Column> columns =
-          pending.takingInput(() -> coding.open(split ? table.share(part) : table));
-      try (Output out = open(columns, table, loadId, means)) {
+          pending.takingInput(() -> coding.open(split ? table.share(part) : table, pending::kind));
+      try (Output out = open(columns, table, loadId, means);
+          Spool spool = means.spoolFor(outlet)) {
         Load load = pending.get();
         phases.put("prepare", since(startNanos));
-        Encoding encoding =
-            new Encoding(
-                columns,
-                column -> column.inspection(coding.fullReading(), doubts, load.base()),
-                load::newStream,
-                means.progress());
+        Encoding encoding = new Encoding(columns, load::newStream, spool, means.progress());
         pending.takingInput(encoding::read);
         means
             .progress()
@@ -89,13 +91,14 @@ public record LoadTask(
         LoadResult result =
             out == null ? committer.commit(load) : out.commit(() -> committer.commit(load));
         phases.putAll(result.phases());
+        String invalidList = null;
         if (out != null) {
           long writeStartNanos = System.nanoTime();
-          encoding.write(out, result.mark(), coding.layout());
+          invalidList = encoding.write(out, result.mark(), coding.layout());
           phases.put("write", since(writeStartNanos));
         }
         boolean replayed = load.wasCommittedByAnother() || (out != null && out.isReplay());
-        return new Result(result, replayed, phases);
+        return new Result(result, replayed, invalidList, phases);
       }
     }
   }

@@ -4,9 +4,7 @@ import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
-import dev.permacode.core.values.Doubts;
 import dev.permacode.core.values.ValueKind;
-import dev.permacode.core.values.Wording;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
@@ -38,20 +36,17 @@ public record MarkTask(Coding coding, @Nullable String codeColumn, Outlet outlet
   public Result run(Means means) throws IOException, InterruptedException {
     Inputs inputs = Inputs.ofCodes(coding.selection()).requireFiles();
     outlet.checkApart(inputs);
-    Doubts doubts = new Doubts(coding.reading(), Wording.COMMAND);
-    List<Column> values = coding.open(inputs);
+    Dictionary dictionary = coding.target().dictionary().get();
+    Snapshot snapshot = dictionary.latest().reading(coding.reading());
+    List<Column> values = coding.open(inputs, snapshot.rule()::kind);
     String name = Objects.requireNonNullElseGet(codeColumn, this::usualCodeColumn);
     ReadOptions asCodes = new ReadOptions(coding.framing(), () -> ValueKind.BYTES, true);
     List<Column> codes = Column.openAnother(inputs.files(), name, "--code-column", asCodes);
-    Dictionary dictionary = coding.target().dictionary().get();
-    Snapshot snapshot = dictionary.latest();
     Job job = Job.read("mark", dictionary, coding.selection().request(name));
     Plan plan = new Plan(job, codes.stream().map(Column::markedCopy).toList());
     try (Output out = outlet.open(plan, means.cores());
         BulkEncoder encoder = snapshot.bulkEncoder()) {
-      Encoding encoding =
-          Encoding.lookUp(
-              values, coding.fullReading(), doubts, snapshot, encoder, means.progress());
+      Encoding encoding = Encoding.lookUp(values, encoder, null, means.progress());
       means.progress().show("Comparing");
       encoding.checkAgainst(codes, snapshot);
       out.write(

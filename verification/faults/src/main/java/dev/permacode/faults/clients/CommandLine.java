@@ -54,7 +54,7 @@ final class CommandLine {
               "--id=" + input.loadId(),
               "--part=" + input.part() + "/" + input.parts(),
               "--out=" + out,
-              // The traffic has both 7 and 07, on purpose.
+              // The traffic has values that look like a header, or like a whole row.
               "--exact",
               "--memory=256m",
               "--timeout=" + timeoutSeconds);

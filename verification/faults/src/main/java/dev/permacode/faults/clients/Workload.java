@@ -1,6 +1,7 @@
 package dev.permacode.faults.clients;
 
 import dev.permacode.client.DictionaryOptions;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.faults.check.Event;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +39,8 @@ public final class Workload {
   }
 
   public void createDictionaries() {
-    DictionaryOptions usual = DictionaryOptions.defaults();
+    // The traffic has both 7 and 07, on purpose.
+    DictionaryOptions usual = DictionaryOptions.defaults().withKind(ValueKind.BYTES);
     create("plain", usual);
     create("colliding", usual.withShards(7).withHashBits(10));
     create("wide", usual.withShards(3).withFirstCode((1L << 32) - 500));

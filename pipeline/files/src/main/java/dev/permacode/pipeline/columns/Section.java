@@ -1,0 +1,88 @@
+package dev.permacode.pipeline.columns;
+
+import dev.permacode.client.Origin;
+import dev.permacode.client.RowStream;
+import dev.permacode.core.env.Spool;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.formats.Batches;
+import dev.permacode.formats.Input.Layout;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive rows of a column, which one thread reads into a stream of their own. */
+final class Section implements Origin {
+  record Cell(long row, String bytes) {}
+
+  final Column column;
+  final int index;
+  final RowStream stream;
+  private final List<Section> ofFile;
+  private final @Nullable InvalidRows invalidRows;
+  private @Nullable Cell firstInvalid;
+
+  /** It is the next of the file's sections. Without a spool, its invalid rows are only counted. */
+  Section(
+      Column column,
+      List<Section> ofFile,
+      Function<Origin, RowStream> newStream,
+      @Nullable Spool spool) {
+    this.column = column;
+    this.index = ofFile.size();
+    this.ofFile = ofFile;
+    this.invalidRows = spool == null ? null : new InvalidRows(spool);
+    this.stream = newStream.apply(this);
+  }
+
+  void read() throws InterruptedException {
+    try (Batches<Strings> batches = column.input().readValues(index)) {
+      for (Strings batch; (batch = batches.next()) != null; ) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        stream.add(batch);
+      }
+    }
+    stream.end();
+    if (invalidRows != null) {
+      invalidRows.flush();
+    }
+  }
+
+  @Override
+  public void invalid(long row, String cell) {
+    firstInvalid = firstInvalid == null ? new Cell(row, cell) : firstInvalid;
+    if (invalidRows != null) {
+      invalidRows.add(row, cell);
+    }
+  }
+
+  @Nullable Cell firstInvalid() {
+    return firstInvalid;
+  }
+
+  /** Codes alone may go to people who are not to see the values, and so may this list. */
+  void listInvalid(Layout layout, OutputStream out) throws IOException {
+    if (invalidRows != null && firstInvalid != null) {
+      boolean withValues = layout == Layout.WHOLE_TABLE && column.input().columnName() != null;
+      invalidRows.list(column.fileName(), numberOf(0), withValues, out);
+    }
+  }
+
+  @Override
+  public String place(long row) {
+    return column.source().name() + ", row " + numberOf(row);
+  }
+
+  /** In the file, from 1. */
+  private long numberOf(long row) {
+    return ofFile.stream().limit(index).mapToLong(earlier -> earlier.stream.rows()).sum() + row + 1;
+  }
+
+  @Override
+  public boolean blankMayBeNull() {
+    return column.input().emptyMayBeNull();
+  }
+}

@@ -13,9 +13,7 @@ mtype = {
   hear_all,      /* or once every machine has answered, where there is a list of all */
   hear_seeds,    /* a roster that is shorter than the seeds must hear those too */
   few_restored,  /* a limit: one restored folder; or two of five, while no machine is emptied */
-  word_unless_old, /* a limit: nobody is given up while a restored folder runs */
-  new_lists,     /* a limit of ONLY_SEEDS: the first list of seeds is never used again */
-  folders_only   /* a limit of ONLY_SEEDS: a restored machine keeps today's seeds */
+  word_unless_old /* a limit: nobody is given up while a restored folder runs */
 }
 #define RULE(name) (WITHOUT != name)
 
@@ -45,10 +43,6 @@ mtype = {
 #ifndef LISTED
 #define LISTED 0
 #endif
-/* The other design: only seeds vote, and an empty one is spared if all seeds have the same list. */
-#ifndef ONLY_SEEDS
-#define ONLY_SEEDS 0
-#endif
 
 #define ALL ((1 << MACHINES) - 1)
 #define HAS(set, member) (((set) >> (member)) & 1)
@@ -56,15 +50,14 @@ mtype = {
   (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5) + HAS(set, 6))
 #define MAJORITY(set) (COUNT(set) / 2 + 1)
 
-/* Who votes after each step, who has a new log from that step on, and the operator's seeds then. */
-byte roster[STEPS + 1], enlisted[STEPS + 1], seedsAt[STEPS + 1];
-byte last, wanted = (1 << VOTERS) - 1;
+/* Who votes after each step, and who has a new log from that step on. */
+byte roster[STEPS + 1], enlisted[STEPS + 1], last;
 
-/* The last step in each machine's log, and its own list of seeds. */
-byte logged, knows[MACHINES], seeds[MACHINES];
+/* The last step in each machine's log. */
+byte logged, knows[MACHINES];
 
 /* The answers: from whom, which have no log, and the newest step that any log has. */
-byte answered, blank, view, restored, disagree, asker;
+byte answered, blank, view, restored;
 byte m, s, holders, leaver, successor;
 hidden byte i, k, lost, found, sameLog;
 
@@ -77,7 +70,6 @@ inline commitOn(after) {
     roster[last + 1] = after;
     last++;
     enlisted[last] = (1 << successor) & ALL;
-    seedsAt[last] = (ONLY_SEEDS -> wanted : 0);
     logged = logged | holders;
     for (i : 0 .. MACHINES - 1) { knows[i] = (HAS(holders, i) -> last : knows[i]) }
     holders = 0; leaver = 0; successor = 0
@@ -93,18 +85,10 @@ inline upkeep() {
   :: COUNT(roster[last]) == VOTERS ->
      /* The first voters are alike. */
      select (leaver : 0 .. MACHINES - 1);
-     HAS(roster[last], leaver) && (last > 0 || leaver == 0 || ONLY_SEEDS);
+     HAS(roster[last], leaver) && (last > 0 || leaver == 0);
      select (successor : 0 .. MACHINES - 1);
      (successor == leaver && EMPTIES) || (!HAS(roster[last], successor) && (EMPTIES || !HAS(logged, successor)));
-     !ONLY_SEEDS || HAS(wanted, successor);
      commitOn((roster[last] & ~(1 << leaver) | 1 << successor))
-  :: ONLY_SEEDS && wanted == roster[last] ->
-     select (wanted : 1 .. ALL);
-     COUNT(wanted) == VOTERS && (wanted != roster[0] || !RULE(new_lists));
-     d_step {
-       for (i : 0 .. MACHINES - 1) { seeds[i] = (HAS(wanted, i) -> wanted : seeds[i]) }
-       skip
-     }
   fi
 }
 
@@ -119,7 +103,6 @@ inline start() {
         select (s : 0 .. STEPS);
         s < knows[m] && HAS(roster[s], m);
         knows[m] = s; restored = restored | 1 << m;
-        seeds[m] = (RULE(folders_only) -> seeds[m] : seedsAt[s]);
         s = 0
      fi;
      view = (knows[m] > view -> knows[m] : view)
@@ -130,41 +113,34 @@ inline start() {
 #define SPARES_BY_COUNT \
   (RULE(spare_one) && (MAJORITY(VOTING) - COUNT(lost) >= 2 || !RULE(only_the_log)))
 #define SPARES_BY_LIST (LISTED && (answered == ALL || !RULE(hear_all)))
-#define SPARES_BY_SEEDS (ONLY_SEEDS && !disagree)
 #define MUST_ANSWER \
   (VOTING | (COUNT(VOTING) < VOTERS && RULE(hear_seeds) -> (1 << VOTERS) - 1 : 0))
 #define GIVEN_UP (WORDS && (!restored || !RULE(word_unless_old)))
 #define OPENS \
   (COUNT(found) >= MAJORITY(VOTING) && (GIVEN_UP || ((MUST_ANSWER & ~answered) == 0 \
-      && (!lost || SPARES_BY_COUNT || SPARES_BY_LIST || SPARES_BY_SEEDS))))
+      && (!lost || SPARES_BY_COUNT || SPARES_BY_LIST))))
 
 /* An only voter that is restored; or, where any lost log is spared, that and a restored one. */
 #define MOST_ARE_HARMED \
-  (COUNT(roster[last]) == 1 || ((LISTED || ONLY_SEEDS) \
-      && COUNT(roster[last] & (restored | blank)) >= MAJORITY(roster[last])))
+  (COUNT(roster[last]) == 1 || (LISTED && COUNT(roster[last] & (restored | blank)) >= MAJORITY(roster[last])))
 
 inline judge() {
   found = 0;
   for (i : 0 .. MACHINES - 1) {
     sameLog = HAS(VOTING & answered & ~blank, i);
     for (k : knows[i] + 1 .. view) { sameLog = sameLog && !HAS(enlisted[k], i) }
-    found = found | sameLog << i;
-    disagree = disagree || (HAS(VOTING, i) && seeds[i] != VOTING)
+    found = found | sameLog << i
   }
   lost = VOTING & answered & ~found;
   /* Nothing that was confirmed is forgotten. */
   assert(!OPENS || view == last || MOST_ARE_HARMED);
   /* One lost disk needs no operator, wherever that is promised. */
   assert(OPENS || answered != ALL || restored || COUNT(blank & roster[last]) > 1
-      || COUNT(roster[last]) < VOTERS || !(VOTERS == 5 || LISTED || (ONLY_SEEDS && wanted == roster[last])))
+      || COUNT(roster[last]) < VOTERS || !(VOTERS == 5 || LISTED))
 }
 
 init {
-  d_step {
-    roster[0] = (1 << FIRST) - 1; logged = roster[0]; seedsAt[0] = (ONLY_SEEDS -> wanted : 0);
-    for (i : 0 .. MACHINES - 1) { seeds[i] = seedsAt[0] }
-    skip
-  }
+  roster[0] = (1 << FIRST) - 1; logged = roster[0];
   do
   :: last < STEPS -> upkeep()
   :: break

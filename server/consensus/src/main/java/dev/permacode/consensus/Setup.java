@@ -23,13 +23,6 @@ public record Setup(
     int snapshotEveryEntries,
     long snapshotEveryBytes,
     int batchBytes) {
-  /**
-   * Only seeds are given votes, and a lost disk of three is spared once every seed has answered
-   * with the same list. It is off because a restored image of a machine can then lose commits: see
-   * journal/voters.md. Turn it on only to compare the two designs.
-   */
-  public static final boolean ONLY_SEEDS_VOTE = Boolean.getBoolean("permacode.onlySeedsVote");
-
   /** Refuses seeds that repeat. */
   public Setup {
     if (Set.copyOf(seeds).size() != seeds.size()) {

@@ -1,6 +1,5 @@
 package dev.permacode.server.leader;
 
-import dev.permacode.consensus.Setup;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Deadline;
@@ -26,7 +25,6 @@ final class Seats {
   private final Office office;
   private final Pulses pulses;
   private final int wantedCount;
-  private final List<Address> seeds;
 
   /** A node that could not take a seat is asked again only after the others. */
   private final Map<Address, Integer> timesAsked = new HashMap<>();
@@ -36,11 +34,10 @@ final class Seats {
 
   private CompletableFuture<Boolean> change = CompletableFuture.completedFuture(true);
 
-  Seats(Office office, Pulses pulses, List<Address> seeds) {
-    this.seeds = seeds;
+  Seats(Office office, Pulses pulses, int wantedCount) {
     this.office = office;
     this.pulses = pulses;
-    this.wantedCount = seeds.size();
+    this.wantedCount = wantedCount;
     this.vacancy = new Deadline(office.scheduler, Duration.ofSeconds(10));
   }
 
@@ -78,13 +75,8 @@ final class Seats {
 
   private boolean isLeaving(Address voter) {
     return voter.port() == 0
-        || !mayVote(voter)
         || (isVacant(voter) && vacancy.passed())
         || office.catalog.memberAt(voter).filter(Member::draining).isPresent();
-  }
-
-  private boolean mayVote(Address node) {
-    return !Setup.ONLY_SEEDS_VOTE || seeds.contains(node);
   }
 
   private boolean isVacant(Address voter) {
@@ -115,7 +107,7 @@ final class Seats {
             members.stream().filter(it -> staying.contains(it.address())).toList(),
             members.stream()
                 .filter(it -> !it.draining() && !voters.contains(it.address()))
-                .filter(it -> pulses.isUp(it.id()) && mayVote(it.address()))
+                .filter(it -> pulses.isUp(it.id()))
                 .toList(),
             member -> timesAsked.getOrDefault(member.address(), 0));
     if (successor.isEmpty()) {

@@ -16,8 +16,7 @@ import java.util.Objects;
  * machines return, and as many folders are restored as docs/promises.md allows.
  */
 final class LifetimeStorm {
-  private static final boolean ONLY_SEEDS = Boolean.getBoolean("permacode.onlySeedsVote");
-  private static final boolean IMAGES = !Boolean.getBoolean("storm.foldersOnly");
+  
 
   /** An image of a machine has its seeds, as well as its folder. */
   private record Backup(Drive.Image folder, List<Address> seeds) {}
@@ -76,14 +75,11 @@ final class LifetimeStorm {
     voters.forEach(LogNode::losePower);
     chance.pick(voters).wipe();
     voters.forEach(LogNode::start);
-    cluster.setOperator(size == 3 && !ONLY_SEEDS);
+    cluster.setOperator(size == 3);
   }
 
   private void move() {
-    if (ONLY_SEEDS) {
-      replace(1);
-      return;
-    }
+    
     LogNode voter = chance.pick(cluster.voters());
     Address home = voter.address();
     voter.moveTo(new Address("moved" + past.size(), 7000), seeds);
@@ -102,7 +98,7 @@ final class LifetimeStorm {
       LogNode successor = cluster.add(new Address("n" + cluster.nodes.size(), 7000));
       successors.put(next.set(seat, successor), successor);
     }
-    boolean relists = chance.oneIn(2) || ONLY_SEEDS;
+    boolean relists = chance.oneIn(2);
     if (relists) {
       seeds = next.stream().map(LogNode::address).toList();
     }
@@ -118,9 +114,7 @@ final class LifetimeStorm {
     if (chance.oneIn(2)) {
       leaver.losePower();
     }
-    while (ONLY_SEEDS && !cluster.leader().seeds().equals(seeds)) {
-      cluster.succeeds(cluster.leader(), log -> log.handOverLead());
-    }
+    
     // As the leader's pulses do.
     List<Address> voters = cluster.leader().log().orElseThrow().voters();
     successor.log().orElseThrow().noteVoters(voters);
@@ -161,7 +155,7 @@ final class LifetimeStorm {
     boolean elsewhere = chance.oneIn(5);
     LogNode node =
         elsewhere ? cluster.add(new Address("copy" + cluster.nodes.size(), 7000)) : victim;
-    node.moveTo(node.address(), chance.oneIn(2) && IMAGES ? backup.seeds() : victim.seeds());
+    node.moveTo(node.address(), chance.oneIn(2) ? backup.seeds() : victim.seeds());
     node.stopWith(backup.folder());
     cluster.harmed.addAll(List.of(victim, node));
     return node;

@@ -51,10 +51,51 @@ final class ClusterTest extends Workbench {
   }
 
   @Test
+  void aDiskThatIsLostInAFullStopNeedsNoOperator() throws Exception {
+    try (TestCluster cluster = TestCluster.of(3)) {
+      create(cluster, new Model());
+      loadAndCheck(users(1_000, 0, 1_000));
+      cli.run("init").succeeded();
+      cluster.stop().succeeded();
+      Folders.delete(cluster.folder().resolve("node-0"));
+      cluster.start().succeeded();
+      loadAndCheck(users(1_000, 500, 1_500));
+    }
+  }
+
+  /** Otherwise the copy would take the original's place at its next restart. */
+  @Test
+  void aRefusedCopyExitsWithAStatusThatSystemdDoesNotRetry() throws Exception {
+    int status = 2;
+    assertThat(Path.of("../deploy/permacode.service"))
+        .content()
+        .contains("RestartPreventExitStatus=" + status);
+    try (TestCluster cluster = TestCluster.of(2)) {
+      Path data = Files.createDirectories(folder.resolve("copy/data"));
+      Cli.waitUntil(() -> Files.exists(cluster.folder().resolve("node-1/data/identity")));
+      Files.copy(cluster.folder().resolve("node-1/data/identity"), data.resolve("identity"));
+      String address = "127.0.0.1:" + TestCluster.ports();
+      Cli.in(folder)
+          .run(
+              "node",
+              "--data",
+              "copy",
+              "--listen",
+              address,
+              "--seeds",
+              cluster.address(),
+              "--memory",
+              "256m")
+          .failed(status, "is running with this folder's identity");
+    }
+  }
+
+  @Test
   void stopEndsPausedNodesAndSparesAStrangerWithAnOldPid() throws Exception {
     try (TestCluster cluster = new TestCluster();
         Running stranger = Cli.in(folder).launchedBy("sleep").start(600)) {
       cluster.start("--no-wait", "--node-memory", "256m").succeeded();
+      cluster.cli(folder).run("create", "founded", "--replicas", 1, "--timeout", 300).succeeded();
       cluster.start().succeeded();
       assertThat(cluster.address().split(",", -1))
           .hasSize(3)

@@ -62,7 +62,7 @@ final class ClusterCommand {
         description = "Node I serves its status page and metrics on P+I.")
     @Nullable Integer httpPort;
 
-    @Option(names = "--no-wait", description = "Return at once.")
+    @Option(names = "--no-wait", description = "Return at once, or when a new cluster is founded.")
     boolean noWait;
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: 300.")
@@ -88,7 +88,9 @@ final class ClusterCommand {
         nodeOptions.put("--http", httpPort.toString());
       }
       Startup started = cluster().start(new Wishes(nodes, basePort, nodeMemory, nodeOptions, tls));
-      if (!noWait) {
+      if (noWait) {
+        started.awaitFounded(timeout);
+      } else {
         started.awaitReady(timeout);
       }
       printer.print(

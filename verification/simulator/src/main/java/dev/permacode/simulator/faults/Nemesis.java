@@ -111,7 +111,7 @@ public final class Nemesis {
     boolean copied = cluster.settings.majority() > 1 && (cluster.voters() > 1 || !host.isVoter());
     switch (chance.below(11)) {
       case 0, 1, 2 -> {
-        // The only seed would found another cluster if it were emptied while the log is elsewhere.
+        // Nobody could join if the only seed were emptied while the log is elsewhere.
         boolean hasLog = host.drive().names().stream().anyMatch(it -> it.startsWith(Host.CATALOG));
         if (copied || (cluster.settings.majority() > 1 && hasLog)) {
           diskHarm.aimAt(host);

@@ -108,6 +108,30 @@ class DiskTroubleTest {
   }
 
   @Test
+  void votersThatWaitForTheLogOnAFullDiskSaySo() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode full = cluster.leader();
+          List<LogNode> rest = Stories.followers(cluster);
+          rest.forEach(LogNode::losePower);
+          full.drive.leaveRoomFor(0);
+          full.process()
+              .execute(
+                  () ->
+                      full.process()
+                          .await(
+                              full.log().orElseThrow().submit(new byte[] {'!'}), Stories.A_WHILE));
+          Stories.awaitAdvice(cluster, full, "The disk is full");
+          rest.forEach(LogNode::start);
+          Stories.awaitAdvice(cluster, rest.getFirst(), "wait for " + full.address());
+          full.drive.mend();
+          cluster.settle(3);
+        });
+  }
+
+  @Test
   void votersThatCouldNotWriteTheirTermsElectALeaderOnceTheyCan() {
     Stories.tell(
         3,

@@ -16,7 +16,6 @@ import java.util.Objects;
  * machines return, and as many folders are restored as docs/promises.md allows.
  */
 final class LifetimeStorm {
-  
 
   /** An image of a machine has its seeds, as well as its folder. */
   private record Backup(Drive.Image folder, List<Address> seeds) {}
@@ -79,7 +78,7 @@ final class LifetimeStorm {
   }
 
   private void move() {
-    
+
     LogNode voter = chance.pick(cluster.voters());
     Address home = voter.address();
     voter.moveTo(new Address("moved" + past.size(), 7000), seeds);
@@ -114,7 +113,7 @@ final class LifetimeStorm {
     if (chance.oneIn(2)) {
       leaver.losePower();
     }
-    
+
     // As the leader's pulses do.
     List<Address> voters = cluster.leader().log().orElseThrow().voters();
     successor.log().orElseThrow().noteVoters(voters);

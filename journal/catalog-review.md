@@ -38,6 +38,8 @@ ran only after the newcomer had copied the log, so every retry would have set an
 
 ## What is left
 
+[voters.md](voters.md) has since closed the first three rows, and the voters of the fourth now name the full disk.
+
 | Schedule | Why it is left |
 |---|---|
 | The third row, if C dies within about a second of the change. The same with a voter that has moved, and an empty node at its old address. **Both were run, and lose a commit.** | B and C can't tell this from a cold start with one disk wiped, which must need no operator. It takes an emptied address and a restored disk while `status` shows a problem, against "take one disk at a time", and the manual now says so. A leader could instead wait until the voters that stay hold the first entry, and give the change up if they don't. That is a new step in the protocol, and should be modelled first. |

@@ -40,7 +40,8 @@ Once the simulator copied voters, 2 seeds in 500 gave the vote to one copy and t
 vote again. Either refusal now ends the whole node. That in turn showed, in 2 seeds of 4,000, that two copies of a former voter each gave way to the other. With no vote at stake, the log now leaves them to the leader.
 
 A refused node could have kept trying, so that a planned move needs no second start. But a forgotten copy would then take over silently at
-the original's next restart. Under systemd it still can, though each of its failed starts is in the log.
+the original's next restart. Under systemd it still could, until it was given a status that the unit does not retry ([voters.md](voters.md), which also ends the
+contest between a voter's copies).
 
 ## Draining
 
@@ -54,6 +55,4 @@ revision the `Place` names. Having `Drain` call the moves off in the catalog was
 
 - An empty folder at a member's address becomes that member. If the member's real folder starts elsewhere afterwards, it is the one
   that is refused. It keeps its files, and the message says how to give it its place back.
-- A folder that has lost its `identity` but has strings also goes by its address. At another member's address it takes that id, and deletes
-  what isn't placed there. That takes damage and a change of address at once, and costs the copies of the one damaged disk. Its pack files
-  can't settle the matter: they name no node, and rightly keep slabs of shards that have moved away.
+- A folder that had lost its `identity` went by its address too, and could delete its replicas. [voters.md](voters.md) has the cure.

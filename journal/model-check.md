@@ -6,7 +6,7 @@ The simulator runs the real code, but it samples schedules. Some ways to lose a
 commit need five or six steps in one order. We wanted every order tried, on a model small enough for that, and we wanted to know that
 each rule is needed.
 
-`model/` has four Promela models; [catalog.md](catalog.md#changing-voters) has the fourth, `voters`, and the fence in `rejoin`, both added later. `model/check` searches each with all of its rules, where it must find nothing, and then once without
+`model/` has five Promela models. [catalog.md](catalog.md#changing-voters) has `voters` and the fence in `rejoin`, and [voters.md](voters.md) has `rosters`, all added later. `model/check` searches each with all of its rules, where it must find nothing, and then once without
 each rule, where it must find a violated assertion. The first three took 34 s on four cores (two minutes of processor time), and `bin/test` runs it.
 
 ## What was searched

@@ -1,5 +1,6 @@
 package dev.permacode.simulator.log;
 
+import dev.permacode.simulator.world.Violation;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -26,7 +27,7 @@ public final class OneTest {
       while (caught.getMessage() == null) {
         caught = caught.getCause();
       }
-      if (!(caught instanceof AssertionError)) {
+      if (!(caught instanceof AssertionError || caught instanceof Violation)) {
         throw failed;
       }
       System.out.println("seed of " + args[2] + " fails " + caught.getMessage().replace('\n', ' '));

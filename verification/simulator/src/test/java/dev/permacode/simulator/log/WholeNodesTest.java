@@ -3,15 +3,15 @@ package dev.permacode.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.ClientOptions;
-import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.ClusterStatus;
-import dev.permacode.core.strings.Strings;
+import dev.permacode.simulator.checks.Checks;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.cluster.Wiretap;
+import dev.permacode.simulator.workload.Workload;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.World;
@@ -127,10 +127,12 @@ class WholeNodesTest {
 
   /** Starts the folder of a replica where a member that has none was, and returns that machine. */
   private Host moveAFolderWithout(String files) {
-    // The ledger follows only the loads of a workload.
-    cluster.truth.freeze();
-    DictionaryOptions oneShard = DictionaryOptions.defaults().withShards(1);
-    tell(client -> client.create(Cluster.DICTIONARY, oneShard).load(Strings.of(List.of("a"))));
+    Workload workload = new Workload(cluster, Checks.watch(cluster));
+    workload.createDictionary();
+    while (hosts.stream().allMatch(host -> host.drive().packs().isEmpty())) {
+      workload.loadWithin(MINUTE);
+    }
+    world.runFor(Stories.A_WHILE);
     List<Host> latestFirst = hosts.reversed();
     Host holder =
         latestFirst.stream().filter(it -> !it.drive().packs().isEmpty()).findFirst().orElseThrow();

@@ -75,6 +75,12 @@ lost is that a copy which Spark writes of such an output has no mark, and the ru
 
 The command, Spark and the gateway looked for a mark in three different sets of places: Spark missed the one on an Arrow field. `MarkKeys` is now the one list.
 
+## Many files
+
+`count` held every manifest, alias and listing before it read a bitmap, over 1 KB a file, and 200,000 files ran out of 256 MB. It now checks its folders a
+portion at a time, and keeps 40 bytes of each file, with a fingerprint so that what it counts is what it checked. Adding each portion to running unions would
+keep nothing, but `--by-name` would then hold every group's union at once, where it now holds one for each core.
+
 ## Runs
 
 `count` sizes its batches by the files' bytes, and the reader made 8 KB of each run of 6 bytes, so 30 files of 65 KB ran out of a gigabyte. Smaller

@@ -55,9 +55,8 @@ public final class Provenance {
         && (input.columnName() != null || !Formats.hasColumns(column.fileName()));
   }
 
-  /** An empty bitmap is of no origin. */
-  public static Origins ofBitmaps(List<InputFile> files) {
-    Origins origins = new Origins("codes");
+  /** Adds to the origins, and returns them. An empty bitmap has none. */
+  public static Origins ofBitmaps(List<InputFile> files, Origins origins) {
     Set<Account> told = Collections.newSetFromMap(new IdentityHashMap<>());
     for (InputFile file : files) {
       Account account = file.listed() == null ? null : file.listed().account();

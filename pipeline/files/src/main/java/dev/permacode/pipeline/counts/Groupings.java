@@ -12,14 +12,12 @@ import java.util.Map;
 
 /** Tells whether files of one name, from several jobs, are of one group. */
 public final class Groupings {
-  private Groupings() {}
+  private final Map<List<GroupColumn>, String> holders = new LinkedHashMap<>();
 
   /**
-   * Refuses bitmaps that were grouped by other columns, or by codes of other origins. A job that
-   * did not group shares no name with one that did, and one of an earlier release can't be asked.
+   * A job that did not group shares no name with one that did, and an earlier release's can't say.
    */
-  public static void checkSame(List<InputFile> bitmaps, boolean assumeSame) {
-    Map<List<GroupColumn>, String> holders = new LinkedHashMap<>();
+  public void add(List<InputFile> bitmaps) {
     for (InputFile file : bitmaps) {
       if (file.listed() != null) {
         file.listed()
@@ -30,6 +28,10 @@ public final class Groupings {
             .ifPresent(by -> holders.putIfAbsent(by, file.source().name()));
       }
     }
+  }
+
+  /** Refuses bitmaps that were grouped by other columns, or by codes of other origins. */
+  public void checkSame(boolean assumeSame) {
     Map<List<String>, String> byNames = new LinkedHashMap<>();
     Map<Integer, Origins> byPosition = new LinkedHashMap<>();
     holders.forEach(

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Which names of groups are one group. {@code 7} and {@code 7.0} may be one campaign, or two
@@ -26,6 +27,16 @@ public enum Synonyms {
   TIME;
 
   private static final List<Synonyms> KINDS = List.of(INTEGER, UUID, BOOLEAN, TIME);
+
+  public static Synonyms named(String kind) {
+    return Stream.of(values())
+        .filter(each -> each != UNSAID && each.name().equalsIgnoreCase(kind))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                PermacodeException.invalid(
+                    "Groups can be read as integer, uuid, boolean, time or bytes."));
+  }
 
   /** The stem of the group that the name with this stem belongs to. */
   String groupOf(String stem) {

@@ -5,12 +5,15 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -18,34 +21,55 @@ import java.util.stream.Stream;
 public final class Unions {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
+  /** What a bitmap takes in memory, however small its file. */
+  private static final int LEAST_BYTES = 200;
+
   /** How many members the files with one stem have between them. */
   public record Named(String stem, long count) {}
 
   private final long bytesAtOnce;
+  private final List<BitmapFile> files = new ArrayList<>();
 
   public Unions(long memoryBytes) {
     // A sparse bitmap is twice as large in memory, and the union needs room too.
     bytesAtOnce = memoryBytes / 12;
   }
 
-  public long count(List<Source> files) {
+  public void add(List<Source> more) {
+    Map<Location, Location> folders = new HashMap<>();
+    for (Source source : more) {
+      Location file = source.location();
+      files.add(
+          new BitmapFile(
+              folders.computeIfAbsent(Objects.requireNonNull(file.parent()), folder -> folder),
+              file.name().intern(),
+              source.name().equals(file.toString()) ? null : source.name(),
+              source.sizeBytes(),
+              source.fingerprint()));
+    }
+  }
+
+  public int files() {
+    return files.size();
+  }
+
+  public long count() {
     return count(files, bytesAtOnce);
   }
 
   /** In the order of the stems. */
-  public List<Named> countByName(List<Source> files, Synonyms synonyms)
-      throws IOException, InterruptedException {
-    Map<String, List<Source>> byStem = new TreeMap<>();
+  public List<Named> countByName(Synonyms synonyms) throws IOException, InterruptedException {
+    Map<String, List<BitmapFile>> byStem = new TreeMap<>();
     files.stream()
-        .collect(groupingBy(file -> BitmapFormat.stem(file.location().name())))
+        .collect(groupingBy(file -> BitmapFormat.stem(file.name())))
         .forEach(
             (stem, same) ->
                 byStem
                     .computeIfAbsent(synonyms.groupOf(stem), _ -> new ArrayList<>())
                     .addAll(same));
     synonyms.check(byStem.keySet());
-    List<Map.Entry<String, List<Source>>> largestFirst = new ArrayList<>(byStem.entrySet());
-    largestFirst.sort(Comparator.comparingLong(name -> -name.getValue().getFirst().sizeBytes()));
+    List<Map.Entry<String, List<BitmapFile>>> largestFirst = new ArrayList<>(byStem.entrySet());
+    largestFirst.sort(Comparator.comparingLong(name -> -name.getValue().getFirst().bytes()));
     return Parallel.map(
             largestFirst,
             name -> new Named(name.getKey(), count(name.getValue(), bytesAtOnce / CORES)))
@@ -54,13 +78,13 @@ public final class Unions {
         .toList();
   }
 
-  private static long count(List<Source> files, long bytesAtOnce) {
+  private static long count(List<BitmapFile> files, long bytesAtOnce) {
     Bitmap union = Bitmap.of();
     for (int from = 0, to = 0; from < files.size(); from = to) {
       for (long bytes = 0; to < files.size() && bytes < bytesAtOnce; to++) {
-        bytes += files.get(to).sizeBytes();
+        bytes += LEAST_BYTES + files.get(to).bytes();
       }
-      Stream<Bitmap> read = files.subList(from, to).parallelStream().map(BitmapFormat::read);
+      Stream<Bitmap> read = files.subList(from, to).parallelStream().map(BitmapFile::read);
       union = Bitmap.union(Stream.concat(Stream.of(union), read).toList());
     }
     return union.count();

@@ -9,6 +9,7 @@ import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Decoding;
 import dev.permacode.pipeline.columns.EntriesOfCodes;
+import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
@@ -96,7 +97,7 @@ public record DecodeTask(
     Inputs renamed = inputs.renamed(name -> BitmapFormat.stem(name) + "." + ending);
     outlet.checkApart(renamed);
     List<InputFile> bitmaps = renamed.checked();
-    Provenance.ofBitmaps(bitmaps).checkMixesWith(snapshot);
+    Provenance.ofBitmaps(bitmaps, new Origins("codes")).checkMixesWith(snapshot);
     List<Plan.File> files =
         bitmaps.stream()
             .map(

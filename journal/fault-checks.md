@@ -403,7 +403,7 @@ two killed nodes for running and never started them. The cluster named both, wai
 
 ### A node that falls behind can fill its heap
 
-**This is not fixed.** In `gateway-tls` a node of 256 MB was rolled back, under about 13 loads a second into 256 shards. Its first repair took 9 s, and the next file came 98 s later.
+This was left open then; [catching-up.md](catching-up.md) has its cause and its cure. In `gateway-tls` a node of 256 MB was rolled back, under about 13 loads a second into 256 shards. Its first repair took 9 s, and the next file came 98 s later.
 Meanwhile it staged every new load, and a shard that is behind lets go of no committed segment. After 1,800 files its heap held 434,604 `StagedSegment`s, and it
 spent most of its time collecting garbage. It neither answered nor exited, and six minutes after the loads had stopped it still had 1,687 files. It was then killed so
 that the record could be judged, which accounts for five of the seven violations. Loads went on through the other two nodes, and every code was right.

@@ -1,0 +1,49 @@
+# Catching up under small loads
+
+## The problem
+
+A node that had missed 3,000 loads into 256 shards was still behind after 90 s while 20 small loads a second went on, at any `--memory`. With no loads it
+healed. In [the fault check](fault-checks.md#a-node-that-falls-behind-can-fill-its-heap) a node of 256 MB filled its heap with 434,604 staged segments, and
+neither healed nor exited. We took that for a want of memory. It was a queue.
+
+1. Each load that the node staged ended with a new look at the shards that were behind, in case it had committed meanwhile. That look fetched 1,024 versions of
+   every such shard from the leader, a quarter of a million entries, to find that the first was still missing. The looks took turns. Once one took longer than the
+   gap between loads, the queue grew by a thread for each load, and the repair had to go through all of it before each pass.
+2. The node staged every new load. Nothing that it staged could be merged or let go until the repair got there.
+
+## What was changed
+
+**A look goes no further ahead than it has just come.** It starts with 16 versions, and doubles while the chains keep up. So a shard that is stuck costs 16 versions,
+and one that follows costs at most twice what it gains. A repair's window is also held to a sixteenth of the memory.
+
+**A shard that is far behind copies no new load.** It could not have acknowledged the rebase anyway, so no commit is lost by that. Far is 128 versions, or as many as fit a
+sixteenth of the memory. A shard that is still behind also lets go of the segments that its chain has passed, where it used to keep all until it was whole.
+
+| Other options | Why not |
+|---|---|
+| Stage nothing until the node is whole | A pass takes a round trip for each shard and a sync, and loads commit meanwhile. It would trail for ever. |
+| Stage everything, and drop the oldest | A staged file may be one of the two copies that made a commit count (R8). |
+| Repair straight through the small loads that are staged here, in fewer passes | Repair can't read staged segments. If this node has the only copy, the pass would fail for ever. |
+
+## Numbers
+
+Three nodes on one machine, which was busy with other work. One is killed, loads of 300 strings commit, and it returns while more go on. The time runs from its start
+to `/ready`. Each row is one run.
+
+| Build | Memory | Missed | Loads a second | Seconds | Its files after 10 s |
+|---|---|---|---|---|---|
+| f10d56e | 3g | 3,000 | 20 | over 90 | |
+| The shorter looks alone | 256m | 3,000 | 20 | 15 | 184, one for each new load |
+| Both changes | 256m | 3,000 | 20 | 12 | 11 |
+| | 3g | 3,000 | 20 | 4 | |
+| | 256m | 9,000 | 20 | 40 | 7, and 17 after 30 s |
+
+The node had 35 to 40 threads. So the first change cures the starving, and the second bounds memory and files. The second would have cured the starving
+too, but the first also covers a shard that is stuck near the head.
+
+In the simulator, with the repair held up for 300 loads, the former code asks for 56,151 versions and keeps 300 files. `CatchUpTest` allows 12,000 and 32.
+
+## Left
+
+A node of 256 MB repairs on one thread, one shard's round trip after another, which is probably why it takes three times as long. If a single pass took longer than 128 loads,
+the node would stay a little behind for as long as they kept coming, in bounded memory.

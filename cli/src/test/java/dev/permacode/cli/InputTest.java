@@ -232,6 +232,7 @@ final class InputTest extends Workbench {
             "cut.txt.gz")) {
       run("load", "good.csv", bad, "--column", "id", "--out", "out").failed(1, bad);
     }
+    run("load", "good.csv", "README.txt").failed(1, "README.txt", "leave it out");
     run("load", "s3://bucket/a.txt").failed(1, "not a URL");
     assertWroteNothing("out");
     assertThat(committedLoads()).isEmpty();

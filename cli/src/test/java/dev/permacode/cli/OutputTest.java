@@ -304,7 +304,7 @@ final class OutputTest extends Workbench {
     Cli limited = cli.inShell("ulimit -f 8000; exec \"$@\"");
 
     limited
-        .run("load", dictionary, "in", "--id", "hour", "--out", "out")
+        .run("load", dictionary, "in", "--exact", "--id", "hour", "--out", "out")
         .failed(3, "version 1", "--id hour");
     assertThat(filesIn("out")).singleElement().asString().endsWith(".claim");
     // Its rows are missed even among those of other jobs.
@@ -314,7 +314,7 @@ final class OutputTest extends Workbench {
         .run("load", dictionary, "in/a.txt", "--id", "hour", "--out", "-")
         .failed(3, "No space left", "--id hour");
 
-    run("load", "in", "--id", "hour", "--out", "out", "--codes-only").succeeded();
+    run("load", "in", "--exact", "--id", "hour", "--out", "out", "--codes-only").succeeded();
     model.load(Stream.concat(Stream.of("a", "b"), values.stream()).toList());
     assertThat(lines("out/a.txt")).isEqualTo(model.codes(List.of("a", "b")));
     assertThat(committedLoads()).containsExactly("hour");

@@ -31,11 +31,31 @@ public record Column(InputFile file, Input input) {
   /** Opens the files, and puts the largest first so that none is left to run alone at the end. */
   public static List<Column> open(List<InputFile> files, @Nullable String name, ReadOptions options)
       throws IOException, InterruptedException {
-    return Parallel.map(
-        files.stream()
-            .sorted(Comparator.comparingLong(file -> -file.source().sizeBytes()))
-            .toList(),
-        file -> new Column(file, open(file, name, options)));
+    List<Column> columns =
+        Parallel.map(
+            files.stream()
+                .sorted(Comparator.comparingLong(file -> -file.source().sizeBytes()))
+                .toList(),
+            file -> new Column(file, open(file, name, options)));
+    if (name == null
+        && !options.exact()
+        && columns.stream().anyMatch(c -> c.input.columnName() != null)) {
+      columns.forEach(Column::refuseIfList);
+    }
+    return columns;
+  }
+
+  /** With no column named, only its company shows that a README is not a list of ids. */
+  private void refuseIfList() {
+    if (input.columnName() == null
+        && !Formats.hasColumns(fileName())
+        && file.listed() == null
+        && source().sizeBytes() > 0) {
+      throw source()
+          .invalid(
+              "it has one value a line, and the other files are tables. If it is not data, leave it out."
+                  + ReadOptions.OR_EXACT);
+    }
   }
 
   /** An output has no lines above its rows, and its manifest knows if it is a list of codes. */

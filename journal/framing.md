@@ -8,7 +8,7 @@ swallows rows up to the next quote, a first id taken for a header. Such a load e
 
 To see how much, `verification/exports` has real tools export the same ids, and compares every row's code with the clean file's.
 
-| Exports | 0.1.0 | First version of the checks | Now |
+| Exports | 0.1.0 | First version of the checks | With samples and rivals (f10d56e) |
 |---|---|---|---|
 | Right at the first try | 256 | 319 | 392 |
 | Refused, and right with the options | 0 | 203 | 251 |
@@ -30,7 +30,7 @@ There are five styles: quotes or none, with backslashes nowhere, everywhere or o
 | Detect the style, as DuckDB's sniffer does | A guess that is wrong once is wrong for ever, and a later file of the same feed may be guessed otherwise |
 | Refuse any backslash, and any quote in TSV | `CORP\ann` is a real id, and pandas quotes TSV |
 | Judge each cell alone | `CORP\tom` is valid in both styles, although `CORP\ann` on the next line rules one out |
-| **Try the rival on the whole file** | Kept |
+| **Try the rival on the whole file** | Built, and [later replaced](#row-by-row-with-no-samples) |
 
 None of the first three was built. A row that a rival might read otherwise sets a bit. The first time, `Rivals` parses the file in both styles in step,
 the rival strictly: only escapes that its writers write. The file is doubted if the rival reaches the end and differs somewhere. Evidence only ever
@@ -66,7 +66,7 @@ doubted; and one id in decomposed Unicode, among 26, got a second code, because 
 Nanoseconds of one thread's processor time to read a row, with no load behind it: 2.6 million rows, the best of eight passes, in three JVMs in turns with the commit before.
 The machine was overloaded, so only the differences mean much.
 
-| File | Before | First version | Now |
+| File | Before | First version | With samples and rivals |
 |---|---|---|---|
 | `.parquet`, as in the standard hour | 72-76 | 69-81 | 68-74 |
 | `.txt` | 26-27 | 42-49 | 33-36 |
@@ -76,6 +76,68 @@ The machine was overloaded, so only the differences mean much.
 
 Parquet has no work for each row. In text, one search of eight bytes at a time clears most values. The first version looked for five kinds of byte, sent every accented value
 through the whole list, and checked UTF-8 with the JDK's decoder, which allocates.
+
+## Row by row, with no samples
+
+The design above, last seen whole in f10d56e, failed both ways on ordinary hours. It passed a README beside Parquet parts as two users, dropped `ann` as
+the header of `bob7`, and read a part whose JSON field was renamed as nulls. It refused a keyword equal to `keyword`, a part that Hive had lower-cased, and
+Parquet.Net's files. And its verdicts were a matter of company: `CORP\tom` passed in an hour that also had `CORP\ann`, and stopped one that didn't.
+
+| Option | Result |
+|---|---|
+| Keep rivals and samples, and add a check for each case | Not built. `Checks` was 372 lines already, and each new guess has its own two failures. |
+| Keep only what is certain: ragged rows, bad bytes | Not built. It is nearly 0.1.0, with its 170 wrong exports. |
+| Refuse any backslash, and any quoted line break | Not built. Free text with line breaks is in a great many sound CSV files. |
+| **Ask whether this one row has a second reading** | Kept, in 689289f |
+
+| 737 exports | Samples and rivals | Row by row |
+|---|---|---|
+| Right at the first try | 392 | 373 |
+| Refused, and right with the options that the matrix had | 251 | 212 |
+| Refused, and needs an option that it lacked | 0 | 58 |
+| Refused, and no option can read it | 94 | 94 |
+| **Wrong, with exit 0** | **0** | **0** |
+
+Of the 58, 51 have ids with backslashes, such as `\\host\tom`, and need `--escape none`, which the rest of the file used to prove. That is the price: one option, asked
+for in the first hour and not in some later one. Six are `.txt` files whose header is now named with `--column`, and one is Spark's TSV. To keep the price low,
+`\t` and the other letters count only where a writer may have no quotes. An id with an escaped tab, in a comma file with no other escape, is therefore misread.
+
+**The kind replaces most checks on values.** In a dictionary of UUIDs or integers, a value read with its quotes, escapes or in the wrong encoding is invalid, and the
+rule counts it. So `CellCheck` stands aside there, and one junk byte no longer stops an hour. What decides which rows exist (`TableCheck`) applies everywhere.
+
+Wrong guesses:
+
+- That a `\"` in another column matters only if the row spans lines. The property test of styles found `"bn\""<tab>"<tab>bt"` within 600 seeds. Any `\"` is too
+  much, as JSON in a cell has it. Only the cell's first inner quote counts: Spark can't have written a bare one before it.
+- That every heuristic could go. A cut last row, a psql footer and two joined UUIDs would each be a silent wrong count, so they stay, on whole sections and not on
+  samples. Two did go: a word above ids of one width, and an address that lacks its `@`. The lines saved were 136, where hundreds were hoped for.
+- That "shorter than all the others" shows a cut. It refused `guest` after UUIDs, and `0042` after `user-7`. The value must also start as another does.
+
+Smaller choices:
+
+| Question | Choice, and why |
+|---|---|
+| A JSON part without the field | Refused, unless `--allow-absent`. "Unless another part has it" can't tell a rename from nulls, and opened every other writer's files: 50,000 files are now refused in 2.7 s, and load in 9.5. |
+| A lone column's header | Only a usual name is taken unasked. Always requiring `--column` would break `decode` of our own outputs. |
+| `--skip-rows` and outputs | Outputs drop the lines, so other readers need no option. The same options on an output would then drop rows, so files in a manifest are exempt. |
+| A lone null code in CSV | `""`. pandas, pyarrow and DuckDB read a null; Polars keeps the row, as text. A row that was an empty line stays one, or the shift would only change sides. |
+| Data still arriving | Refused by name, staging folders only if they hold a file: Impala leaves empty ones for good. `_temporary` is refused even when empty, until `_SUCCESS` is beside it. |
+| A file of no bytes | Passed over if it has no ending, as Hive's have none. An empty `.parquet` is what a crash leaves. |
+| Parquet's list of encodings | Ignored. Only the counts of pages are reliable. |
+
+253 variants of five small files, as people save them, gave two kinds of other codes with no refusal: a curly apostrophe in an id, which is another id, and one padded
+value, which is for the dictionary's spellings to catch. Two ordinary forms were refused and now load: a line of spaces in a table, and the short last id above.
+
+Nanoseconds a row, measured as under Cost, on an overloaded machine:
+
+| File | Samples and rivals | Row by row |
+|---|---|---|
+| `.parquet` | 66-71 | 66-78 |
+| `.txt` | 31-35 | 35-36 |
+| `.csv` | 78-83 | 70-95 |
+| `.csv`, every cell quoted | 80-98 | 87-107 |
+| `.csv`, every id with accents | 88-92 | 98-106 |
+| `.jsonl` | 184-211 | 182-196 |
 
 ## Windows
 

@@ -2,6 +2,7 @@ package dev.permacode.cli.stored;
 
 import static dev.permacode.cli.stored.StoredCluster.filesNamed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.stored.StoredCluster.Answers;
@@ -80,6 +81,9 @@ final class StoredClusterTest {
           answers.versions().forEach(version -> readWhole(dictionary, answers, version));
           loadMore(dictionary, answers);
         }
+        // No release has recorded this spelling, so it was found by reading the strings.
+        assertThatThrownBy(() -> client.dictionary("users").load(Strings.of(List.of("7.0"))))
+            .hasMessageContaining("holds an integer without a point");
       }
       readOutputs(cluster.cli(folder));
       // Repair must not have hidden a file that could not be read.

@@ -24,7 +24,7 @@ public record LoadOptions(
   }
 
   public LoadOptions(String id, int part, int parts, boolean wantCodes) {
-    this(id, part, parts, wantCodes, 0, Reading.EXACT);
+    this(id, part, parts, wantCodes, 0, Reading.DEFAULT);
   }
 
   /** One writer, with a new random id. */

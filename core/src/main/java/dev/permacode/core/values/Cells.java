@@ -40,15 +40,6 @@ public final class Cells {
     return new String(bytes(cell), UTF_8);
   }
 
-  public static boolean isWithin(String cell, char lowest, char highest) {
-    for (int at = 0; at < cell.length(); at++) {
-      if (cell.charAt(at) < lowest || cell.charAt(at) > highest) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Whether the cell is UTF-8 that a person could read. */
   public static boolean isText(String cell) {
     String text = text(cell);

@@ -41,12 +41,16 @@ public final class Ruling {
 
   /** Why the rows can't be loaded, if they can't. */
   public Optional<String> onLoad() {
-    return ownKind().or(this::invalidRows).or(this::nullMarkers).or(this::rounded).or(this::rivals);
+    return ownKind()
+        .or(this::invalidRows)
+        .or(this::nullMarkers)
+        .or(this::rounded)
+        .or(() -> rivalsIn(all));
   }
 
   /** Why the rows would miss ids that the dictionary holds, if they may. */
   public Optional<String> onEncode() {
-    return ownKind().or(this::rounded).or(this::rivals);
+    return ownKind().or(this::rounded).or(() -> rivalsIn(held));
   }
 
   /** Why a load can't add so many strings, if it can't. */
@@ -121,10 +125,10 @@ public final class Ruling {
   }
 
   /** From the last, since a load's first rows are more likely to be the right ones. */
-  private Optional<String> rivals() {
+  private Optional<String> rivalsIn(Spellings others) {
     for (int i = doubted.size() - 1; i >= 0; i--) {
       Spelling spelling = doubted.get(i).spelling();
-      Optional<Spelling> rival = all.rivalOf(spelling);
+      Optional<Spelling> rival = all.rivalOf(spelling, others);
       if (rival.isPresent()) {
         return say(
             "%s is %s, and one id could get two codes. %s. %s If each spelling is an id of its"

@@ -35,11 +35,16 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     return all.stream().filter(each -> !others.all.contains(each)).toList();
   }
 
-  /** Another of these in which an id that has this spelling could be written. */
-  Optional<Spelling> rivalOf(Spelling one) {
+  /**
+   * One of the others, which are among these, in which an id that has this spelling could be
+   * written.
+   */
+  Optional<Spelling> rivalOf(Spelling one, Spellings others) {
     return isChance(one)
         ? Optional.empty()
-        : all.stream().filter(other -> other.isRivalOf(one) && !isChance(other)).findFirst();
+        : all.stream()
+            .filter(other -> other.isRivalOf(one) && others.all.contains(other) && !isChance(other))
+            .findFirst();
   }
 
   /** A spelling of this kind's ids that reading them as the kind would change. */

@@ -12,6 +12,7 @@ import dev.permacode.client.RowStream;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -117,7 +118,11 @@ class RowsTest {
     Random random = new Random(shards);
     try (SoloNode node = new SoloNode(folder, mebibytes << 20)) {
       DictionaryOptions options =
-          DictionaryOptions.defaults().withReplicas(1).withShards(shards).withSeed(shards);
+          DictionaryOptions.defaults()
+              .withReplicas(1)
+              .withShards(shards)
+              .withSeed(shards)
+              .withKind(ValueKind.BYTES);
       Dictionary users =
           node.client(ClientOptions.defaults().withMemoryBytes(mebibytes << 20))
               .create("users", options.withHashBits(hashBits).withFirstCode(firstCode));

@@ -84,10 +84,6 @@ class RuleTest {
     return Strings.of(IntStream.range(from, to).mapToObj(id).toList());
   }
 
-  private static LoadOptions guarded() {
-    return LoadOptions.defaults().withReading(Reading.DEFAULT);
-  }
-
   private static Loaded load(Dictionary dictionary, Reading reading, Strings cells) {
     return dictionary.load(LoadOptions.defaults().withReading(reading), cells);
   }
@@ -107,7 +103,8 @@ class RuleTest {
       Dictionary dictionary, String id, Strings... parts) {
     List<CompletableFuture<LoadResult>> results = new ArrayList<>();
     for (Strings part : parts) {
-      LoadOptions options = guarded().withId(id).withPart(results.size(), parts.length);
+      LoadOptions options =
+          LoadOptions.defaults().withId(id).withPart(results.size(), parts.length);
       results.add(
           CompletableFuture.supplyAsync(
               () -> dictionary.load(options, part).result(), Thread::startVirtualThread));
@@ -137,7 +134,8 @@ class RuleTest {
         create(INTEGERS.withNulls(List.of("0")).withMaxInvalid(Fraction.parse("20%")));
     List<String> told = new ArrayList<>();
     try (Load load =
-        numbers.begin(guarded().withReading(Reading.DEFAULT.withNulls(List.of("-"))))) {
+        numbers.begin(
+            LoadOptions.defaults().withReading(Reading.DEFAULT.withNulls(List.of("-"))))) {
       RowStream stream =
           load.newStream(
               new Origin() {
@@ -187,7 +185,7 @@ class RuleTest {
     for (CompletableFuture<LoadResult> part : inParts(users, "h", of(lower(1)), of(upper(2)))) {
       assertRefused(() -> unwrap(part), "in upper case", "--as uuid");
     }
-    try (Load load = users.begin(guarded());
+    try (Load load = users.begin(LoadOptions.defaults());
         Contribution member = users.contribute(load.ticket(), false)) {
       RowStream late = member.newStream();
       Crew crew = crewOf(member);
@@ -195,9 +193,9 @@ class RuleTest {
       fill(load.newStream(), of(lower(1)));
       assertRefused(() -> load.commit(crew), "in upper case");
     }
-    try (Load load = users.begin(guarded())) {
+    try (Load load = users.begin(LoadOptions.defaults())) {
       fill(load.newStream(), of(upper(2)));
-      users.load(guarded(), of(lower(1)));
+      users.load(of(lower(1)));
       assertRefused(load::commit, "holds a UUID in lower case");
     }
     assertThat(users.latest().count()).isOne();
@@ -210,7 +208,7 @@ class RuleTest {
   @Test
   void aBlankIsDoubtedOnlyWhereItMayBeANull() {
     Dictionary users = create(Rule.DEFAULT);
-    try (Load load = users.begin(guarded())) {
+    try (Load load = users.begin(LoadOptions.defaults())) {
       Origin text =
           new Origin() {
             @Override
@@ -221,14 +219,14 @@ class RuleTest {
       fill(load.newStream(text), of("ann", ""));
       assertRefused(load::commit, "index 1", "--null ''");
     }
-    assertThat(users.load(guarded(), of("ann", "")).result().added()).isEqualTo(2);
+    assertThat(users.load(of("ann", "")).result().added()).isEqualTo(2);
   }
 
   @Test
   void maxNewCountsWhatIsLeftAfterRivals() {
     Dictionary users = create(UUIDS.withMaxNew(2));
     assertRefused(() -> users.load(ids(0, 3, RuleTest::lower)), "add 3 strings", "--max-new 3");
-    try (Load load = users.begin(guarded())) {
+    try (Load load = users.begin(LoadOptions.defaults())) {
       fill(load.newStream(), ids(0, 3, RuleTest::lower));
       users.load(of(lower(0)));
       assertThat(load.commit().added()).isEqualTo(2);
@@ -238,7 +236,7 @@ class RuleTest {
   @Test
   void aLoadThatMissedAltersIsRefusedEvenIfTheKindIsBack() {
     Dictionary users = create(UUIDS);
-    try (Load load = users.begin(guarded())) {
+    try (Load load = users.begin(LoadOptions.defaults())) {
       users.alter(ValueKind.BYTES);
       try (Contribution member = users.contribute(load.ticket(), false)) {
         fill(member.newStream(), of(upper(1)));
@@ -246,7 +244,7 @@ class RuleTest {
         assertRefused(() -> load.commit(crewOf(member)), "was altered");
       }
     }
-    try (Load load = users.begin(guarded())) {
+    try (Load load = users.begin(LoadOptions.defaults())) {
       fill(load.newStream(), of(upper(1)));
       users.alter(ValueKind.UUID);
       assertThat(load.commit().size()).as("after an alter that changed nothing").isOne();
@@ -270,7 +268,7 @@ class RuleTest {
   void aRunThatAnotherRuleOvertookGivesNoCodes() {
     Dictionary numbers = create(INTEGERS);
     numbers.load(of("7"));
-    try (Load load = numbers.begin(guarded().withId("hour"))) {
+    try (Load load = numbers.begin(LoadOptions.defaults().withId("hour"))) {
       fill(load.newStream(), of("007"));
       numbers.alter(ValueKind.BYTES);
       numbers.load("hour", of("007"));
@@ -334,7 +332,7 @@ class RuleTest {
   @Test
   void aRunsOwnKindWaitsForTheSpellingsOfARivalsStrings() {
     Dictionary users = create(BYTES);
-    try (Load load = users.begin(guarded().withReading(AS_UUID))) {
+    try (Load load = users.begin(LoadOptions.defaults().withReading(AS_UUID))) {
       fill(load.newStream(), of(upper(1)));
       users.load(of(upper(1)));
       assertRefused(load::commit, "spellings are not known");
@@ -347,7 +345,7 @@ class RuleTest {
     users.load(of(lower(1)));
     nodes.stop(0);
     nodes.start(0);
-    assertRefused(() -> users.load(guarded(), of(upper(1))), "holds a UUID in lower case");
+    assertRefused(() -> users.load(of(upper(1))), "holds a UUID in lower case");
     assertThat(users.load(of("-")).result().nulls()).isOne();
   }
 }

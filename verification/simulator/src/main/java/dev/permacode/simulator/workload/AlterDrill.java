@@ -12,7 +12,6 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.simulator.cluster.Case;
@@ -155,9 +154,7 @@ public final class AlterDrill {
 
   private void write(SimProcess writer, Dictionary dictionary, CompletableFuture<Boolean> go) {
     for (int left = 2; left > 0; left--) {
-      try (Load load =
-          dictionary.begin(
-              new LoadOptions("load-" + ++loads, 0, 1, true).withReading(Reading.DEFAULT))) {
+      try (Load load = dictionary.begin(new LoadOptions("load-" + ++loads, 0, 1, true))) {
         String spelling = chance.pick(List.of("%d", "%d", "%05d", "+%d", "%d.0"));
         List<String> rows =
             Stream.generate(() -> spelling.formatted(number(load.rule()))).limit(3).toList();

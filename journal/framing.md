@@ -125,8 +125,8 @@ Smaller choices:
 | A file of no bytes | Passed over if it has no ending, as Hive's have none. An empty `.parquet` is what a crash leaves. |
 | Parquet's list of encodings | Ignored. Only the counts of pages are reliable. |
 
-253 variants of five small files, as people save them, gave two kinds of other codes with no refusal: a curly apostrophe in an id, which is another id, and one padded
-value, which is for the dictionary's spellings to catch. Two ordinary forms were refused and now load: a line of spaces in a table, and the short last id above.
+253 variants of five small files, as people save them, gave other codes with no refusal in one way only: a curly apostrophe in an id, which makes it
+another id. Two ordinary forms were refused and now load: a line of spaces in a table, and the short last id above.
 
 Nanoseconds a row, measured as under Cost, on an overloaded machine:
 

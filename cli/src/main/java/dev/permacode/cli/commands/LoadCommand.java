@@ -49,12 +49,12 @@ final class LoadCommand extends FileCommand {
       long version,
       long rows,
       long nulls,
-      long invalid,
       @JsonProperty("new") long added,
       long size,
       Map<String, Double> seconds,
       int strikes,
-      boolean replayed) {}
+      boolean replayed,
+      long invalid) {}
 
   private final Exit exit;
   private final long startNanos = System.nanoTime();
@@ -148,12 +148,12 @@ final class LoadCommand extends FileCommand {
             result.version(),
             result.rows(),
             result.nulls(),
-            result.invalid(),
             result.added(),
             result.size(),
             seconds,
             result.strikes(),
-            run.replayed()),
+            run.replayed(),
+            result.invalid()),
         "Load %s is version %d of %s: %s, %,d null, %s, %,d in all (%.1f s).%s%s"
             .formatted(
                 result.loadId(),

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -73,6 +72,10 @@ public final class Ledger {
     this.interest = interest;
   }
 
+  public static List<Claim> claimsIn(Location folder) throws IOException {
+    return new Ledger(folder, (_, _) -> false).claims();
+  }
+
   /** Lets a later claim and manifest be written sooner. */
   public static void preload() {
     Json.preload(Claim.Stored.class);
@@ -96,7 +99,7 @@ public final class Ledger {
 
   /** For a folder above one that is used, such as a home that can only be passed through. */
   public View readIfListable() throws IOException, InterruptedException {
-    SortedMap<String, Location.Status> claims;
+    Map<String, Location.Status> claims;
     try {
       claims = folder.list(Claim.PREFIX);
     } catch (AccessDeniedException unlistable) {
@@ -113,8 +116,11 @@ public final class Ledger {
     return read(folder.list(Claim.PREFIX));
   }
 
-  private View read(SortedMap<String, Location.Status> listing)
-      throws IOException, InterruptedException {
+  public List<Claim> claims() throws IOException {
+    return parseClaims(folder.list(Claim.PREFIX));
+  }
+
+  private List<Claim> parseClaims(Map<String, Location.Status> listing) throws IOException {
     List<Claim> claims = new ArrayList<>();
     for (var entry : listing.entrySet()) {
       Claim claim =
@@ -125,6 +131,11 @@ public final class Ledger {
         claims.add(claim);
       }
     }
+    return claims;
+  }
+
+  private View read(Map<String, Location.Status> listing) throws IOException, InterruptedException {
+    List<Claim> claims = parseClaims(listing);
     List<String> drafts = listing.keySet().stream().filter(Claim::isDraftOfClaim).toList();
     while (true) {
       List<Version> versions =

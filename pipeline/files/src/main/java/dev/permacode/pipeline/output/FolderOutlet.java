@@ -167,7 +167,7 @@ public final class FolderOutlet implements Outlet, Closeable {
       for (Location spelling : folder.aliases()) {
         plan.files().forEach(file -> checkPartitions(spelling.resolve(file.name()), file.added()));
       }
-      return FolderOutput.claim(this, plan, cores);
+      return new FolderOutput(this, plan, cores);
     } catch (IOException e) {
       throw unwritable(e);
     }

@@ -50,19 +50,15 @@ final class Stake {
    * For a run that has failed and changed nothing. A folder with nothing in it would pass for a day
    * with no rows, so there it leaves word of that.
    */
-  void giveUp() throws IOException, InterruptedException {
+  void giveUp() throws IOException {
     if (isHeld()
         && folder.list("_").keySet().stream().noneMatch(Manifest::isManifest)
         && isBare(folder)
-        && !hasFailedBefore()) {
+        && !Ledger.claimsIn(folder).stream().anyMatch(Claim::failed)) {
       put(claim.asFailed());
     } else {
       withdraw();
     }
-  }
-
-  private boolean hasFailedBefore() throws IOException, InterruptedException {
-    return new Ledger(folder, (_, _) -> false).read().claims().stream().anyMatch(Claim::failed);
   }
 
   private static boolean isBare(Location folder) throws IOException {
@@ -132,15 +128,13 @@ final class Stake {
   /** A step of cleaning up. */
   @FunctionalInterface
   interface Step {
-    void run() throws IOException, InterruptedException;
+    void run() throws IOException;
   }
 
   static void despiteInterrupts(Step step) throws IOException {
     boolean interrupted = Thread.interrupted();
     try {
       step.run();
-    } catch (InterruptedException again) {
-      interrupted = true;
     } finally {
       if (interrupted) {
         Thread.currentThread().interrupt();

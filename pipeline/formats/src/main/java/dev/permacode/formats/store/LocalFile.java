@@ -91,10 +91,12 @@ public record LocalFile(Path path) implements Location {
   @Override
   public SortedMap<String, Status> list(String prefix) throws IOException {
     SortedMap<String, Status> entries = new TreeMap<>();
+    // Taking each path apart would cost more than listing it.
+    String start = prefix.isEmpty() ? "" : path.resolve(prefix).toString();
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(path)) {
       for (Path each : paths) {
         LocalFile entry = new LocalFile(each);
-        Status status = entry.name().startsWith(prefix) ? entry.status() : null;
+        Status status = each.toString().startsWith(start) ? entry.status() : null;
         if (status != null) {
           entries.put(entry.name(), status);
         }

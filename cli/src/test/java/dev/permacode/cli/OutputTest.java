@@ -13,6 +13,8 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -227,6 +229,28 @@ final class OutputTest extends Workbench {
       other.await().succeeded();
     }
     assertThat(filesIn("out")).containsExactly(manifestsIn("out").getFirst(), "a.txt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",\"marks\":[],\"inputs\":[\"/gone/a.txt\"],\"failed\":false"})
+  void anEarlierReleasesClaimIsTakenOverOnlyWithAllOfItsNames(String newerFields) throws Exception {
+    run("load", write("c.txt", "c\n"), "--out", "out").succeeded();
+    JsonNode job =
+        JsonMapper.shared()
+            .readTree(folder.resolve("out/" + manifestsIn("out").getFirst()))
+            .get("job");
+    write(
+        "out/.permacode-old.claim",
+        """
+        {"format":1,"job":{"command":"load","dictionary":"d","dictionary_identity":%s,"id":"hour",
+        "part":0,"parts":1},"run":"old","files":["a.txt","b.txt"],"code_columns":[]%s}"""
+            .formatted(job.get("dictionary_identity"), newerFields));
+    run("decode", "out", "--out", "values").failed(1, "load hour", "has not finished");
+    run("load", "in", "--id", "hour", "--out", "out").failed(1, "b.txt", "lacks its input");
+    write("in/b.txt", "d\n");
+    run("load", "in", "--out", "out").failed(1, "--id hour");
+    run("load", "in", "--id", "hour", "--out", "out").succeeded();
+    run("decode", "out", "--out", "values").succeeded();
   }
 
   @Test

@@ -86,6 +86,7 @@ final class StoredClusterTest {
             .hasMessageContaining("holds an integer without a point");
       }
       readOutputs(cluster.cli(folder));
+      rerunOutputs(cluster.cli(folder), stored.equals(StoredCluster.ofFormat("1")));
       // Repair must not have hidden a file that could not be read.
       for (Path log : filesNamed(cluster.folder(), ".*\\.log")) {
         assertThat(log).content().doesNotContain("damaged", "checksum");
@@ -201,6 +202,24 @@ final class StoredClusterTest {
     }
     assertThat(members).hasSameElementsAs(users);
     cli.run("decode", "pages", "bitmaps", "--out", "wrong").failed(1, "different dictionary");
+  }
+
+  private void rerunOutputs(Cli cli, boolean inputsUnrecorded) throws Exception {
+    List<String> input =
+        Files.readAllLines(folder.resolve("table/visits.csv")).stream()
+            .map(line -> line.substring(0, line.lastIndexOf(',')))
+            .toList();
+    List<String> load =
+        List.of("load", "pages", "visits.csv", "--column", "page", "--out", "table", "--id");
+    Files.write(folder.resolve("visits.csv"), input.subList(0, 5));
+    cli.run(load, "visited").failed(1, "earlier run", "--overwrite");
+    Files.write(folder.resolve("visits.csv"), input);
+    cli.run(load, "visited", inputsUnrecorded ? List.of("--overwrite") : List.of()).succeeded();
+    assertThat(decode(cli, "pages", "page_code").succeeded().out().lines()).hasSameSizeAs(input);
+
+    Files.delete(folder.resolve("bitmaps/de.roaring"));
+    cli.run("forget", "bitmaps").succeeded();
+    cli.run("count", "bitmaps", "today").succeeded();
   }
 
   private static Cli.Result decode(Cli cli, String dictionary, String column) throws Exception {

@@ -167,13 +167,6 @@ public record Claim(
     }
   }
 
-  /** Ends another run's claim. That run may write more drafts until it finds the claim gone. */
-  public void drop(Location folder) throws IOException {
-    discardDrafts(folder);
-    folder.resolve(fileName()).delete();
-    discardDrafts(folder);
-  }
-
   @Override
   public Optional<Manifest.Input> inputOf(String name) {
     return Optional.ofNullable(sources.get(name));

@@ -72,8 +72,9 @@ public final class Ledger {
     this.interest = interest;
   }
 
-  public static List<Claim> claimsIn(Location folder) throws IOException {
-    return new Ledger(folder, (_, _) -> false).claims();
+  /** With an interest in no manifest. */
+  public Ledger(Location folder) {
+    this(folder, (_, _) -> false);
   }
 
   /** Lets a later claim and manifest be written sooner. */
@@ -95,6 +96,20 @@ public final class Ledger {
     if (status != null) {
       parsed.put(new Version(claim.fileName(), status), claim);
     }
+  }
+
+  /**
+   * Ends another run's claim, unless that run has since claimed more than this ledger has seen. It
+   * may write drafts until it finds the claim gone.
+   */
+  public void drop(Claim claim) throws IOException {
+    claim.discardDrafts(folder);
+    for (var seen : parsed.entrySet()) {
+      if (seen.getKey().name.equals(claim.fileName()) && seen.getValue().equals(claim)) {
+        folder.resolve(claim.fileName()).delete(seen.getKey().status);
+      }
+    }
+    claim.discardDrafts(folder);
   }
 
   /** For a folder above one that is used, such as a home that can only be passed through. */

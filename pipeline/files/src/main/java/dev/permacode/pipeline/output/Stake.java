@@ -54,7 +54,7 @@ final class Stake {
     if (isHeld()
         && folder.list("_").keySet().stream().noneMatch(Manifest::isManifest)
         && isBare(folder)
-        && !Ledger.claimsIn(folder).stream().anyMatch(Claim::failed)) {
+        && !new Ledger(folder).claims().stream().anyMatch(Claim::failed)) {
       put(claim.asFailed());
     } else {
       withdraw();

@@ -29,6 +29,10 @@ import org.junit.jupiter.api.Test;
  */
 final class OverlapsTest {
   private static final int SEEDS = Integer.getInteger("seeds", 60);
+
+  /** In seed 710 a run commits after its rival has judged its claim. */
+  private static final int FIRST_SEED = Integer.getInteger("firstSeed", 680);
+
   private static final int TURNS = 60;
   private static final int MOST_AT_ONCE = 4;
 
@@ -195,7 +199,7 @@ final class OverlapsTest {
 
   @Test
   void noReaderTakesAFolderWithRowsMissingOrDoubled() throws Exception {
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
       play(seed);
     }
     // Refusing everything would pass too.

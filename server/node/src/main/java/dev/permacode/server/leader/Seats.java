@@ -92,9 +92,9 @@ final class Seats {
     List<Address> staying = new ArrayList<>(voters);
     // One that is down goes first, since it holds up the change of any other.
     List<Address> absent = office.consensus.absentVoters();
-    Optional<Address> leaving =
-        voters.stream()
-            .filter(leaves)
+    // Nor may a voter that has moved take another's seat, and leave its own vacant.
+    boolean anyLeaves = voters.stream().anyMatch(leaves);
+    Optional<Address> leaving = voters.stream().filter(voter -> leaves.test(voter) || (anyLeaves && isVacant(voter)))
             .min(Comparator.comparing(voter -> !absent.contains(voter)))
             .filter(_ -> voters.size() > 1 || wantedCount > 1);
     leaving.ifPresent(staying::remove);

@@ -1,5 +1,5 @@
 /*
- * Whom the gate may do without (RollCall), after years of upkeep. voters.pml shows that Raft is safe
+ * Whom the gate may do without (Absences), after years of upkeep. voters.pml shows that Raft is safe
  * once the gate has heard a log of the newest roster. This model asks whether it always has.
  *
  * History is a row of steps, each a commit or a change of one voter, and each on a bare majority.

@@ -96,7 +96,7 @@ its partial fences, `drain` without a leader, founding by default, trust in any 
 ## Wrong guesses
 
 - A moved voter that is enlisted afresh has set its log aside. If the leader then fell, nobody took its seat again: 3 seeds in the first 1,000. `Seats`
-  now refills a seat at which no member has been for 10 s.
+  now refills a seat at which no member has been for 10 s, or sooner than that of a voter that is draining (1 seed in 4,000).
 - When a voter moved to another's address, both seats went to it, and the roster shrank to two while `status` was clean: 5 seeds in 1,500.
 - `give-up` did not reach a moved voter that had the best log, since the others named only its old address.
 - The fence was first sent by any node that had not passed its gate. Reading showed that a retired voter never passes, and would have ended each term.

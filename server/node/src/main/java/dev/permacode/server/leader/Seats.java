@@ -94,7 +94,9 @@ final class Seats {
     List<Address> absent = office.consensus.absentVoters();
     // Nor may a voter that has moved take another's seat, and leave its own vacant.
     boolean anyLeaves = voters.stream().anyMatch(leaves);
-    Optional<Address> leaving = voters.stream().filter(voter -> leaves.test(voter) || (anyLeaves && isVacant(voter)))
+    Optional<Address> leaving =
+        voters.stream()
+            .filter(voter -> leaves.test(voter) || (anyLeaves && isVacant(voter)))
             .min(Comparator.comparing(voter -> !absent.contains(voter)))
             .filter(_ -> voters.size() > 1 || wantedCount > 1);
     leaving.ifPresent(staying::remove);

@@ -77,7 +77,7 @@ public final class AlterDrill {
 
   private static Map<Address, Drive.Image> disks(Cluster cluster) {
     Map<Address, Drive.Image> disks = new LinkedHashMap<>();
-    cluster.hosts().forEach(host -> disks.put(host.address(), host.drive().durableImage()));
+    cluster.hosts().forEach(host -> disks.put(host.address(), host.drive().imageAfterPowerLoss()));
     return disks;
   }
 

@@ -31,6 +31,8 @@ public final class OldPulseDrill implements Observer {
     OldPulseDrill drill = new OldPulseDrill();
     cluster.observe(drill);
     cluster.world.runFor(A_WHILE);
+    // A leader whose clock has been set back is silent for that long.
+    cluster.world.runUntil(() -> drill.first != null, Duration.ofMinutes(1));
     NodeRequest.Pulse old = Objects.requireNonNull(drill.first);
     Host host = cluster.chance.pick(cluster.hosts());
     List<String> earlier = host.drive().packs();

@@ -54,7 +54,10 @@ public final class FlippedBitDrill {
       flipOnceIn("write");
     }
     load();
-    workload.checks.recovery().awaitWholeness();
+    if (when != Case.R4_BIT_FLIPS_IN_A_NEW_INDEX) {
+      // Not otherwise: verify would find the bit before the load could.
+      workload.checks.recovery().awaitWholeness();
+    }
     if (when == Case.R4_BIT_FLIPS_IN_A_SEARCH) {
       flipOnceIn("read");
     } else if (when == Case.R4_WRONG_BIT_IN_EVERY_COPY_OF_AN_INDEX) {

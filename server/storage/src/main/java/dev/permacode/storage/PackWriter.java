@@ -7,7 +7,6 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.Frame;
 import dev.permacode.records.PackDirectory;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -77,19 +76,9 @@ public final class PackWriter implements AutoCloseable {
     return append(pages, pages.length);
   }
 
-  /** Enters a copy whose extents are all written, if it is sound and its strings are new here. */
-  public Slab addCopy(
-      SlabHeader header, long[] extents, Map<Integer, byte[]> inMemory, SecondSearch search) {
-    return add(
-        header,
-        extents,
-        copy -> {
-          SlabCheck.check(
-              spec,
-              Link.numberedFromOne(ReadBack.of(copy, inMemory)),
-              (strings, hashes, from, to, _) -> search.confirmMisses(strings, hashes, from, to));
-          copy.markChecked();
-        });
+  /** Enters a copy whose extents are all written. Its builder checked it before letting it out. */
+  public Slab addCopy(SlabHeader header, long[] extents) {
+    return add(header, extents, Slab::markChecked);
   }
 
   /**

@@ -74,14 +74,6 @@ public final class SegmentWriter {
         : StagedSegment.of(spec, slab.finish(origin, Spans.NONE, built -> check(built, search)));
   }
 
-  /** For a segment that the other replicas will check, each against its own index. */
-  public StagedSegment finishUnchecked(StagingId id, SecondSearch search) {
-    SlabHeader.Staged origin = new SlabHeader.Staged(id, search.size(), search.count(), digest);
-    return slab.count() == 0
-        ? StagedSegment.empty(spec, shard, origin)
-        : StagedSegment.of(spec, slab.finish(origin, Spans.NONE, Slab::markChecked));
-  }
-
   private void check(Slab built, SecondSearch search) {
     SlabCheck.check(
         spec,

@@ -2,7 +2,6 @@ package dev.permacode.server.replica;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
-import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.Layout;
@@ -14,9 +13,7 @@ import dev.permacode.records.StoredSlab;
 import dev.permacode.server.replica.Copying.Catch;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.PackWriter;
-import dev.permacode.storage.SecondSearch;
 import dev.permacode.storage.SegmentWriter;
-import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.SlabHeader;
 import dev.permacode.storage.StagedSegment;
 import java.lang.System.Logger.Level;
@@ -25,11 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,8 +37,6 @@ import java.util.function.Consumer;
 final class StagingPass {
   private static final System.Logger LOG = System.getLogger(StagingPass.class.getName());
   private static final Duration COPY_PATIENCE = Call.HOLD.plusSeconds(4);
-
-  private static final int EXTENTS_KEPT = 4;
 
   /** So few strings take less time to stage than another thread takes to wake. */
   static final int FEW_STRINGS = 100;
@@ -60,9 +53,6 @@ final class StagingPass {
   private final Set<Integer> failed = new ConcurrentSkipListSet<>();
   private final AtomicInteger toBuild = new AtomicInteger();
   private final CompletableFuture<Boolean> cancelled = new CompletableFuture<>();
-  private final Queue<CompletableFuture<Boolean>> checks = new ConcurrentLinkedQueue<>();
-  private final Map<Integer, Map<Integer, byte[]>> copiedExtents = new ConcurrentSkipListMap<>();
-  private final WorkQueue checkers;
   private volatile boolean delivered;
   private volatile boolean done;
   private volatile boolean diskFull;
@@ -73,7 +63,6 @@ final class StagingPass {
     this.shards = shards;
     this.machine = shards.machine;
     this.load = load;
-    this.checkers = new WorkQueue(machine.scheduler(), machine.workers());
     this.id = StagingId.of(request.attempt(), request.runs());
     this.runs = request.runs();
     this.routing = request.strikes().routing(layout);
@@ -130,7 +119,6 @@ final class StagingPass {
       toCopy.forEach((server, wanted) -> startCopies(pack, server, wanted, tasks));
       startBuilds(pack, tasks);
       tasks.forEach(machine.scheduler()::join);
-      checks.forEach(machine.scheduler()::join);
       Optional<PackFile> sealed = pack.seal();
       shards.rebaseEarly(List.copyOf(written.values()));
       shards.holdings.addStaged(sealed, written.values());
@@ -301,42 +289,11 @@ final class StagingPass {
       return;
     }
     positions.add(pack.appendCopy(header, extent.number(), extent.pages()));
-    Map<Integer, byte[]> inMemory =
-        copiedExtents.computeIfAbsent(header.shard(), _ -> new TreeMap<>());
-    if (header.extents() <= EXTENTS_KEPT) {
-      inMemory.put(extent.number(), extent.pages());
-    }
     if (positions.size() == header.extents()) {
       long[] extents = positions.stream().mapToLong(Long::longValue).toArray();
-      copiedExtents.remove(header.shard());
-      checks.add(checkers.submit(() -> check(pack, header, extents, inMemory)));
-      // Copies that wait for their check are in memory.
-      while (checks.size() > 2 * machine.workers()) {
-        Optional.ofNullable(checks.poll()).ifPresent(machine.scheduler()::join);
-      }
+      written.put(header.shard(), StagedSegment.of(shards.spec, pack.addCopy(header, extents)));
       copied.remove(header.shard());
     }
-  }
-
-  /** Only a replica that has found the strings new in its own index acknowledges them. */
-  private boolean check(
-      PackWriter pack, SlabHeader header, long[] extents, Map<Integer, byte[]> inMemory) {
-    try {
-      long size = ((SlabHeader.Staged) header.origin()).checkedSize();
-      ShardHolding holding = shards.holdings.shard(header.shard());
-      Deadline patience = new Deadline(machine.scheduler(), COPY_PATIENCE);
-      while (holding.chain().through().size() < size && !patience.passed()) {
-        machine.scheduler().sleep(Duration.ofMillis(10));
-        shards.catchUp(shards.target());
-      }
-      SecondSearch search = new SecondSearch(shards.spec, holding, holding.chain(), size);
-      written.put(
-          header.shard(),
-          StagedSegment.of(shards.spec, pack.addCopy(header, extents, inMemory, search)));
-    } catch (RuntimeException e) {
-      fail(List.of(header.shard()), e);
-    }
-    return true;
   }
 
   private void fail(List<Integer> given, Throwable cause) {

@@ -34,6 +34,9 @@ final class Repair {
   /** A pass makes one file, so this bounds the work that a crash can undo. */
   private static final long STRINGS_PER_PASS = 64 << 20;
 
+  private static final int SMALL_GAP = 4096;
+  private static final int SMALL_GAPS_AT_ONCE = 8;
+
   private final Shards shards;
   private final Machine machine;
   private final Set<Integer> unreachable = ConcurrentHashMap.newKeySet();
@@ -99,12 +102,11 @@ final class Repair {
             .flatMap(s -> s.gap(window.from(), window.steps(s.shard())).stream())
             .toList();
     try (PackWriter pack = new PackWriter(machine.scheduler(), machine.disk(), shards.spec)) {
-      // Half of the cores at most, so that loads go on.
       machine
           .scheduler()
           .parallel(
               gaps.size(),
-              Math.ceilDiv(machine.workers(), 2),
+              threadsFor(gaps),
               i -> {
                 if (fetched.get() < STRINGS_PER_PASS) {
                   fetch(pack, gaps.get(i));
@@ -114,6 +116,18 @@ final class Repair {
       file.ifPresent(shards.holdings::addMerged);
       return file.isPresent();
     }
+  }
+
+  /** Large gaps get half of the cores, so that loads go on. Small ones mostly wait for answers. */
+  private int threadsFor(List<RepairWriter.Gap> gaps) {
+    boolean small =
+        gaps.stream()
+            .allMatch(
+                gap ->
+                    gap.steps().stream().mapToLong(step -> step.segment().count()).sum()
+                        <= SMALL_GAP);
+    int heavy = Math.ceilDiv(machine.workers(), 2);
+    return small ? Math.max(heavy, Math.min(machine.lookupThreads(), SMALL_GAPS_AT_ONCE)) : heavy;
   }
 
   private void fetch(PackWriter pack, RepairWriter.Gap gap) {

@@ -43,7 +43,19 @@ too, but the first also covers a shard that is stuck near the head.
 
 In the simulator, with the repair held up for 300 loads, the former code asks for 56,151 versions and keeps 300 files. `CatchUpTest` allows 12,000 and 32.
 
+### Round trips
+
+We then asked for 50 loads a second, on a machine with four to five times as many runnable threads as cores. The node of 256 MB was still behind after 91 s. It repaired on one thread, one
+shard's round trip after another, and spent the last 40 s near the head, with up to 135 files. Small gaps are now fetched up to eight at a time.
+
+| Side by side on that machine, 3,000 missed | Loads a second, as reached | Seconds | Most threads seen |
+|---|---|---|---|
+| One gap at a time | 35 | 74 | 144 |
+| Several | 27 | 24 | 39 |
+
+The rows above this section are from before that change.
+
 ## Left
 
-A node of 256 MB repairs on one thread, one shard's round trip after another, which is probably why it takes three times as long. If a single pass took longer than 128 loads,
-the node would stay a little behind for as long as they kept coming, in bounded memory.
+A node that is too slow to stage every load needs a pass for each run of loads that it missed. If passes take longer than that, it stays a little behind for as long as such loads
+keep coming, in bounded memory. Fetching through small staged loads, and stopping at them only when that fails, would need fewer passes. It was not built.

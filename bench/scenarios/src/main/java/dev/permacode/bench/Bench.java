@@ -5,6 +5,7 @@ import dev.permacode.bench.scenario.Cold;
 import dev.permacode.bench.scenario.Commands;
 import dev.permacode.bench.scenario.Counts;
 import dev.permacode.bench.scenario.Decode;
+import dev.permacode.bench.scenario.DirtyHours;
 import dev.permacode.bench.scenario.Faults;
 import dev.permacode.bench.scenario.Gateway;
 import dev.permacode.bench.scenario.History;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       Commands.class,
       Decode.class,
       Counts.class,
+      DirtyHours.class,
       Gateway.class,
       Memory.class,
       Cold.class,

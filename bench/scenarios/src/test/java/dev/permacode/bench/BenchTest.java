@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -48,6 +50,14 @@ class BenchTest {
     assertThat(counts.get("rows").propertyNames())
         .contains(
             "bitmap of day 3 median", "count of all days median", "duckdb on all days median");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"uuid", "integer"})
+  void dirtyHoursLoadWithNoStopAndCountAsDuckDbDoes(String kind) {
+    JsonNode dirty = passes("dirty-hours --as " + kind + " --hours 3 --rows 5000 --nodes 1");
+    assertThat(dirty.get("summary").asString())
+        .startsWith("3 hours loaded with no stop, 40 counts");
   }
 
   @Test

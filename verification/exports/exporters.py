@@ -68,7 +68,7 @@ def from_pandas(table: Table) -> Iterator[Export]:
     lines = "--no-header --quote double --null ''"
     yield text("one-column-no-header.csv", lines, "", columns=["id"], header=False)
     yield text("one-column-no-header.txt", lines, "", columns=["id"], header=False)
-    yield text("one-column.txt", "--delimiter , --null ''", "", columns=["id"])
+    yield text("one-column.txt", NAMED + " --delimiter , --null ''", "", columns=["id"])
     escapes = NAMED + " --escape backslash --null '' --quote "
     yield text("escaped.csv", escapes + "double", doublequote=False, escapechar="\\")
     yield text("unquoted.tsv", escapes + "none", sep="\t", quoting=csv.QUOTE_NONE, escapechar="\\")
@@ -166,7 +166,7 @@ def from_spark(spark: SparkSession, table: Table) -> Iterator[Export]:
     escapes = " --escape spark"
     yield save("default-csv", "csv", BARE + escapes)
     yield save("header-csv", "csv", NAMED + escapes, header=True)
-    yield save("tabs-csv", "csv", NAMED + escapes, header=True, sep="\t")
+    yield save("tabs-csv", "csv", NAMED + escapes + " --quote double", header=True, sep="\t")
     yield save("doubled-csv", "csv", NAMED, header=True, escape='"')
     yield save("quote-all-csv", "csv", NAMED + escapes + " --null ''", header=True, quoteAll=True)
     if None not in table.ids:
@@ -209,6 +209,28 @@ def from_shell(table: Table) -> Iterator[Export]:
     yield after("framed.csv.lz4", whole + " | lz4", NAMED)
     if table.type != "text":
         yield after("cut.csv", whole + " | head -c -9", None, "id")
+
+
+def respelled(table: Table) -> Iterator[Export]:
+    """The same ids as another source spells them: all of them, or a single one."""
+    if table.type == "text":
+        return
+    spellings: dict[str, Callable[[str], str]] = {
+        "other-case": str.swapcase,
+        "no-hyphens": lambda id: id.replace("-", ""),
+        "padded": lambda id: id + " ",
+        "quoted": lambda id: f"'{id}'",
+    }
+    if table.type == "integer":
+        spellings |= {"zeros": lambda id: "00" + id, "float": lambda id: id + ".0"}
+    truth = None if table.type == "one case" else f"{NAMED} --as {table.type}"
+    for name, spell in spellings.items():
+        for share, rows in {"all": range(len(table.ids)), "one": range(700, 701)}.items():
+            ids = [spell(id) if id and row in rows else id for row, id in enumerate(table.ids)]
+            if ids != table.ids:
+                frame = pl.DataFrame({"id": ids})
+                yield Export(f"{share}-{name}.parquet", frame.write_parquet, truth)
+                yield Export(f"{share}-{name}.csv", frame.write_csv, truth)
 
 
 def run(command: list[str], script: str = "", user: str | None = None) -> bytes:
@@ -272,7 +294,7 @@ def creation(table: Table, uuid_type: str) -> str:
     def literal(cell: object) -> str:
         return "NULL" if cell is None else f"'{cell}'"
 
-    type = {"text": "text", "uuid": uuid_type, "integer": "bigint"}[table.type]
+    type = {"uuid": uuid_type, "integer": "bigint"}.get(table.type, "text")
     rows = ",".join(f"({','.join(map(literal, row))})" for row in table.rows())
     return f"""DROP TABLE IF EXISTS t; CREATE TABLE t (n int PRIMARY KEY, id {type}, note text);
         INSERT INTO t VALUES {rows};"""

@@ -22,7 +22,7 @@ import exporters
 import pyarrow as pa
 import pyarrow.parquet as pq
 from pyspark.sql import SparkSession
-from tables import all_tables
+from tables import Table, all_tables
 
 CLEAN = "clean.parquet"
 
@@ -48,6 +48,14 @@ class Verdict(Enum):
 FAULTS = {Verdict.NEEDLESS, Verdict.UNNAMED, Verdict.WRONG}
 
 
+def truth_of(export: exporters.Export, table: Table) -> str | None:
+    """That a writer escapes nothing needs saying only if an id has a backslash."""
+    has_backslash = any("\\" in (id or "") for id in table.ids)
+    if export.truth is None or "--escape" in export.truth or not has_backslash:
+        return export.truth
+    return f"{export.truth} --escape none"
+
+
 def export_all(folder: Path) -> list[Case]:
     cases = []
     spark = (
@@ -71,11 +79,12 @@ def export_all(folder: Path) -> list[Case]:
                     "postgresql": exporters.from_postgresql(psql, table),
                     "mysql": exporters.from_mysql(mysql, servers / "my", table),
                     "shell": exporters.from_shell(table),
+                    "respelled": exporters.respelled(table),
                 }.items():
                     for export in exports:
                         path = f"{table.name}/{tool}-{export.file}"
                         export.write(folder / path)
-                        cases.append(Case(path, export.first, export.truth))
+                        cases.append(Case(path, export.first, truth_of(export, table)))
     return cases
 
 
@@ -101,7 +110,8 @@ class Judge:
 
     def load_clean(self, table: str) -> None:
         self.ask("create", table, "--shards", 1, "--replicas", 1).check_returncode()
-        self.load(f"{table}/{CLEAN}", "").check_returncode()
+        # Two tables hold ids that only look like each other's spellings.
+        self.load(f"{table}/{CLEAN}", "--exact").check_returncode()
 
     def judge(self, case: Case) -> tuple[Verdict, str]:
         first = self.load(case.path, case.first)
@@ -118,7 +128,7 @@ class Judge:
         options = case.truth
         if not any(option in first.stderr and option not in case.first for option in needed):
             # Other advice will do, if following it gives the right codes.
-            advice = re.search(r"add (--null '[^']*')", first.stderr)
+            advice = re.search(r"(--null '[^']*')", first.stderr)
             if advice is None:
                 return Verdict.UNNAMED, first.stderr
             options = f"{case.first} {advice[1]}"

@@ -17,7 +17,7 @@ NOTES = ["shoes", '"smart tv', "a,b", "C:\\temp", 'monitor 27"', "two\nlines", "
 @dataclass(frozen=True)
 class Table:
     name: str
-    type: Literal["text", "uuid", "integer"]
+    type: Literal["text", "one case", "uuid", "integer"]
     ids: list[str | None]
     notes: list[str | None]
 
@@ -38,6 +38,9 @@ def all_tables() -> list[Table]:
 
     def a_uuid(_: int) -> str:
         return str(uuid.UUID(int=chance.getrandbits(128), version=4))
+
+    def upper_hex(_: int) -> str:
+        return f"{chance.getrandbits(160):040X}"
 
     def real(row: int) -> str:
         """Ids that look as if a tool had changed them, and that no tool has."""
@@ -72,4 +75,6 @@ def all_tables() -> list[Table]:
         Table("integers", "integer", column(lambda _: str(chance.getrandbits(40)), True), plain),
         Table("real", "text", column(real, nulls=False), quotes),
         Table("awkward", "text", column(awkward, nulls=True), plain),
+        Table("counters", "one case", column(lambda row: f"user_{row}", nulls=True), plain),
+        Table("upper-hex", "one case", column(upper_hex, nulls=True), plain),
     ]

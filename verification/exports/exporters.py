@@ -207,7 +207,8 @@ def from_shell(table: Table) -> Iterator[Export]:
     yield after("cut.jsonl", "cat $1 $2 | head -c -9", None)
     yield after("long.csv.zst", whole + " | zstd --long=31", NAMED)
     yield after("framed.csv.lz4", whole + " | lz4", NAMED)
-    if table.type != "text":
+    # A cut that takes a whole row leaves no trace.
+    if table.type != "text" and len(table.ids[-1] or "") >= 9:
         yield after("cut.csv", whole + " | head -c -9", None, "id")
 
 

@@ -144,6 +144,22 @@ final class ReplaysTest extends Workbench {
   }
 
   @Test
+  void theListOfInvalidRowsComesAndGoesWithItsJob() throws Exception {
+    run("alter", "--as", "integer", "--max-invalid", "50%").succeeded();
+    write("in/a.csv", "user\n1\nx\n");
+    write("in/b.csv", "user\n2\n");
+    for (String command : List.of("load --id one", "load --id one", "load --id two --overwrite")) {
+      code(command).succeeded();
+      assertThat(filesIn("out"))
+          .filteredOn(name -> name.startsWith("_permacode_invalid"))
+          .hasSize(1);
+    }
+    write("in/a.csv", "user\n1\n");
+    code("load --id three --replace-partitions").succeeded();
+    assertThat(filesIn("out")).noneMatch(name -> name.startsWith("_permacode_invalid"));
+  }
+
+  @Test
   void aReplayRemovesNoFileThatSomeoneHasEdited() throws Exception {
     code("load --id hour").succeeded();
     write("out/a.csv", "user,n,user_code,note\nann,1,1,checked by hand\n");

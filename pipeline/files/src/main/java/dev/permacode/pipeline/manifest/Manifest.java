@@ -143,6 +143,11 @@ public record Manifest(
         stored.replacedBy.orElse(null));
   }
 
+  public boolean hasRows(String name) {
+    Content content = Objects.requireNonNull(files.get(name)).content;
+    return content == null || content.rows > 0;
+  }
+
   /** The same job, with only its other files. */
   public Manifest without(Collection<String> names, @Nullable Job restater) {
     TreeMap<String, Entry> others = new TreeMap<>(files);

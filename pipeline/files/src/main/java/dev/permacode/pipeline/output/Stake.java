@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** A run's own claim in a folder, and what the run may do to the ledger while it holds that. */
 final class Stake {
@@ -51,14 +52,21 @@ final class Stake {
    * with no rows, so there it leaves word of that.
    */
   void giveUp() throws IOException {
-    if (isHeld()
-        && folder.list("_").keySet().stream().noneMatch(Manifest::isManifest)
-        && isBare(folder)
-        && !new Ledger(folder).claims().stream().anyMatch(Claim::failed)) {
+    if (isHeld() && isEmptyOf(Claim::failed)) {
+      // Word comes first, so that of two runs that give up together one leaves it.
       put(claim.asFailed());
-    } else {
-      withdraw();
+      if (isEmptyOf(other -> !other.names().isEmpty())) {
+        return;
+      }
     }
+    withdraw();
+  }
+
+  /** Of such claims, and of all output. */
+  private boolean isEmptyOf(Predicate<Claim> claims) throws IOException {
+    return new Ledger(folder).claims().stream().noneMatch(claims)
+        && folder.list("_").keySet().stream().noneMatch(Manifest::isManifest)
+        && isBare(folder);
   }
 
   private static boolean isBare(Location folder) throws IOException {

@@ -262,10 +262,17 @@ final class OverlapsTest {
                 .as("%s: %s removed %s of %s", story, run, name, runs)
                 .anyMatch(
                     owner ->
-                        run.mayRemove(owner, name)
+                        loadMayRemove(run, owner, name)
                             || (run.isRunOf(owner) && run.work.files().containsValue(rows)));
           }
         });
+  }
+
+  /** A rerun may finish what another run or part of its load began with an option. */
+  private boolean loadMayRemove(Run run, Run owner, String name) {
+    return runs.stream()
+        .filter(other -> other.equals(run) || other.isRunOf(run) || other.isSiblingOf(run))
+        .anyMatch(other -> other.mayRemove(owner, name));
   }
 
   private List<Run> writersOf(String name, String rows) {

@@ -134,3 +134,90 @@ The old outputs opened, merged and reran, and no command mixed two histories who
 
 Left as they are: a load with no id doubles the rows of an input that was compressed under another name, as the fingerprint is of its bytes. A part
 that is refused its `--out` does not end the load for the others, since it may be a second writer of a part that is running well.
+
+## Plain rules in place of guesses
+
+The sections above describe f10d56e. This one replaces what they say of who takes over a claim, of twins, and of failed runs.
+
+**Problem.** A run guessed whose rerun it was from paths, sizes and fingerprints, and every guess had a counter-example that ended with exit 0.
+A claim was taken over by any run with one of its inputs, so a committed load of 1,200,000 rows was counted from one of its three files. "The input
+has gone, so it was renamed" deleted the previous hour's output whenever a landing folder was emptied and two small files were alike. A restated
+hour with new file names kept its old rows, even with `--overwrite`. A reader took in only the jobs whose files it had found, so `out/*` passed
+where `out` was refused; but it wanted all of those jobs' files, so deleting one day of a backfill blocked the rest.
+
+**Chosen.** A rerun needs every input of its job, another job only adds, and where two readings are possible the run is refused. `Succession` gives
+each claim and manifest one of five fates. The rules are shorter: the manual's section went from 911 words to 442. The code is not: it gained about
+1,400 lines, for restating, forgetting, the early claim, reading heads, and refusals that name what would go. We had expected it to shrink.
+
+### A claim in three steps
+
+| Step | It holds | Why |
+|---|---|---|
+| Before reading or connecting | No names, so it covers the folder | A day whose cluster was down must not count as empty. |
+| Once the input is listed | The names to write and to remove | From here on, readers of other days go on. |
+| Before the commit | Each input's fingerprint | A rerun must have these bytes. They cost nothing, as the column has been read. |
+
+Two steps would save a flush, but every load would then block all readers of the table while it read. For Parquet the third step has only the
+column's blocks and the file's size, since the other columns are unread; the manifest has all of them. Claims of earlier releases have no
+fingerprints, so their names must do. Manifests with none are refused. Comparing old and new outputs would spare some of those, but only after the
+commit, and never for Parquet, whose mark differs.
+
+Word of a failure is left only in a folder with no file at all. With "no manifest" as the test, `--out .` and one typo would block everything below.
+
+### Restating part of another job
+
+A restated day must leave a backfill's manifest, and a file system has no conditional replace. These were weighed, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| The new manifest lists what it supersedes | Every later restatement must inherit the list, and a manifest no longer says what its job has. |
+| Compare and swap, by discarding each other's drafts | Right, but 250 parts would each fence 250 others for each of 250 manifests. |
+| **One id amends a manifest at a time, and all its parts amend it alike** | Two days of one backfill can't be restated at once: the second is refused before its commit. |
+
+Parts agree because each replaces the folders of all of them. The emptied manifest stays and names its replacer, so a late retry can't bring the
+old rows back. `--replace-partitions` doesn't let a job drop its own rows: schedulers will pass it always, and a retry may find half its input.
+
+Nothing can fence a deletion. So a claim reserves the names that it removes, and no option takes those. A deletion also names the version that it
+saw. S3 can check that in one step. On a local disk a gap remains between the look and the unlink, which needs a stall there, a rerun and a third
+job; readers then refuse the folder.
+
+### A year of jobs
+
+One load of 32 small files into a flat folder of 8,760 jobs and 289,000 entries, in seconds. The 32 cores had a load average of 80 to 110, so only
+the ratios mean much. One listing takes `ls -f` 0.14 s.
+
+| | Into a new folder | Beside the year |
+|---|---|---|
+| f10d56e, in turns with the last row | 1.3, 1.3, 1.1 | 9.5, 7.6, 10.7 |
+| Only the heads of manifests are read: job and names | 1.1, 1.2, 1.1 | 3.9, 3.9, 3.4 |
+| And four listings for six, with no path taken apart | 1.3, 1.1, 1.1 | 2.4, 2.4, 2.6 |
+| The same, in turns with the first row | 1.1, 1.0, 0.8 | 2.6, 2.0, 3.7 |
+
+The wrong guess was that parsing would be all of it. After the heads, listings were most of the time, as a directory can't be listed by prefix. The
+cost still grows with the jobs in one `--out`, and on an object store each head is a request. A load with no id reads every load's manifest whole,
+to find its bytes under another name: 3.4 and 6.6 s in two runs. Reading no manifest when all names are free would miss one that lists a deleted
+file of the same name. An index would have to be kept true by every writer, and the first load would still pay.
+
+For readers, each manifest's file now finds its PATH through the folders above it. 800 folders took 4.1 s as one PATH and 4.5 s as 800.
+
+### Shared file systems
+
+Two parts on two rclone mounts saw neither each other's claim nor file. A part can't look for its siblings, which may have other folders, and a list
+of file systems' names would be a guess. So it asks for a hard link, which mounts of object stores lack, and a new file takes its name by a link,
+which the server decides. Separate loads on two such mounts are still not noticed until a reader refuses the folder.
+
+### What the property tests found
+
+`SequencesTest` holds random histories against a model, and kills each load before every request. `OverlapsTest` interleaves loads, parts and
+readers, and `StallsTest` tries every pause of a few chosen pairs. After the command's own tests had passed, they found:
+
+| Found | Cure |
+|---|---|
+| A run dropped a claim that it had judged before its load committed other bytes | It drops only the version that it judged. |
+| A restating run, overtaken by a plain one with the same files, succeeded with the old rows there | It looks for what it was to remove. |
+| Two loads with no id added the same bytes under two names at once | Claims are compared too, and such a load always takes a last look. |
+| A refused run left word of failure beside one that was about to finish | It writes the word, and withdraws it if there is a claim with names. |
+
+The first three took 500 to 2,900 seeds. 3,000 seeds of overlaps then passed. Of eight planted faults the two random tests caught four at their usual
+seeds. The others spoil a finished job's files, which readers refuse, so "no wrong read" can't see them. `StallsTest` was written for those, and
+catches all four.

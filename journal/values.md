@@ -1,4 +1,106 @@
-# Doubts about values
+# One rule for values, kept in the catalog
+
+## The problem
+
+The first design, [below](#the-first-design-sampled-doubts), judged a sample of each file in the client. It failed both ways. On two weeks of hourly
+files with ordinary dirt, the defaults stopped 117 of 336 hours; with every option, 49 still stopped and 68 of 880 counts were wrong. Of 20 like hours with
+0.1% of their ids in the other case, 17 passed. And since only clients applied a dictionary's kind, each by what it had last heard, a rerun, a
+restored cluster, a crew that missed two alters and a late `alter` each gave an id a wrong or a second code.
+
+## Spellings in place of samples
+
+A sample asks "is this very id held in another form?", which needs lookups, and statistics to tell chance from cause. A *spelling* asks less: "does the
+dictionary hold any id of this sort in another form?" That depends on each value's bytes alone, and the spellings of a union are the union of the
+spellings. So the verdict can't depend on files, parts or order, one row is enough, and the state is a few dozen words in the catalog.
+
+| What is classified | |
+|---|---|
+| Only new strings, on the nodes | Not built. It is a third of the work, but nodes hold packed keys and no row numbers, and replicas would have to agree on one more thing. |
+| The packer's shapes | Not built. They are learnt from a sample and may have free bytes, so they can only spare work for some rows, and they would tie the rule to the writer's inner loop. |
+| **Every row, in the writer** | Kept. `SpellingScan` and `Canonizer` are functions of a batch. A held string adds nothing, so the result is the same as for new strings alone. |
+
+The work is again in not refusing ordinary columns, now without counts, since a share of the rows would bring back the dependence on how hours are cut.
+Each exception is itself a spelling, which once seen stays:
+
+- **`USER_17` beside `user_17`.** "A prefix in capitals" as one spelling would refuse `US-1` beside `user_1`, and any list of user names. So each prefix is
+  a spelling, and past 16 they are all dropped for one that says "many". 16 is below 26, so a counter in base 62 has too many before it has two cases.
+- **Ids in base 62** are now and then hex in either case, numbers with leading zeros, and `NULL`. An id with a digit before a letter past `f` shows that its
+  length is such a code's. From 8 characters it must also have both cases, or one damaged hex id would end the guard.
+- **Raw bytes** start with a space or a quote by chance, so they end the questions about text.
+
+Two wrong guesses were caught by tests. A UUID's version and variant seemed to prove 16 raw bytes, but `José.Müller123` has both, and so do many
+Chinese and Russian names; only bytes that are no text now count. And random digests of 20 bytes turned out to be e-mail addresses in two cases.
+
+**What got worse.** A first load in one odd spelling, such as `7.0`, now passes, and the plain one after it is refused; `alter` then keeps the
+codes. A column that truly has two spellings, such as a stray space, meets one refusal, where a sample let it by. Percent-encoding is no longer seen,
+nor case in words and short ids. Floats that have lost digits make several users one with no second spelling, so they are refused by themselves.
+
+## Where the verdict is made
+
+Each writer sends a *tally* with its report: rows, invalid rows, the commonest invalid cells, and the first row of each spelling. The leader sums them,
+and judges in the load's turn, at the head that it is about to commit on. So rivals are seen, and `--max-new` counts what the rebase has left.
+
+Judging inside the replicated state machine was the first plan. It would freeze the classifier for ever: a release that judged differently would replay
+an old log to another history. It is also needless. Only a version adds a spelling, and an alter closes attempts, so R1 already makes the leader's verdict
+hold. The log has the outcome: the rule's id, which the catalog checks, and the new spellings.
+
+A crew's receipts first had to carry tallies from the start. But Spark promises a contribution while other tasks still fill it. So a load may be staged
+without its tally, and only the commit waits for it.
+
+A load is refused only after its strings are staged. That wastes a second of a refused hour, and buys one place for every condition.
+
+## Which rule
+
+A rule has a random id, and the dictionary a random *revision*. A counter would repeat after a restore, and comparing contents misses a change and its
+undoing. They differ because an alter that changes nothing must still shut out a late one, and should not end the open loads.
+
+For a pinned read, "today's rule" would change the answers for a version whenever someone alters, and a cached snapshot would disagree with a new one. So
+a version has the rule that it was committed under. The price: after an alter and before the next load, `latest` and `at` read one version differently.
+
+The simulator's drill alters under open loads, holds alters back, and restores every folder. Four planted bugs are each caught within the first 25 seeds. One,
+a commit that forgets its spellings, first passed 400 seeds: each odd load also had two spellings of its own, and was refused for those.
+
+## A kind for a dictionary that holds other spellings
+
+`alter` reads the strings and learns a *form* from them, such as upper case or five digits, which becomes the canonical text. Taking the commonest form
+literally is wrong for postal codes, where nine in ten need no zero: it takes the form that writes most ids. Further forms cost each row a lookup for ever,
+which five odd ids are not worth, so up to 1,000 are kept by their codes and matched in memory. Codes and not strings, so that the catalog holds no values.
+
+Finding ids that are held twice then needs no code of its own: under the new rule every string must read as itself.
+
+A command's own `--as` can't do that for each run. It is refused if the dictionary has any other spelling of the kind, even with `--exact`. A property test holds
+the two parsers together: whatever a kind would respell has a spelling that says so. A dictionary of bytes skips the scan, so it has a count of the strings
+whose spellings are known, and the next load that needs them reads the rest. An upgraded dictionary is the same case, with a count of 0.
+
+## Cost
+
+The standard hour against a dictionary of 30 million, at e7607ab on an idle 32-core EPYC, in turns. A dictionary of bytes does none of this work. Each figure
+is the median of one run's five hours, and the machine was still settling during the first pair.
+
+    bin/bench hourly --dictionary 30000000 --hours 5 [--create-arg=--as=bytes]
+
+| | Wall, s | Core-seconds | Read phase, s |
+|---|---|---|---|
+| **No kind, so every row is scanned** | 3.27, 2.98, 3.01, 2.98 | 69.7, 62.5, 64.8, 62.8 | 0.87, 0.76, 0.79, 0.78 |
+| `--as bytes` | 3.83, 3.11, 2.93, 3.04 | 75.4, 64.3, 61.8, 64.6 | 0.82, 0.77, 0.73, 0.77 |
+
+The totals don't differ by as much as runs of one kind do. The read phase, where all of the work is, grows by about 0.02 s: that is 0.7 core-seconds, or
+1% of the hour. The sampled checks cost 6%.
+
+A batch in cache, by the thread's own clock, on cores that other work kept oversubscribed, so that repeats differ by up to half:
+
+| Nanoseconds a row | |
+|---|---|
+| Scanning UUIDs with hyphens, a word at a time | 7 to 12 |
+| Scanning other ids, a byte at a time: integers, `user_17`, MD5 in hex, e-mail addresses, 136 bytes of URL | 22 to 63 |
+| `--as uuid` or `--as integer` with two nulls, on canonical rows | 12 to 20 |
+| `--as uuid` on rows in upper case: through a string; a word at a time | 320; 40 |
+
+So other ids than UUIDs pay more than 2%, unless their dictionary has a kind. Once the writer is faster, a shape with no free bytes can vouch for its rows.
+
+# The first design: sampled doubts
+
+It is the code of f10d56e, in `client/values`. What follows was written then.
 
 ## The problem
 

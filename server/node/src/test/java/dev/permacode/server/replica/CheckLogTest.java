@@ -3,8 +3,20 @@ package dev.permacode.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.env.LocalDisk;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.StagingId;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.Holdings;
+import dev.permacode.storage.PackWriter;
+import dev.permacode.storage.SecondSearch;
+import dev.permacode.storage.SegmentWriter;
+import dev.permacode.storage.ShardHolding;
+import dev.permacode.storage.StagedSegment;
 import dev.permacode.testkit.InlineScheduler;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -13,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CheckLogTest {
+  private static final DictionarySpec SPEC = new DictionarySpec(1, "ids", 7, 1, 1, 64, 1);
+
   private static final List<String> FILES = List.of("a", "b");
 
   @TempDir Path folder;
@@ -87,5 +101,38 @@ class CheckLogTest {
     assertThat(due()).isEqualTo(FILES);
     check("a", "b");
     assertThat(due()).isEmpty();
+  }
+
+  @Test
+  void anIndexStaysCheckedThroughARestartUnlessItsFileIsWrittenTo() throws IOException {
+    Path file;
+    try (Holdings holdings = openHoldings();
+        PackWriter pack = new PackWriter(clock, new LocalDisk(folder), SPEC)) {
+      Strings apple = Strings.of(List.of("apple"));
+      ShardHolding shard = holdings.shard(0);
+      SegmentWriter writer = new SegmentWriter(pack, 0, _ -> false);
+      writer.addChosen(apple, SPEC.hash().ofAll(apple), new int[] {0}, 1);
+      StagedSegment segment =
+          writer.finish(new StagingId(1, 1), new SecondSearch(SPEC, shard, shard.chain(), 0));
+      holdings.addStaged(pack.seal(), List.of(segment));
+      log.noteIndexes(holdings);
+      log.save(List.of());
+      file = folder.resolve(holdings.files().getFirst().name());
+    }
+
+    assertThat(uncheckedAfterARestart()).isEmpty();
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1));
+    assertThat(uncheckedAfterARestart()).containsExactly(0);
+  }
+
+  private Holdings openHoldings() {
+    return new Holdings(clock, new LocalDisk(folder), SPEC, new int[] {0});
+  }
+
+  private List<Integer> uncheckedAfterARestart() {
+    try (Holdings holdings = openHoldings()) {
+      open().recall(holdings);
+      return holdings.files().getFirst().checks().except();
+    }
   }
 }

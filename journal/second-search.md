@@ -38,7 +38,20 @@ So it costs 7 core-seconds, or 280 ns for each new string, and 0.3 s. The host h
 11 to 53), which may be some of the worst hours. On one thread, with three slabs, finishing a segment took 177 ns a string. Of that the second search was 46, where the
 first takes 57. The rest is mostly unpacking, hashing and checking the index, with 144 bytes of fresh arrays a string. Reusing those is the next gain.
 
-@@AB@@
+The two designs (c3a914d and 23b5d8b), in turns on 8 cores of a busy machine, with `bin/bench cold --scale 0.1 --hours 1 --ratio 2 --capped-node-memory 256m`.
+The capped hour starts from cold, with 2.1 GB of files in 1.06 GB, of which the nodes' own memory takes 0.73. Bytes are the firm figures here.
+
+| | Second search | The other replicas check |
+|---|---|---|
+| In memory: wall, s | 2.46, 2.37, 2.27 | 2.56, 2.73, 2.67 |
+| In memory: the nodes' core-seconds | 4.46, 3.59, 4.17 | 3.88, 5.12, 6.37 |
+| In memory: the nodes' peak memory, GB | 6.7, 7.3, 6.0 | 9.5, 6.2, 7.9 |
+| Capped: wall, s | 4.51, 4.56, 3.91 | 5.63, 4.35, 4.50 |
+| Capped: the nodes' core-seconds | 21.2, 19.4, 18.9 | 23.2, 19.1, 19.3 |
+| Capped: read from disk, GB | 0.98, 0.99, 0.95 | 1.30, 1.30, 1.29 |
+
+Checking elsewhere reads a third more, though hits make up most of the reads at this size. At full size, with `cold --dictionary 100000000 --hours 1 --ratio 4` on the idle
+machine, the second search's capped hour took 14.1, 11.5 and 11.8 s and read 5.2 GB. The other design's first try finished none of its three runs, and the second wasn't run there.
 
 **Why the second search.** Worked out for a year, not measured: a filter for a second third of a node's strings takes 1 GB of its 3 at 1.1 bytes a string,
 even if only one replica checks. Left on disk, scanning it costs 8 s an hour at 125 MiB/s, and twice that after two years, where the whole steady hour should
@@ -66,5 +79,5 @@ Listing that was most of the work. Each item got the cheapest independent witnes
 - The first plan let the seal stand for "checked" for ever. Then old files needed a second mechanism, and a file that was rewritten in place passed for checked. One
   record of each file's time of last change serves both. Checking everything at each start needs no record, but takes nine minutes at a year's size on a capped disk (worked out).
 - Searching again at the offer would never read a page twice, but would leave the way from there to the segment unguarded.
-- The first try of the other design (ae078c7) ran out of heap when cold: copies piled up while their checks waited for the disk.
-- The simulator's first drill asked `verify` between its two loads, which found the bit before the load could. Its planted bug then took 192 seeds to catch.
+- The first try of the other design (ae078c7) ran out of heap in two cold runs, and timed out in the third. Copies piled up while their checks waited for the disk.
+- The simulator's first drill asked `verify` between its two loads, which found the bit before the load could. Its planted bug then took 192 seeds to catch, and now takes 58.

@@ -150,6 +150,7 @@ class ValueChecks extends Checks {
 
   @Test
   void anIntegerIsItsDecimalText() {
+    plain.alter(ValueKind.BYTES);
     long[] codes =
         plain.load(Strings.of(List.of("-42", "7", "007", "18446744073709551615"))).codes().array();
 

@@ -92,6 +92,23 @@ class LatestTest {
   }
 
   @Test
+  void aLeaderThatWasReplacedInItsSleepDoesNotAnswer() {
+    Scene scene = new Scene(1, 3, 1, 1 << 30);
+    Scene.Client reader = scene.new Client();
+    Dictionary ids = reader.open();
+    reader.call(_ -> latest(ids));
+    Host replaced = scene.cluster.leader().orElseThrow();
+    replaced.process().pause();
+    for (Host other : scene.cluster.hosts()) {
+      scene.cluster.network.cut(replaced.name(), other.name());
+      scene.cluster.network.cut(other.name(), replaced.name());
+    }
+    assertThat(scene.finish(ask(scene, scene::load))).isCompletedWithValue(1L);
+    replaced.process().resume();
+    assertThat(reader.<Long>call(_ -> latest(ids))).isEqualTo(1);
+  }
+
+  @Test
   void aDeadLeaderCostsOnlyTheElection() {
     for (int seed = 1; seed <= SEEDS; seed++) {
       Scene scene = new Scene(seed, 3, 1, 1 << 30);

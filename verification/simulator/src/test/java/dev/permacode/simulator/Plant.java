@@ -99,8 +99,7 @@ record Plant(String name, String command, Edit... edits) {
               new Edit("server.replica.Membership", "envelope.node() != id()", "false")),
           new Plant(
               "R11 a replaced leader says what is latest",
-              // Few seeds catch it, the first today being 1,430. It needs a drill of its own.
-              "run 1400 5000 1",
+              "test LatestTest aLeaderThatWasReplacedInItsSleepDoesNotAnswer",
               new Edit("server.CatalogService", "newest(office).latest(", "facts.latest(")),
           new Plant(
               "a pack file is not synced",

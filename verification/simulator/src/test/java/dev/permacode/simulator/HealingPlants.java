@@ -29,6 +29,10 @@ final class HealingPlants {
               "test LatestTest aWitnessThatCannotJoinIsHeard",
               new Edit("server.replica.ReplicaService", "membership.isNamedIn(envelope)", "false")),
           new Plant(
+              "latest ignores the version in the state folder",
+              "test LatestTest aNewClientKnowsByItsStateFolderWhatEveryNodeHasForgotten",
+              new Edit("client.Dictionary", "highestLostOf(seen)", "highestLostOf(List.of())")),
+          new Plant(
               "R12 a node that is far behind stages every load",
               "test CatchUpTest whileItsRepairIsHeldUpItPilesUpNoLoads",
               STAGE_EVERYTHING),

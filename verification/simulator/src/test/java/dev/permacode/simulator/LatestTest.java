@@ -2,6 +2,7 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Dictionary;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.CatalogRequest;
@@ -9,6 +10,9 @@ import dev.permacode.core.protocol.Envelope;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +84,25 @@ class LatestTest {
                 && join.address().equals(scene.host(4).address()));
     startWithWitnessAfter(scene, Duration.ZERO);
     assertHalted(scene);
+  }
+
+  @Test
+  void aNewClientKnowsByItsStateFolderWhatEveryNodeHasForgotten() throws IOException {
+    Path state = Files.createTempDirectory(Path.of("target"), "state");
+    ClientOptions remembering = ClientOptions.defaults().withStateFolder(state);
+    Scene scene = new Scene(1, 3, 1, 1 << 30);
+    scene.world.runFor(Duration.ofSeconds(2));
+    List<Drive.Image> old = scene.copyDisks();
+    scene.new Client(remembering).call(it -> scene.load(it.dictionary(Cluster.DICTIONARY)));
+    for (int node = 0; node < 3; node++) {
+      scene.host(node).stopWith(old.get(node));
+    }
+    scene.cluster.hosts().forEach(Host::startIfDown);
+
+    Scene.Client later = scene.new Client(remembering);
+    CompletableFuture<Long> answer = later.start(it -> latest(it.dictionary(Cluster.DICTIONARY)));
+    assertThat(scene.finish(answer)).isCompletedExceptionally();
+    assertThat(answer.exceptionNow()).hasMessageContaining("lost version 1");
   }
 
   @Test

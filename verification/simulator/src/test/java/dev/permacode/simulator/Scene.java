@@ -34,8 +34,15 @@ final class Scene {
   /** A client that lasts. */
   final class Client {
     private final SimProcess process = cluster.newClient("client");
-    private final Permacode permacode =
-        cluster.connect(process, ClientOptions.defaults().withTimeout(LIMIT.dividedBy(3)));
+    private final Permacode permacode;
+
+    Client() {
+      this(ClientOptions.defaults());
+    }
+
+    Client(ClientOptions options) {
+      permacode = cluster.connect(process, options.withTimeout(LIMIT.dividedBy(3)));
+    }
 
     <T> CompletableFuture<T> start(Function<Permacode, T> work) {
       CompletableFuture<T> result = new CompletableFuture<>();

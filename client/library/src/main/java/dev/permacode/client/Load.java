@@ -16,6 +16,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.RowTally;
 import dev.permacode.core.values.Rule;
 import java.time.Duration;
@@ -65,7 +66,7 @@ public final class Load implements AutoCloseable {
               shardMap, lookups, participation.base, participation.values, options.reading());
       this.intake = base.newIntake(!committedBefore);
       if (intake.needsSpellings() && options.part() == 0) {
-        base.survey();
+        base.survey().ifPresent(shardMap.context::ask);
       }
     } catch (RuntimeException | Error failure) {
       close();
@@ -184,6 +185,11 @@ public final class Load implements AutoCloseable {
               + version.version()
               + ", and this input has strings that are not in it. Load them with another id.");
     }
+    // Some of a load's rows may exceed any share but none.
+    boolean hasAllRows = options.parts() == 1 && crew.equals(Crew.NONE);
+    if (wasCommittedByAnother() && (hasAllRows || rule().maxInvalid().equals(Fraction.NONE))) {
+      checkShare(tally.rows(), tally.invalid());
+    }
     endPhase("codes");
     return new LoadResult(
         id(),
@@ -196,6 +202,20 @@ public final class Load implements AutoCloseable {
         Arrays.stream(router.choice.strikes().counts()).sum(),
         Collections.unmodifiableMap(phases),
         Mark.of(shardMap.spec, committed.lineage()));
+  }
+
+  /**
+   * Refuses more invalid rows than the rule allows. A crew's writer calls this with all of their
+   * rows if {@link #wasCommittedByAnother}, since no leader has judged them then.
+   */
+  public void checkShare(long rows, long invalid) {
+    Fraction share = rule().maxInvalid();
+    if (!share.allows(invalid, rows)) {
+      throw PermacodeException.invalid(
+          ("Load '%s' is committed, and this input has invalid values in %d of %d rows, where its"
+                  + " rule allows %s. Give it that load's input and options, or use another id.")
+              .formatted(id(), invalid, rows, share));
+    }
   }
 
   private void awaitCommit(Crew crew, RowTally tally) {

@@ -19,6 +19,7 @@ import dev.permacode.core.values.Ruling;
 import dev.permacode.core.values.Spelling;
 import dev.permacode.core.values.SpellingScan;
 import dev.permacode.core.values.Spellings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,14 +32,17 @@ import java.util.stream.LongStream;
 /** One version of a dictionary: all of it, and nothing later. Thread-safe. */
 public final class Snapshot {
   private static final int BATCH = 8192;
+  private static final Duration TO_SHARE_A_SURVEY = Duration.ofSeconds(2);
 
   private final ShardMap shardMap;
   private final Lookups lookups;
   private final Lineage lineage;
   private final Head head;
-  private final RuleState state;
   private final Reading own;
   private final ValueReader reader;
+
+  /** Only its spellings change, by a survey. */
+  private volatile RuleState state;
 
   Snapshot(ShardMap shardMap, Lookups lookups, Lineage lineage, RuleState state, Reading own) {
     this.shardMap = shardMap;
@@ -57,9 +61,13 @@ public final class Snapshot {
 
   /**
    * This version, read with a run's own options. Unless they are exact, its {@link #bulkEncoder}
-   * refuses a second spelling of the dictionary's ids.
+   * refuses a second spelling of the dictionary's ids. For a kind that is not the dictionary's, it
+   * first reads the strings whose spellings are not known, since it would miss those in another.
    */
   public Snapshot reading(Reading options) {
+    if (state.rule().with(options).kind() != state.rule().kind()) {
+      survey().ifPresent(this::shareIfAble);
+    }
     Snapshot changed = new Snapshot(shardMap, lookups, lineage, state, options);
     changed.check(changed.newIntake(false).tally());
     return changed;
@@ -82,21 +90,32 @@ public final class Snapshot {
     }
   }
 
-  /** Tells the catalog the spellings of the strings that it knows nothing about. */
-  void survey() {
-    if (state.surveyed() >= count()) {
-      return;
+  private void shareIfAble(CatalogRequest.Survey survey) {
+    try {
+      shardMap.context.catalog().call(survey, TO_SHARE_A_SURVEY);
+    } catch (PermacodeException theNextReaderSurveysAgain) {
+      // A read needs neither a leader nor the right to load.
+    }
+  }
+
+  /** Finds the spellings of the strings that the catalog knows nothing about, if there are any. */
+  Optional<CatalogRequest.Survey> survey() {
+    RuleState before = state;
+    if (before.surveyed() >= count()) {
+      return Optional.empty();
     }
     AtomicReference<Spellings> all = new AtomicReference<>(Spellings.NONE);
     readFrom(
-        state.surveyed(),
+        before.surveyed(),
         (codes, values) -> {
           List<Spelling> found = new ArrayList<>();
           new SpellingScan().scan(values, (spelling, row) -> found.add(spelling));
           all.updateAndGet(known -> known.plus(found));
         });
-    shardMap.context.ask(
-        new CatalogRequest.Survey(shardMap.spec.id(), head, state.surveyed(), all.get()));
+    Spellings held = before.spellings().plus(all.get().all());
+    state = new RuleState(before.rule(), before.revision(), held, count());
+    return Optional.of(
+        new CatalogRequest.Survey(shardMap.spec.id(), head, before.surveyed(), all.get()));
   }
 
   /** Hands over its strings from an index on, with their codes, many batches at once. */

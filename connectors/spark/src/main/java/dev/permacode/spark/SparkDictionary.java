@@ -115,6 +115,7 @@ public final class SparkDictionary {
     }
     if (forCodes.isEmpty()) {
       crew.requireAllIn(result);
+      load.checkShare(passes.total().rows(), passes.total().invalid());
     }
     Tally tally = passes.total();
     return result.withRows(tally.rows(), tally.nulls(), tally.invalid());

@@ -2,6 +2,7 @@ package dev.permacode.spark;
 
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -47,8 +48,10 @@ public final class SparkSnapshot {
   }
 
   private Dataset<Row> encode(Dataset<Row> frame, String column, Encoding.OnMiss onMiss) {
-    return Source.ofValues(frame, column, snapshot.reading(reading).rule().kind())
-        .addCodes(new Encoding(target, snapshot.mark(), snapshot.rule(), reading, onMiss));
+    // Tasks get the rule with the reading in it, so that only the driver checks the spellings.
+    Rule rule = snapshot.reading(reading).rule();
+    return Source.ofValues(frame, column, rule.kind())
+        .addCodes(new Encoding(target, snapshot.mark(), rule, reading, onMiss));
   }
 
   /**

@@ -131,6 +131,14 @@ class SpellingChecks extends Checks {
   }
 
   @Test
+  void aRerunOfOtherRowsIsHeldToTheShareToo() {
+    users().as("uuid").loadValues(ids(UUID), "id", "hour");
+
+    assertThatThrownBy(() -> users().as("uuid").loadValues(ids("string(id)"), "id", "hour"))
+        .hasMessageContainingAll("is committed", "400 of 400 rows");
+  }
+
+  @Test
   void exactAndARerunRaiseNoDoubt() {
     Dataset<Row> withMarkers = ids("if(id % 9 = 0, 'NULL', " + UUID + ")");
     assertRefused(users(), withMarkers, "--null 'NULL'");

@@ -330,6 +330,32 @@ class RuleTest {
   }
 
   @Test
+  void aReadersOwnKindMissesNoIdWhoseSpellingNoLoadHasFound() {
+    Dictionary users = create(BYTES);
+    users.load(of(lower(1)));
+    assertThat(users.latest().reading(AS_UUID).find(of(upper(1))).get(0)).isOne();
+    users.load(of(upper(2)));
+    for (int reader = 0; reader < 2; reader++) {
+      assertRefused(() -> users.latest().reading(AS_UUID), "holds a UUID in upper");
+    }
+  }
+
+  @Test
+  void aRerunOfOtherInputIsHeldToTheShareToo() {
+    Dictionary users = create(UUIDS.withMaxInvalid(Fraction.parse("50%")));
+    users.load("hour", of(lower(1), "x"));
+    assertThat(users.load("hour", of(lower(1), "x")).result().invalid()).isOne();
+    assertRefused(() -> users.load("hour", of("x", "y")), "is committed", "2 of 2 rows");
+
+    // One part may have more than the share, unless that is none.
+    assertThat(inParts(users, "parts", of("x"), of(lower(2)))).map(RuleTest::unwrap).hasSize(2);
+    assertThat(inParts(users, "parts", of("x"), of(lower(2)))).map(RuleTest::unwrap).hasSize(2);
+    users.alter(rule -> rule.withMaxInvalid(Fraction.NONE));
+    inParts(users, "clean", of(lower(3)), of(lower(4))).forEach(RuleTest::unwrap);
+    assertRefused(() -> unwrap(inParts(users, "clean", of("x"), of()).getFirst()), "1 of 1 rows");
+  }
+
+  @Test
   void aRunsOwnKindWaitsForTheSpellingsOfARivalsStrings() {
     Dictionary users = create(BYTES);
     try (Load load = users.begin(LoadOptions.defaults().withReading(AS_UUID))) {

@@ -26,7 +26,7 @@ final class VersionsTest extends Workbench {
     assertThat(first.toString())
         .startsWith(
             """
-            {"dictionary":"%s","load_id":"one","version":1,"rows":4,"nulls":1,"invalid":0,"new":2,"size":2,"seconds":{"""
+            {"dictionary":"%s","load_id":"one","version":1,"rows":4,"nulls":1,"new":2,"size":2,"seconds":{"""
                 .formatted(dictionary));
     assertThat(first.get("seconds").get("total").asDouble()).isPositive();
     run("load", "a.txt", "--id", "two").succeeded();

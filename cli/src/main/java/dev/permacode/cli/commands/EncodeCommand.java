@@ -33,9 +33,9 @@ final class EncodeCommand extends FileCommand {
       long version,
       long rows,
       long nulls,
-      long invalid,
       long missing,
-      boolean replayed) {}
+      boolean replayed,
+      long invalid) {}
 
   @Override
   void checkUsage() {
@@ -61,9 +61,9 @@ final class EncodeCommand extends FileCommand {
             result.version(),
             result.rows(),
             result.nulls(),
-            result.invalid(),
             result.misses(),
-            result.replayed()),
+            result.replayed(),
+            result.invalid()),
         "Encoded %s at version %d of %s: %,d null, %,d missing.%s%s"
             .formatted(
                 counted(result.rows(), "row"),

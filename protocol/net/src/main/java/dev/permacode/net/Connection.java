@@ -1,5 +1,6 @@
 package dev.permacode.net;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Identity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -31,6 +32,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>();
   private final int silenceLimitSeconds;
   private final @Nullable Tls tls;
+  private @Nullable Identity identity;
   private int silentSeconds;
   private boolean greeted;
   private boolean deaf;
@@ -64,6 +66,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
     if (tls != null) {
       tls.protect(this);
     }
+  }
+
+  final void identified(Identity peer) {
+    identity = peer;
+    meet(peer);
   }
 
   /** Until this is called, nothing is sent. */
@@ -151,7 +158,20 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
     if (busy && writer.unsentBytes() == 0) {
       send(Frame.of(Frame.Kind.PULSE, 0, Frame.EMPTY));
     }
+    checkCredential();
     everySecond();
+  }
+
+  /** TLS looks at a certificate's dates only in the handshake. */
+  private void checkCredential() {
+    try {
+      if (identity != null) {
+        identity.checkDates();
+      }
+    } catch (PermacodeException expired) {
+      identity = null;
+      refuse(expired.getMessage());
+    }
   }
 
   @Override

@@ -37,8 +37,6 @@ final class Incoming extends Connection {
   /** Null until the caller has been let in. */
   private @Nullable Role role;
 
-  private @Nullable Identity caller;
-
   Incoming(
       Channel channel,
       @Nullable Tls tls,
@@ -56,7 +54,6 @@ final class Incoming extends Connection {
 
   @Override
   void meet(Identity peer) {
-    caller = peer;
     role = peer.role();
     greet();
     resumeReading();
@@ -65,7 +62,6 @@ final class Incoming extends Connection {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // Closing twice does no harm.
   void refuse(String sentence) {
-    caller = null;
     role = null;
     stopListening();
     send(Frame.of(Frame.Kind.REFUSAL, 0, sentence.getBytes(UTF_8)));
@@ -172,12 +168,6 @@ final class Incoming extends Connection {
     idleSeconds = unanswered > 0 || arriving != null ? 0 : idleSeconds + 1;
     if (idleSeconds > 2 * Outgoing.IDLE_LIMIT_SECONDS) {
       close("it is idle");
-    } else if (caller != null) {
-      try {
-        caller.checkDates();
-      } catch (PermacodeException expired) {
-        refuse(expired.getMessage());
-      }
     }
   }
 

@@ -111,7 +111,7 @@ final class Tls {
       connection.refuse(refused.getMessage());
       return;
     }
-    connection.meet(peer);
+    connection.identified(peer);
   }
 
   /** Ends the connection, with a refusal if trying again could not help. */

@@ -164,6 +164,8 @@ class RefusalTest {
   void anOpenConnectionEndsWhenItsCredentialExpires() throws Exception {
     Credential brief = expiringIn(8, Role.READ);
     Address briefNode = listen(expiringIn(8, Role.NODE));
+    NettyTransport connected = as(node);
+    assertThat(connected.call(briefNode, HELLO).get()).isEqualTo(HELLO);
     Address holding =
         as(null)
             .listen(
@@ -176,6 +178,7 @@ class RefusalTest {
     assertThat(Instant.now()).isAfter(brief.identity().expires());
     Thread.sleep(2_000);
     assertDenied(as(node).call(briefNode, HELLO), "Its own credential is out of date");
+    assertDenied(connected.call(briefNode, HELLO), "credential");
   }
 
   @Test

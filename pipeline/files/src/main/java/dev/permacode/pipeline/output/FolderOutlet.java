@@ -103,7 +103,7 @@ public final class FolderOutlet implements Outlet, Closeable {
   @Override
   public void close() throws IOException {
     Stake stake = notice;
-    if (stake != null) {
+    if (stake != null && stake.isHeld()) {
       Stake.despiteInterrupts(stake::giveUp);
     }
   }

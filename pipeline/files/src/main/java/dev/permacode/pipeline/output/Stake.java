@@ -6,10 +6,14 @@ import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 
 /** A run's own claim in a folder, and what the run may do to the ledger while it holds that. */
@@ -139,14 +143,24 @@ final class Stake {
     void run() throws IOException;
   }
 
+  /** On a thread of its own, as an interrupt closes whatever file this one is writing. */
   static void despiteInterrupts(Step step) throws IOException {
-    boolean interrupted = Thread.interrupted();
+    Runnable unchecked =
+        () -> {
+          try {
+            step.run();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
     try {
-      step.run();
-    } finally {
-      if (interrupted) {
-        Thread.currentThread().interrupt();
+      CompletableFuture.runAsync(unchecked, Thread.ofPlatform().name("clean-up").daemon()::start)
+          .join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException failure) {
+        throw Objects.requireNonNull(failure.getCause());
       }
+      throw e.getCause() instanceof RuntimeException failure ? failure : e;
     }
   }
 

@@ -36,17 +36,11 @@ None is in Raft's own rules. The three losses are where an operator's word or an
 Two wrong guesses. The second row was put down to the late fence alone, and the test still failed once that was refused. And the third row's cure first
 ran only after the newcomer had copied the log, so every retry would have set another copy aside.
 
-## What is left
+## What it left
 
-[voters.md](voters.md) has since closed the first three rows, and the voters of the fourth now name the full disk.
-
-| Schedule | Why it is left |
-|---|---|
-| The third row, if C dies within about a second of the change. The same with a voter that has moved, and an empty node at its old address. **Both were run, and lose a commit.** | B and C can't tell this from a cold start with one disk wiped, which must need no operator. It takes an emptied address and a restored disk while `status` shows a problem, against "take one disk at a time", and the manual now says so. A leader could instead wait until the voters that stay hold the first entry, and give the change up if they don't. That is a new step in the protocol, and should be modelled first. |
-| A copy of a voter's folder runs beside the original, and gets none of its answers, while both reach the other voters. Its gate opens, and it votes as though the original had moved. The open gate was run; the loss was seen only before a copy learnt to give way late. | It looks just like a voter that has moved. The others would have to bind each id to one run of it. The manual forbids the copy, and says what it risks. |
-| A client's `drain` arrives minutes late, in a later outage of the same voter, while another has an old disk. Not run. | It has no token, as `resume` has. It would need a second round trip and a reply of its own. |
-| A voter whose disk is full holds the best log, and another restarts. Not run. | The two sound voters wait for that disk, and say that they are electing. Nothing is lost, and the full one names the cause. |
-| Whole pages are missing from the end of an only voter's log. | That is an old disk. Only the nodes' witnesses and the marks can tell. |
+It left five schedules. Three lost commits, or might have: an emptied address beside a restored disk, a copy that ran beside its original, and a late
+`drain`. [voters.md](voters.md) closed those, and lists what is left today. Voters that wait for a full disk now name it. Whole pages that are missing
+from the end of an only voter's log are still an old disk, which only the nodes' witnesses and the marks can tell.
 
 ## Suspicions that did not hold
 
@@ -75,3 +69,73 @@ But they don't show that Ratis can't be made safe, and the journal admits that e
 survives an old disk, or changes voters with no leader, and the new log needed its own gate and recovery for both. The overlapping append is made by hand,
 and goes to the server past any transport. What carries the choice is the two faults under failed writes, and that only our own code runs in the simulator.
 This review bears that out, since its schedules ran in seconds and the same way each time. It also shows the cost: three new ways to lose a commit.
+
+# A second review, after the rules for voters
+
+It read the same module with `init`, `give-up`, `Seats`, `Admissions`, `Membership` and `cluster start`. It also read [what is latest](latest.md),
+[the second search](second-search.md) and [the rule for values](values.md) in the catalog.
+
+## What it found
+
+Each schedule was run on the unchanged code, and failed there.
+
+| Schedule | What happened | Cure | Test |
+|---|---|---|---|
+| B is behind, and L and C commit. C starts at a new address. Then L's disk is lost. | **Three confirmed commits were in no log,** after one lost disk. B's answer to a heartbeat had been enough for L to have C set its log aside. | The rest must first hold the whole log (024069b9) | `aVoterThatMovesKeepsItsLogUntilTheRestHaveAllOfIt` |
+| Most voters are given up, and `resume` goes on without them. They return, and the survivor's folder is restored; or, of five, only emptied. | **Every commit since the `resume` was lost,** within the faults that the manual said were survived. The model and the storms have no `resume`, which is the one change of voters that no majority of the old ones has seen. | None is possible: the nodes see a legal cold start. It is now a stated limit, and the manual says to move such a log away. | two in `LimitsTest` |
+| A dictionary of bytes holds an upper-case UUID, and no load has surveyed it. `encode --as uuid`. | **A held id was missed in silence.** The check trusted an empty list of spellings. Its test passed only since a load came first. | The reader surveys, and tells the catalog if it may (d80939e8) | `aReadersOwnKindMissesNoIdWhoseSpellingNoLoadHasFound` |
+| A committed id is run again on the wrong column, so that every row is invalid. | **Exit 0, and only null codes.** The leader judges the share, and never hears a rerun. | The run judges itself, if it has all rows or the share is none | `aRerunOfOtherInputIsHeldToTheShareToo`, and one for Spark |
+
+For the third, a refusal would have been simpler than a survey. But a version keeps its rule, so no `alter` would ever have let a pinned read through.
+
+Two gaps remain there. A plain `encode` of an upgraded dictionary doubts no spelling until a load has surveyed it: its misses are true ones, and a survey
+would make a default read scan every string. And one part of a rerun isn't held to a share above none, since it can't see the others' rows.
+
+## The model against the code
+
+`rosters.pml` has the gate's conditions as `Absences` has them. It leaves out the three entries of a change, the fence and `resume`. The first two are in
+`voters.pml` and `rejoin.pml`. Four more searches were run, and are not in `check`:
+
+| Search | Result | States |
+|---|---|---|
+| Three voters grow to five on six machines, one restored, any emptied | safe | 2.1 million |
+| The same with two restored and none emptied, once there are five | safe | 1.0 million |
+| Five voters, with `give-up` | safe | 4.1 million |
+| One voter grows to three, with a list of all nodes, any emptied | safe | 28,000 |
+
+## Suspicions that did not hold
+
+The first was run. The rest were refuted by reading.
+
+| Suspicion | Why not |
+|---|---|
+| A kind respells something that the scan doesn't note, or a form writes an id that isn't read back | None of 107,284 random spellings did either |
+| A word is given, and a folder is restored later in the same outage | That process has no word, and stays shut. Any majority without it is sound. |
+| A late `init` founds a cluster on seeds that have since joined one | Its token has lapsed, and a member is not new |
+| `cluster start` runs `init` on a cluster that has lost some folders | Only if no folder has an identity, and `init` does nothing while a seed leads to a log |
+| A node keeps a list of all nodes from before the cluster grew | The list counts only at the gate, and a restart brings the new one |
+| A late `drain` does harm | It needs a leader, and costs only a move |
+| A late layout takes a client backwards | A lower one is taken only from a barrier, and only if the client's is unchanged since it asked. A late higher one is put right by the leader's next word. |
+| A rebase, repair or merge goes round the second search | Each replica rebases by itself, and a majority must agree. Merged and repaired slabs are checked before they are named. |
+| A copied segment counts as checked without having been | Its builder checks the sealed pages before any copy starts |
+| A report by an old rule reaches a new attempt | It is compared with the rule after the attempt is found, and any change closes attempts |
+| An `alter` is fitted to a head that has moved, or follows another | It names both the head and the revision |
+| A survey from a lost history, or with a gap, counts | It names a digest, and where it starts |
+
+## The tests that were replaced
+
+Each is as strict as before, or changed only where [no safe design passes it](voters.md#why-three-voters-cant-get-over-a-lost-disk-in-a-full-restart).
+
+| Change | Judgement |
+|---|---|
+| Two stories now run `give-up` after a lost disk and a full restart, and a sweep has the list of all nodes | That case. The stories first require that each voter asks for just that command. |
+| `LogStorm` has an operator | Only without the list, and with three voters or two harmed of five. Half of the seeds still have none. |
+| The simulator's and the fault check's operators follow `status` | The simulator's would also help a moved voter that should need none. `StandInsTest` covers that without one. |
+| A copy of a voter no longer gives way by itself | It now never votes, which a stricter story shows |
+| `OneCodeEach` excuses a false miss | Only in an offer, for the string whose search is being harmed |
+| `ScrubDrill` counts its case by the time that passed | That is only coverage. It waits for the repair as before. |
+| The fault check's dictionaries are of bytes | So spellings meet faults only in the simulator |
+
+Of the 15 known cases, five had no planted bug. One now has: "latest" that ignores the state folder. The other four are in code that the simulator replaces,
+so their bugs were planted by hand, once: no fresh dial, only a name's first address, Java's cache of names, and a refused copy's exit status. The two
+`NamesTest`s and `ClusterTest` caught each.

@@ -12,6 +12,7 @@ public final class Counts {
   private final SortedMap<String, Long> faults = new TreeMap<>();
   private final SortedMap<String, Long> runs = new TreeMap<>();
   private final SortedMap<String, Long> reads = new TreeMap<>();
+  private final SortedMap<String, Long> others = new TreeMap<>();
   private final SortedMap<String, Long> expectations = new TreeMap<>();
   private long loads;
 
@@ -21,7 +22,7 @@ public final class Counts {
             .flatMap(
                 event ->
                     event instanceof Event.Load run && run.version() != null
-                        ? Stream.of(run.call().dictionary() + "/" + run.version().number())
+                        ? Stream.of(List.of(run.call().dictionary(), run.version()))
                         : Stream.empty())
             .distinct()
             .count();
@@ -30,12 +31,22 @@ public final class Counts {
         case Event.Fault fault -> count(faults, fault.kind());
         case Event.Load run -> count(runs, run.call().client() + ": " + words(run.outcome()));
         case Event.Pinned pin -> count(reads, pin.latest() ? "latest" : "old version");
+        case Event.Mixed mix ->
+            count(others, mix.call().client() + ": a mark " + fate(mix.accepted()));
+        case Event.ReadBack read -> count(others, "an output " + fate(read.values() != null));
+        case Event.Resumed word ->
+            count(others, word.version() == null ? "resume, unanswered" : "resume");
+        case Event.Altered _ -> count(others, "alter");
         case Event.Operation read ->
             count(reads, read.call().client() + ": " + words(read.getClass().getSimpleName()));
         case Event.Expected expected -> count(expectations, expected.what());
-        case Event.Created _ -> {}
+        case Event.Created _, Event.Restored _, Event.Closed _ -> {}
       }
     }
+  }
+
+  private static String fate(boolean accepted) {
+    return accepted ? "accepted" : "refused";
   }
 
   private static String words(Object name) {
@@ -67,6 +78,7 @@ public final class Counts {
     return table("Faults", faults)
         + table("Runs of writers", runs)
         + table("Reads", reads)
+        + table("Other calls", others)
         + table("Watched for", expectations);
   }
 

@@ -7,10 +7,18 @@ import org.jspecify.annotations.Nullable;
 /** One line of a record. In a list of codes, null is a row without one. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 public sealed interface Event {
-  /** From just before a client was called until just after it returned, all on one clock. */
-  record Call(String dictionary, String client, long startMicros, long endMicros) {}
+  /**
+   * From just before a client was called until just after it returned, all on one clock.
+   *
+   * @param history how often the dictionary had been {@link Restored}
+   */
+  record Call(String dictionary, int history, String client, long startMicros, long endMicros) {}
 
-  record Version(long number, String loadId, long added, long size) {}
+  /** A resumption has no load id. */
+  record Version(long number, String loadId, long added, long retired, long size) {}
+
+  /** A mark up to its eras, and the version that it was given for. */
+  record Stamp(int history, long version, String mark) {}
 
   record Input(String loadId, int part, int parts, List<@Nullable String> values) {}
 
@@ -20,6 +28,8 @@ public sealed interface Event {
     REFUSED,
     /** Refused, because the id is committed and this input has strings that are not in it. */
     OTHER_INPUT,
+    /** Refused by the dictionary's rule for values. */
+    RULED_OUT,
     /** It said so, or it was killed. */
     UNKNOWN
   }
@@ -55,7 +65,37 @@ public sealed interface Event {
   /** A read that said that the cluster can't answer now. */
   record Unanswered(Call call, String message) implements Operation {}
 
-  record Created(String dictionary, long firstCode) implements Event {}
+  /** A reader at one version was given codes with another's mark. */
+  record Mixed(Call call, Stamp reader, Stamp codes, boolean accepted) implements Operation {}
+
+  /**
+   * A load's output folder was decoded, part after part. No values means that this failed.
+   *
+   * @param calm whether all faults and writers had ended
+   */
+  record ReadBack(Call call, String loadId, boolean calm, @Nullable List<@Nullable String> values)
+      implements Operation {}
+
+  /** No version means that the operator got no answer. */
+  record Resumed(Call call, long after, @Nullable Version version) implements Operation {}
+
+  /** The dictionary was given the kind uuid. */
+  record Altered(Call call) implements Operation {}
+
+  /** With {@code uuids} it has no kind at first, and its values are UUIDs in many spellings. */
+  record Created(String dictionary, long firstCode, boolean uuids) implements Event {}
+
+  /**
+   * The dictionary went back to a copy, and so began another history. The one before ends with a
+   * list and an export, as the last does.
+   *
+   * @param kept the newest version that was seen before the copy was made
+   * @param mayFork whether loads were let in before a resumption, with no node remembering more
+   */
+  record Restored(String dictionary, long kept, boolean mayFork) implements Event {}
+
+  /** A time in which the cluster could not know that it held every version. */
+  record Closed(long fromMicros, long untilMicros, String why) implements Event {}
 
   record Fault(long atMicros, String kind, String target) implements Event {}
 

@@ -1,6 +1,7 @@
 package dev.permacode.faults.check;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.faults.check.Event.Load;
 import dev.permacode.faults.check.Event.Outcome;
@@ -25,12 +26,18 @@ final class LoadRules {
     this.findings = findings;
   }
 
-  /** Returns, by version, the moment before which it can't have committed. */
-  Map<Long, Long> check(List<Load> runs) {
+  /**
+   * Returns, by version, the moment before which it can't have committed.
+   *
+   * @param inherited so many versions are from an earlier history, and were checked there
+   */
+  Map<Long, Long> check(List<Load> runs, int inherited) {
     runs.forEach(this::checkAnswer);
     Map<String, List<Load>> byId = runs.stream().collect(groupingBy(run -> run.input().loadId()));
     for (Version version : ledger.versions()) {
-      checkContents(version, byId.getOrDefault(version.loadId(), List.of()));
+      if (version.number() > inherited && !Ledger.isResumption(version)) {
+        checkContents(version, byId.getOrDefault(version.loadId(), List.of()));
+      }
     }
     return earliestCommitMicros;
   }
@@ -39,6 +46,14 @@ final class LoadRules {
     return run.outcome() == Outcome.COMMITTED
         || run.outcome() == Outcome.OTHER_INPUT
         || run.codes() != null;
+  }
+
+  /** The ids of the loads that had a run by then. */
+  static Set<String> begunBefore(long micros, List<Load> runs) {
+    return runs.stream()
+        .filter(run -> run.call().startMicros() < micros)
+        .map(run -> run.input().loadId())
+        .collect(toSet());
   }
 
   private void checkAnswer(Load run) {
@@ -112,7 +127,7 @@ final class LoadRules {
     Set<String> all = new HashSet<>(known);
     for (String value : values) {
       if (value != null && ledger.code(value, version.number() - 1) == null) {
-        all.add(value);
+        all.add(ledger.id(value));
       }
     }
     return all;

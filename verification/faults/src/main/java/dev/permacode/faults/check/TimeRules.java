@@ -5,6 +5,7 @@ import dev.permacode.faults.check.Event.Listed;
 import dev.permacode.faults.check.Event.Load;
 import dev.permacode.faults.check.Event.Operation;
 import dev.permacode.faults.check.Event.Pinned;
+import dev.permacode.faults.check.Event.Resumed;
 import dev.permacode.faults.check.Event.Version;
 import dev.permacode.faults.check.Violation.Rule;
 import java.util.Comparator;
@@ -59,6 +60,9 @@ final class TimeRules {
     if (operation instanceof Load run && LoadRules.sawCommit(run)) {
       Version committed = ledger.versionOf(run.input().loadId());
       version = committed == null ? -1 : committed.number();
+    }
+    if (operation instanceof Resumed word && word.version() != null) {
+      version = word.version().number();
     }
     if (highestSeen.isEmpty() || version > highestSeen.lastEntry().getValue().version()) {
       highestSeen.put(operation.call().endMicros(), new Sighting(version, operation.call()));

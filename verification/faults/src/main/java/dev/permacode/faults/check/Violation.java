@@ -19,6 +19,16 @@ public record Violation(Rule rule, String evidence) {
     RETRY,
     /** "Latest" includes all that was seen before it began, and nothing is seen before its load. */
     REAL_TIME,
+    /** No load commits while versions may be lost. */
+    HALT,
+    /** A resumption retires the codes that it was told to, once, and none is given again. */
+    RESUMPTION,
+    /** A mark names its version, and two mix if and only if one's version leads to the other's. */
+    MARKS,
+    /** An output folder is read whole or refused, and a finished one is read. */
+    OUTPUT,
+    /** Spellings stop a load only in a dictionary without a kind. */
+    SPELLING,
     /** Something that the recorder watched for. */
     EXPECTED
   }

@@ -13,6 +13,7 @@ record Answer(Version version, List<@Nullable Long> codes) {
         report.required("version").asLong(),
         report.required("load_id").stringValue(),
         report.required("new").asLong(),
+        0,
         report.required("size").asLong());
   }
 }

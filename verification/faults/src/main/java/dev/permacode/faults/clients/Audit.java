@@ -5,9 +5,12 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.faults.check.Event;
 import dev.permacode.faults.check.Event.Outcome;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** What a patient client must find once faults have ended: progress, healing and the same data. */
 public final class Audit {
@@ -17,6 +20,12 @@ public final class Audit {
   private final List<Subject> subjects;
   private final SplittableRandom random;
   private Runnable whenAllIsWell = () -> {};
+
+  /** Dictionaries that were loaded only for a moment. */
+  final Collection<Subject> shortLived = new ConcurrentLinkedQueue<>();
+
+  /** The loads into the first dictionary whose output folders are to be read at the end. */
+  final Collection<String> outputs = new ConcurrentLinkedQueue<>();
 
   Audit(
       Recorder recorder,
@@ -38,14 +47,17 @@ public final class Audit {
   /** Loads into each dictionary, and records the wait under that name. */
   public void awaitProgress(String what) {
     for (Subject subject : subjects) {
-      Event.Input input = subject.newLoad(20, random);
-      recorder.expectSoon(
-          what,
-          () -> {
-            Event.Load run = probe.load(subject, input);
-            return run.outcome() == Outcome.COMMITTED ? "" : run.message();
-          });
+      awaitCommit(what, subject, subject.newLoad(20, random));
     }
+  }
+
+  public void awaitCommit(String what, Subject subject, Event.Input input) {
+    recorder.expectSoon(
+        what,
+        () -> {
+          Event.Load run = probe.load(subject, input);
+          return run.outcome() == Outcome.COMMITTED ? "" : run.message();
+        });
   }
 
   /** Waits until the cluster has all its copies again, and so can afford to lose another. */
@@ -131,7 +143,8 @@ public final class Audit {
     } catch (Recorder.Hang onRecord) {
       // The export is still worth having.
     }
-    for (Subject subject : subjects) {
+    outputs.parallelStream().forEach(id -> commandLine.readBack(subjects.getFirst(), id, true));
+    for (Subject subject : Stream.concat(subjects.stream(), shortLived.stream()).toList()) {
       commandLine.verify(subject);
       recorder.expect("versions are listed at the end", probe.listVersions(subject), subject.name);
       commandLine.export(subject);

@@ -41,7 +41,7 @@ final class CommandLine {
     try {
       Path home = Files.createDirectories(folder.resolve(input.loadId()));
       Path file = home.resolve("rows-" + input.part() + ".txt");
-      Path out = home.resolve("out");
+      Path out = outputOf(input.loadId());
       if (!Files.exists(file)) {
         Files.write(file, input.values().stream().map(v -> Objects.toString(v, "")).toList());
       }
@@ -68,6 +68,43 @@ final class CommandLine {
       return outcome;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  Path outputOf(String loadId) {
+    return folder.resolve(loadId).resolve("out");
+  }
+
+  /** Decodes whatever a load's writers have left. */
+  void readBack(Subject subject, String loadId, boolean calm) {
+    try {
+      Path out = Files.createTempDirectory(folder, "decoded");
+      Ended ended =
+          run(
+              subject,
+              UNDISTURBED,
+              "decode",
+              outputOf(loadId).toString(),
+              "--out=" + out,
+              "--timeout=8");
+      recorder.expect(
+          "a decode exits with 0, or 1 and a reason",
+          ended.status() == 0 || (ended.status() == 1 && !ended.errors().contains("\tat ")),
+          ended);
+      List<@Nullable String> values = new ArrayList<>();
+      for (Path file : filesIn(out, ".txt")) {
+        Files.readAllLines(file).forEach(line -> values.add(line.isEmpty() ? null : line));
+      }
+      recorder.add(
+          new Event.ReadBack(ended.call(), loadId, calm, ended.status() == 0 ? values : null));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<Path> filesIn(Path folder, String ending) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(each -> each.toString().endsWith(ending)).sorted().toList();
     }
   }
 
@@ -113,13 +150,11 @@ final class CommandLine {
     }
     List<String> values = new ArrayList<>();
     List<Long> codes = new ArrayList<>();
-    try (Stream<Path> files = Files.list(out)) {
-      for (Path file : files.filter(each -> each.toString().endsWith(".csv")).toList()) {
-        for (String line : Files.readAllLines(file).stream().skip(1).toList()) {
-          int comma = line.lastIndexOf(',');
-          values.add(line.substring(0, comma));
-          codes.add(Long.valueOf(line.substring(comma + 1)));
-        }
+    for (Path file : filesIn(out, ".csv")) {
+      for (String line : Files.readAllLines(file).stream().skip(1).toList()) {
+        int comma = line.lastIndexOf(',');
+        values.add(line.substring(0, comma));
+        codes.add(Long.valueOf(line.substring(comma + 1)));
       }
     }
     recorder.add(new Event.Exported(ended.call(), values, codes));

@@ -57,7 +57,7 @@ final class Contributors implements Crew, AutoCloseable {
       works.add(gather(rows.subList(from, rows.size() * (share + 1) / shares), load.ticket()));
       receipts.add(works.getLast().contribution().promise());
     }
-    Version version = Library.versionOf(load.commit(this));
+    Version version = Library.confirmed(subject, load.commit(this));
     try {
       return new Answer(
           version, load.wasCommittedByAnother() ? lookUp(rows, version) : fetch(load));

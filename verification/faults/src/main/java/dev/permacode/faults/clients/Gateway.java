@@ -1,5 +1,6 @@
 package dev.permacode.faults.clients;
 
+import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
@@ -127,6 +128,31 @@ public final class Gateway implements AutoCloseable {
             port.name(),
             () -> decode(port, subject, encode(port, subject, random), random))
         .isPresent();
+  }
+
+  /** Asks for a version without a mark, and then with that of some load. */
+  void mix(Subject subject, Subject.Marked other, RandomGenerator random) {
+    Port port = hasFlight() && random.nextBoolean() ? flight : json;
+    long version = random.nextLong(subject.newestSeen() + 1);
+    ObjectNode request = request("decode", subject).put("version", version);
+    request.putArray("codes");
+    long start = recorder.now();
+    recorder
+        .attempt(
+            subject,
+            port.name(),
+            () -> {
+              JsonNode own = json.caller().apply(request.deepCopy()).required(Mark.KEY);
+              request.put(Mark.KEY, other.mark().toString());
+              boolean accepted =
+                  Library.accepts(() -> port.caller().apply(request).required(Mark.KEY));
+              return new Event.Mixed(
+                  recorder.endCall(subject, port.name(), start),
+                  subject.stamp(version, own.stringValue()),
+                  other.stamp(),
+                  accepted);
+            })
+        .ifPresent(recorder::add);
   }
 
   private Event.Pinned encode(Port port, Subject subject, RandomGenerator random) {

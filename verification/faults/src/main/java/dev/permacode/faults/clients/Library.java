@@ -11,6 +11,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.faults.check.Event;
 import dev.permacode.faults.check.Event.Call;
 import dev.permacode.faults.check.Event.Input;
@@ -59,7 +60,7 @@ public final class Library implements Loader {
         load -> {
           RowStream stream = fill(load.newStream(), input.values());
           beforeCommit.run();
-          return new Answer(versionOf(load.commit()), codesOf(stream));
+          return new Answer(confirmed(subject, load.commit()), codesOf(stream));
         });
   }
 
@@ -85,8 +86,14 @@ public final class Library implements Loader {
     return stream;
   }
 
-  static Version versionOf(LoadResult result) {
-    return new Version(result.version(), result.loadId(), result.added(), result.size());
+  static Version confirmed(Subject subject, LoadResult result) {
+    subject.keep(result.version(), result.mark());
+    return new Version(result.version(), result.loadId(), result.added(), 0, result.size());
+  }
+
+  private static Version versionOf(dev.permacode.core.protocol.Version listed) {
+    return new Version(
+        listed.version(), listed.loadId(), listed.added(), listed.retired(), listed.size());
   }
 
   static List<@Nullable Long> codesOf(RowStream stream) {
@@ -117,8 +124,51 @@ public final class Library implements Loader {
         got -> {
           recorder.add(new Event.Pinned(call(subject, start), latest, got.version(), got.size()));
           subject.saw(got.version());
+          subject.anyMark().ifPresent(other -> mix(subject, got, other));
         });
     return pinned;
+  }
+
+  private void mix(Subject subject, Snapshot snapshot, Subject.Marked other) {
+    long start = recorder.now();
+    boolean accepted = accepts(() -> snapshot.checkMark(other.mark(), "some codes"));
+    Event.Stamp own = subject.stamp(snapshot.version(), snapshot.mark());
+    recorder.add(new Event.Mixed(call(subject, start), own, other.stamp(), accepted));
+  }
+
+  /** False if the request is refused as invalid. */
+  public static boolean accepts(Runnable request) {
+    try {
+      request.run();
+      return true;
+    } catch (PermacodeException e) {
+      e.rethrowUnless(Kind.INVALID);
+      return false;
+    }
+  }
+
+  /** Returns what stands in its way; empty if nothing. */
+  public String resume(Subject subject, long after) {
+    long start = recorder.now();
+    try {
+      Version version = versionOf(permacode.resume(subject.name, after));
+      recorder.add(new Event.Resumed(call(subject, start), after, version));
+      subject.saw(version.number());
+      return "";
+    } catch (PermacodeException e) {
+      recorder.checkExcuse(e);
+      recorder.add(new Event.Resumed(call(subject, start), after, null));
+      return e.getMessage();
+    }
+  }
+
+  boolean alterToUuids(Subject subject) {
+    return read(
+        subject,
+        call -> {
+          open(subject).alter(ValueKind.UUID);
+          return new Event.Altered(call.get());
+        });
   }
 
   /** This and the other reads return whether an answer came. */
@@ -165,10 +215,7 @@ public final class Library implements Loader {
         subject,
         call -> {
           List<Version> versions =
-              open(subject).versions().stream()
-                  .map(
-                      each -> new Version(each.version(), each.loadId(), each.added(), each.size()))
-                  .toList();
+              open(subject).versions().stream().map(Library::versionOf).toList();
           return new Event.Listed(call.get(), versions);
         });
   }

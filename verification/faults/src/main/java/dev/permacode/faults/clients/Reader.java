@@ -50,7 +50,15 @@ public final class Reader {
   public boolean read(Subject subject, Snapshot snapshot) {
     List<Long> codes = codesToAsk(snapshot.firstCode(), snapshot.size(), random);
     return library.encode(subject, snapshot, subject.traffic.question(random))
-        && library.decode(subject, snapshot, codes);
+        && library.decode(subject, snapshot, codes)
+        && decodeUnretired(subject, snapshot, codes);
+  }
+
+  /** One retired code has the whole question refused, which would leave the rest unchecked. */
+  private boolean decodeUnretired(Subject subject, Snapshot snapshot, List<Long> codes) {
+    List<Long> rest =
+        codes.stream().filter(code -> snapshot.holds(code) || code > snapshot.size()).toList();
+    return rest.equals(codes) || library.decode(subject, snapshot, rest);
   }
 
   /** Most of all near the version's end, and now and then just past it. */

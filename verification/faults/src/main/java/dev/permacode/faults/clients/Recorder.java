@@ -49,13 +49,13 @@ public final class Recorder implements AutoCloseable {
     file = Files.newBufferedWriter(path, StandardOpenOption.CREATE_NEW);
   }
 
-  long now() {
+  public long now() {
     return originMicros + System.nanoTime() / 1000;
   }
 
   /** A call that has just returned. */
   Call endCall(Subject subject, String client, long startMicros) {
-    return new Call(subject.name, client, startMicros, now());
+    return new Call(subject.name, subject.history, client, startMicros, now());
   }
 
   void add(Event event) {
@@ -84,9 +84,10 @@ public final class Recorder implements AutoCloseable {
           switch (e.kind()) {
             case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;
             case MISSING -> Outcome.OTHER_INPUT;
+            case INVALID -> Outcome.RULED_OUT;
             default -> Outcome.REFUSED;
           };
-      if (outcome != Outcome.OTHER_INPUT) {
+      if (outcome != Outcome.OTHER_INPUT && outcome != Outcome.RULED_OUT) {
         checkExcuse(e);
       }
       Call call = endCall(subject, client, start);
@@ -102,13 +103,15 @@ public final class Recorder implements AutoCloseable {
     try {
       return Optional.of(read.get());
     } catch (PermacodeException e) {
-      checkExcuse(e);
+      if (e.kind() != Kind.NOT_FOUND || !subject.isAbandoned()) {
+        checkExcuse(e);
+      }
       add(new Event.Unanswered(endCall(subject, client, start), words(e)));
       return Optional.empty();
     }
   }
 
-  private void checkExcuse(PermacodeException e) {
+  void checkExcuse(PermacodeException e) {
     expect("an error is one that a fault explains", EXCUSES.contains(e.kind()), words(e));
   }
 
@@ -118,6 +121,11 @@ public final class Recorder implements AutoCloseable {
 
   public void fault(String kind, Object target) {
     add(new Event.Fault(now(), kind, target.toString()));
+  }
+
+  /** Says that no load can have committed from then until now. */
+  public void wasClosed(long fromMicros, String why) {
+    add(new Event.Closed(fromMicros, now(), why));
   }
 
   public void expect(String what, boolean met, Object detail) {

@@ -4,8 +4,10 @@ import dev.permacode.faults.check.Event.Input;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class Traffic {
   private static final int CONTESTED = 60;
 
+  private static final List<UnaryOperator<String>> SPELLINGS =
+      List.of(id -> id, id -> id.toUpperCase(Locale.ROOT), id -> id.replace("-", ""));
+
   private final String name;
+  private final boolean uuids;
   private final AtomicLong frontier = new AtomicLong(1);
   private final AtomicLong loads = new AtomicLong();
 
-  Traffic(String name) {
+  /** With {@code uuids} it has nothing else, and each input has one of several spellings. */
+  Traffic(String name, boolean uuids) {
     this.name = name;
+    this.uuids = uuids;
   }
 
   String newLoadId() {
@@ -35,6 +43,10 @@ final class Traffic {
     List<@Nullable String> values = new ArrayList<>();
     for (int row = 0; row < rows; row++) {
       values.add(row % 10 == 0 ? own + row : shared(start, rows, random));
+    }
+    if (uuids) {
+      UnaryOperator<String> spelling = SPELLINGS.get(random.nextInt(SPELLINGS.size()));
+      values.replaceAll(value -> value == null ? null : spelling.apply(uuidOf(value)));
     }
     return new Input(loadId, part, parts, values);
   }
@@ -62,16 +74,20 @@ final class Traffic {
 
   /** Nothing here needs quoting in a CSV or text file. */
   private String spell(long number) {
-    UUID uuid = UUID.nameUUIDFromBytes((name + number).getBytes(StandardCharsets.UTF_8));
+    String uuid = uuidOf(name + number);
     if (number % 997 == 0) {
-      return uuid.toString().repeat(60);
+      return uuid.repeat(60);
     }
     return switch ((int) (number % 8)) {
       case 0 -> Long.toString(number);
       case 1 -> "0" + (number - 1);
       case 2 -> "https://example.com/a/long/shared/prefix/" + number;
       case 3 -> "naïve-用户-" + number;
-      default -> uuid.toString();
+      default -> uuid;
     };
+  }
+
+  private static String uuidOf(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
   }
 }

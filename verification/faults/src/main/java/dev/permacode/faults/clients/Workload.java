@@ -47,15 +47,26 @@ public final class Workload {
   }
 
   private void create(String kind, DictionaryOptions options) {
-    Subject subject =
-        new Subject(kind + "-" + Long.toUnsignedString(seed), options.firstCode(), seed);
+    String name = kind + "-" + Long.toUnsignedString(seed);
+    Subject subject = new Subject(name, options.firstCode(), new Traffic(name + "-" + seed, false));
     probe.permacode.create(subject.name, options);
-    recorder.add(new Event.Created(subject.name, options.firstCode()));
+    recorder.add(new Event.Created(subject.name, options.firstCode(), false));
     subjects.add(subject);
   }
 
   public List<Subject> subjects() {
     return subjects;
+  }
+
+  /**
+   * Begins each dictionary's next history, from at least these versions. Call after {@link
+   * #finish}.
+   */
+  public void restoreTo(List<Long> versions, boolean mayFork) {
+    for (int i = 0; i < subjects.size(); i++) {
+      subjects.set(i, subjects.get(i).restoredTo(versions.get(i)));
+      recorder.add(new Event.Restored(subjects.get(i).name, versions.get(i), mayFork));
+    }
   }
 
   /** Starts writers and readers, which work through these clients until {@link #stop}. */
@@ -125,6 +136,31 @@ public final class Workload {
     startWriter(loaders);
     SplittableRandom own = random.split();
     repeat(own, 100, () -> gateway.read(busySubject(own), own));
+    SplittableRandom apart = new SplittableRandom(seed);
+    repeat(
+        apart,
+        1000,
+        () -> {
+          Subject subject = busySubject(apart);
+          subject.anyMark().ifPresent(other -> gateway.mix(subject, other, apart));
+        });
+  }
+
+  /** Adds a writer whose output folders are read, after each run and at the end. */
+  public void addOutputs() {
+    SplittableRandom own = random.split();
+    OutputWriter writer = new OutputWriter(commandLine, recorder, audit.outputs, own);
+    repeat(own, 1000, () -> writer.step(subjects.getFirst()));
+  }
+
+  /** Adds writers of dictionaries that have no kind, until an alter gives them one. */
+  public void addSpellings(List<Library> libraries) {
+    List<Loader> loaders = new ArrayList<>(libraries);
+    loaders.addAll(withCrews(libraries));
+    SplittableRandom own = random.split();
+    Respeller respeller =
+        new Respeller(libraries.getLast(), loaders, recorder, audit.shortLived, own);
+    repeat(own, 2000, respeller::step);
   }
 
   public void awaitAnswer(Gateway gateway) {

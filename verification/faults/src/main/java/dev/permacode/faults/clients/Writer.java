@@ -52,7 +52,7 @@ record Writer(
   private static int percentRetried(Outcome outcome) {
     return switch (outcome) {
       case UNKNOWN -> 75;
-      case REFUSED -> 25;
+      case REFUSED, RULED_OUT -> 25;
       case COMMITTED, OTHER_INPUT -> 8;
     };
   }

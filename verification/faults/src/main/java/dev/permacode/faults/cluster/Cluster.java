@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,7 +49,7 @@ public final class Cluster implements Closeable {
   private static final int GATEWAY_PLACE = 1;
 
   /** The nodes that {@link #mend} keeps running. */
-  public final List<Node> nodes = new ArrayList<>();
+  public final List<Node> nodes = new CopyOnWriteArrayList<>();
 
   public final Network network;
 
@@ -113,7 +114,7 @@ public final class Cluster implements Closeable {
     this.transport = new NettyTransport(1, credential("admin").map(Credential::read).orElse(null));
     this.gateway = has(Feature.GATEWAY) ? newGateway() : null;
     Permacode console = connect(CLIENT_PLACES - 1, Duration.ofSeconds(15)).permacode;
-    this.operator = new Operator(console, size, recorder);
+    this.operator = new Operator(console, size, nodes, recorder);
   }
 
   /**

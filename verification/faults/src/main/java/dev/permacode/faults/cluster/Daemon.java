@@ -25,6 +25,7 @@ public class Daemon {
   private final Path logFile;
   private final Recorder recorder;
   private @Nullable Process process;
+  private volatile long startMicros;
   private boolean paused;
   private boolean diskFull;
   private boolean stopping;
@@ -49,6 +50,7 @@ public class Daemon {
     noticeExit();
     mayExit = false;
     if (process == null) {
+      startMicros = recorder.now();
       Process started = command.start();
       Thread.ofPlatform().daemon().start(() -> keepLog(started));
       process = started;
@@ -87,6 +89,10 @@ public class Daemon {
           this + " exited: " + process.exitValue());
       process = null;
     }
+  }
+
+  boolean wasStartedAfter(long micros) {
+    return startMicros > micros;
   }
 
   public boolean isRunning() {

@@ -11,6 +11,10 @@ public enum Feature {
   CREWS,
   /** Rival loads that are large for their writers' memory: they spill, and join in turns. */
   LARGE_LOADS,
+  /** Writers are killed as they change their output folders, which are read. */
+  OUTPUTS,
+  /** New dictionaries are loaded in rival spellings, and altered meanwhile. */
+  SPELLINGS,
   /** SIGTERM is among the random faults. */
   STOPS,
   /** The network knows messages apart, and so can hold some back. */

@@ -50,6 +50,8 @@ record LostHistory(Function<Node, Path> part) implements Trial.Script {
     Waits.sleep(3000);
 
     restartFrom(trial, voters, ".newest");
+    trial.audit.awaitProgress();
+    trial.startClients();
   }
 
   private void stopAndCopy(List<Node> voters, String copy) throws IOException {
@@ -67,7 +69,7 @@ record LostHistory(Function<Node, Path> part) implements Trial.Script {
     trial.cluster.mend();
   }
 
-  private static void expectHalt(Trial trial, Subject subject, SplittableRandom random) {
+  static void expectHalt(Trial trial, Subject subject, SplittableRandom random) {
     trial.recorder.expectSoon(
         "a catalog that lost history refuses loads, and says so",
         () -> {

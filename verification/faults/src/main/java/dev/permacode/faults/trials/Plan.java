@@ -6,7 +6,9 @@ import static dev.permacode.faults.cluster.Feature.FAILING_CALLS;
 import static dev.permacode.faults.cluster.Feature.GATEWAY;
 import static dev.permacode.faults.cluster.Feature.LARGE_LOADS;
 import static dev.permacode.faults.cluster.Feature.LATE_MESSAGES;
+import static dev.permacode.faults.cluster.Feature.OUTPUTS;
 import static dev.permacode.faults.cluster.Feature.RELAYS;
+import static dev.permacode.faults.cluster.Feature.SPELLINGS;
 import static dev.permacode.faults.cluster.Feature.STOPS;
 import static dev.permacode.faults.cluster.Feature.TLS;
 
@@ -14,6 +16,7 @@ import dev.permacode.faults.cluster.FailingCalls.Span;
 import dev.permacode.faults.cluster.Feature;
 import dev.permacode.faults.cluster.Harm;
 import dev.permacode.faults.cluster.Node;
+import dev.permacode.faults.trials.Restores.Loss;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -37,8 +40,11 @@ public record Plan(
 
   /** A trial's seed follows from its place, so new ones go last. */
   public static List<Plan> full() {
-    return Stream.concat(
-            general().stream().map(Plan::withColdStarts), ofDisksAndMessages().stream())
+    return Stream.of(
+            general().stream().map(Plan::withColdStarts),
+            ofDisksAndMessages().stream(),
+            ofOperators().stream().map(Plan::withColdStarts))
+        .flatMap(plans -> plans)
         .toList();
   }
 
@@ -86,6 +92,16 @@ public record Plan(
         new Plan("damaged-catalog", 3, NEVER, Damage::toCatalogAtRest),
         new Plan(
             "late-messages", 3, NEVER, Upheavals::inRounds, LATE_MESSAGES, COLD_STARTS, CREWS));
+  }
+
+  private static List<Plan> ofOperators() {
+    return List.of(
+        new Plan("give-ups", 3, NEVER, GiveUps::inTurn, CREWS),
+        new Plan("resume-old-catalogs", 4, NEVER, Restores.of(Loss.CATALOGS), GATEWAY, OUTPUTS),
+        new Plan("resume-lost-majority", 3, NEVER, Restores.of(Loss.MAJORITY), GATEWAY, OUTPUTS),
+        new Plan("resume-restored", 5, NEVER, Restores.of(Loss.FOLDERS), GATEWAY, OUTPUTS),
+        new Plan("forks", 3, NEVER, Restores.of(Loss.FOLDERS_UNNOTICED), GATEWAY, OUTPUTS),
+        new Plan("spellings", 3, NEVER, Nemesis.of(100), SPELLINGS, OUTPUTS));
   }
 
   public static List<Plan> quick() {

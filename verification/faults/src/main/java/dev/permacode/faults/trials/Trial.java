@@ -45,8 +45,11 @@ public final class Trial {
   final Audit audit;
   final ColdStarts coldStarts;
   final SplittableRandom random;
+  private final Gateway gateway;
 
-  private Trial(Cluster cluster, Recorder recorder, Path folder, long seed) throws IOException {
+  private Trial(Cluster cluster, Gateway gateway, Recorder recorder, Path folder, long seed)
+      throws IOException {
+    this.gateway = gateway;
     this.cluster = cluster;
     this.recorder = recorder;
     this.probe = cluster.connect(PROBE, Duration.ofSeconds(15));
@@ -72,12 +75,12 @@ public final class Trial {
             new Cluster(
                 permacode, folder, plan.nodes(), plan.repairAfter(), plan.features(), recorder);
         Gateway gateway = cluster.callGateway()) {
-      Trial trial = new Trial(cluster, recorder, folder, seed);
+      Trial trial = new Trial(cluster, gateway, recorder, folder, seed);
       try {
         trial.begin();
-        trial.addFeatures(gateway);
+        trial.addFeatures();
         plan.script().play(trial);
-        trial.checkFeatures(gateway);
+        trial.checkFeatures();
       } catch (IOException | RuntimeException e) {
         recorder.expect("the trial runs to its end", false, ClientThreads.trace(e));
       }
@@ -117,7 +120,7 @@ public final class Trial {
         cluster.connect(1, options.withTimeout(Duration.ofSeconds(1)), _ -> true));
   }
 
-  private void addFeatures(Gateway gateway) {
+  void addFeatures() {
     if (cluster.has(Feature.CREWS)) {
       workload.addCrews(clients(ClientOptions.defaults()));
     }
@@ -127,10 +130,16 @@ public final class Trial {
     if (cluster.has(Feature.GATEWAY)) {
       workload.addCallers(gateway, cluster.connect(0, Duration.ofSeconds(6)));
     }
+    if (cluster.has(Feature.OUTPUTS)) {
+      workload.addOutputs();
+    }
+    if (cluster.has(Feature.SPELLINGS)) {
+      workload.addSpellings(clients(ClientOptions.defaults()));
+    }
   }
 
   /** So that a trial can't pass without reaching what it is for. */
-  private void checkFeatures(Gateway gateway) throws IOException {
+  private void checkFeatures() throws IOException {
     cluster.mend();
     if (cluster.has(Feature.RELAYS)) {
       awaitRequest("writers speak through relays", NodeRequest.Forward.class);

@@ -4,6 +4,9 @@ import static dev.permacode.faults.check.Event.Outcome.COMMITTED;
 import static dev.permacode.faults.check.Event.Outcome.OTHER_INPUT;
 import static dev.permacode.faults.check.Event.Outcome.REFUSED;
 import static dev.permacode.faults.check.Event.Outcome.UNKNOWN;
+import static dev.permacode.faults.check.Records.assertPasses;
+import static dev.permacode.faults.check.Records.codes;
+import static dev.permacode.faults.check.Records.strings;
 import static dev.permacode.faults.check.Violation.Rule.DENSE;
 import static dev.permacode.faults.check.Violation.Rule.EXPECTED;
 import static dev.permacode.faults.check.Violation.Rule.ONE_TO_ONE;
@@ -25,14 +28,10 @@ import dev.permacode.faults.check.Event.Load;
 import dev.permacode.faults.check.Event.Outcome;
 import dev.permacode.faults.check.Event.Pinned;
 import dev.permacode.faults.check.Event.Version;
-import dev.permacode.faults.check.Violation.Rule;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,13 +44,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Plants each kind of violation in a right record. In it a is 1, b is 2, and so on to e. */
 class CheckerTest {
-  private static final Version ONE = new Version(1, "one", 2, 2);
-  private static final Version TWO = new Version(2, "two", 2, 4);
-  private static final Version THREE = new Version(3, "three", 1, 5);
+  private static final Version ONE = new Version(1, "one", 2, 0, 2);
+  private static final Version TWO = new Version(2, "two", 2, 0, 4);
+  private static final Version THREE = new Version(3, "three", 1, 0, 5);
 
   private static Map<String, Event> rightRecord() {
     Map<String, Event> events = new LinkedHashMap<>();
-    events.put("created", new Event.Created("d", 1));
+    events.put("created", new Event.Created("d", 1, false));
     events.put("one", run(10, whole("one", "ba-a"), COMMITTED, ONE, codes("21-1")));
     events.put("refused", run(20, whole("never", "xa"), REFUSED, null, null));
     events.put("part 0", run(30, part(0, "bc"), COMMITTED, TWO, codes("23")));
@@ -62,19 +61,16 @@ class CheckerTest {
     events.put("three", run(60, whole("three", "ea"), UNKNOWN, null, codes("51")));
     events.put("three, other", run(70, whole("three", "z"), OTHER_INPUT, null, null));
     events.put("old", new Pinned(at(80), false, 1, 2));
-    events.put("encode", new Encoded(at(81), 1, values("acx"), codes("1--")));
-    events.put("decode", new Decoded(at(82), 2, codes("41"), values("da")));
+    events.put("encode", new Encoded(at(81), 1, strings("acx"), codes("1--")));
+    events.put("decode", new Decoded(at(82), 2, codes("41"), strings("da")));
     events.put("decode too far", new Decoded(at(83), 2, codes("5"), null));
     events.put("versions", listed(ONE, TWO, THREE));
     events.put("export", exported("abcde", "12345"));
     return events;
   }
 
-  /** Replaces the event of that name, or removes it, or else adds one before the audit. */
-  record Plant(Rule rule, String name, Event event) {}
-
   static Stream<Plant> plants() {
-    Version lost = new Version(4, "lost", 1, 6);
+    Version lost = new Version(4, "lost", 1, 0, 6);
     return Stream.of(
         new Plant(SAVED, "a lost load", run(90, whole("lost", "x"), COMMITTED, lost, null)),
         new Plant(
@@ -89,22 +85,23 @@ class CheckerTest {
         new Plant(DENSE, "export", exported("abcde", "12346")),
         new Plant(DENSE, "export", exported("abde", "1245")),
         new Plant(DENSE, "versions", listed(ONE, THREE)),
-        new Plant(DENSE, "versions", listed(ONE, TWO, new Version(3, "three", 2, 5))),
-        new Plant(PINNED, "encode", new Encoded(at(81), 1, values("c"), codes("3"))),
-        new Plant(PINNED, "encode", new Encoded(at(81), 2, values("c"), codes("-"))),
-        new Plant(PINNED, "encode", new Encoded(at(81), 3, values("x"), codes("1"))),
-        new Plant(PINNED, "decode", new Decoded(at(82), 2, codes("4"), values("c"))),
-        new Plant(PINNED, "decode", new Decoded(at(82), 2, codes("5"), values("e"))),
+        new Plant(DENSE, "versions", listed(ONE, TWO, new Version(3, "three", 2, 0, 5))),
+        new Plant(PINNED, "encode", new Encoded(at(81), 1, strings("c"), codes("3"))),
+        new Plant(PINNED, "encode", new Encoded(at(81), 2, strings("c"), codes("-"))),
+        new Plant(PINNED, "encode", new Encoded(at(81), 3, strings("x"), codes("1"))),
+        new Plant(PINNED, "decode", new Decoded(at(82), 2, codes("4"), strings("c"))),
+        new Plant(PINNED, "decode", new Decoded(at(82), 2, codes("5"), strings("e"))),
         new Plant(PINNED, "decode", new Decoded(at(82), 2, codes("4"), null)),
         new Plant(PINNED, "old", new Pinned(at(80), false, 1, 4)),
-        new Plant(PINNED, "another past", new Listed(at(16), List.of(new Version(1, "x", 2, 2)))),
+        new Plant(
+            PINNED, "another past", new Listed(at(16), List.of(new Version(1, "x", 2, 0, 2)))),
         new Plant(WHOLE, "part 1, killed", run(29, part(1, "cdx"), UNKNOWN, null, null)),
         new Plant(WHOLE, "part 1, killed", run(29, part(1, "c"), UNKNOWN, null, null)),
         new Plant(WHOLE, "part 1, killed", null),
         new Plant(WHOLE, "one", null),
         new Plant(REFUSAL, "part 1, killed", run(29, part(1, "cd"), REFUSED, null, null)),
         new Plant(REFUSAL, "one", run(10, whole("one", "ab"), REFUSED, null, null)),
-        new Plant(RETRY, "versions", listed(ONE, TWO, new Version(3, "one", 1, 5))),
+        new Plant(RETRY, "versions", listed(ONE, TWO, new Version(3, "one", 1, 0, 5))),
         new Plant(RETRY, "another version", run(90, whole("one", "ab"), COMMITTED, TWO, null)),
         new Plant(RETRY, "a false mismatch", run(90, whole("one", "ab"), OTHER_INPUT, null, null)),
         new Plant(REAL_TIME, "latest", new Pinned(at(40), true, 1, 2)),
@@ -120,24 +117,12 @@ class CheckerTest {
   @ParameterizedTest
   @MethodSource("plants")
   void catches(Plant plant) {
-    Map<String, Event> events = rightRecord();
-    List<Event> record = new ArrayList<>();
-    if (events.containsKey(plant.name())) {
-      events.compute(plant.name(), (_, _) -> plant.event());
-    } else {
-      record.add(plant.event());
-    }
-    record.addAll(events.values());
-    assertThat(Checker.check(record)).extracting(Violation::rule).contains(plant.rule());
+    plant.assertCaughtIn(rightRecord());
   }
 
   @Test
   void passesTheRightRecordThroughItsFile(@TempDir Path folder) throws IOException {
-    List<Event> record = List.copyOf(rightRecord().values());
-    Path file = folder.resolve("record.jsonl");
-    Files.writeString(file, String.join("", record.stream().map(RecordFormat::line).toList()));
-    assertThat(RecordFormat.read(file)).isEqualTo(record);
-    assertThat(Checker.check(record)).isEmpty();
+    assertPasses(rightRecord(), folder);
   }
 
   @Test
@@ -154,7 +139,7 @@ class CheckerTest {
   }
 
   private static Call at(long start) {
-    return new Call("d", "test", start, start + 5);
+    return new Call("d", 0, "test", start, start + 5);
   }
 
   private static Load run(
@@ -163,11 +148,11 @@ class CheckerTest {
   }
 
   private static Input whole(String id, String letters) {
-    return new Input(id, 0, 1, values(letters));
+    return new Input(id, 0, 1, strings(letters));
   }
 
   private static Input part(int index, String letters) {
-    return new Input("two", index, 2, values(letters));
+    return new Input("two", index, 2, strings(letters));
   }
 
   private static Listed listed(Version... versions) {
@@ -175,15 +160,6 @@ class CheckerTest {
   }
 
   private static Exported exported(String letters, String digits) {
-    return new Exported(at(110), values(letters), codes(digits));
-  }
-
-  /** One row for each character, with a dash for null. */
-  private static List<String> values(String letters) {
-    return Arrays.stream(letters.split("")).map(each -> each.equals("-") ? null : each).toList();
-  }
-
-  private static List<Long> codes(String digits) {
-    return values(digits).stream().map(each -> each == null ? null : Long.valueOf(each)).toList();
+    return new Exported(at(110), strings(letters), codes(digits));
   }
 }

@@ -66,26 +66,33 @@ final class History {
     return answer.changes();
   }
 
-  /** The next stretch of versions after {@code from}, up to the target at most. */
+  /**
+   * The next stretch of versions after {@code from}, up to the target at most. A repair pays for
+   * each shard of each window, so room that small loads leave is filled with further versions.
+   */
   Window after(Head from, long target, List<ShardHolding> shards) {
-    long fitting = machine.memoryBytes() / 16 / BYTES_PER_STEP / shards.size();
-    long last =
-        Math.min(target, from.version() + Math.clamp(fitting, FEW_VERSIONS, VERSIONS_PER_WINDOW));
+    long end = Math.min(target, from.version() + VERSIONS_PER_WINDOW);
+    long roomForSteps = machine.memoryBytes() / 16 / BYTES_PER_STEP;
     int[] numbers = shards.stream().mapToInt(ShardHolding::shard).toArray();
     Map<Integer, List<Step>> steps = new HashMap<>();
     Head parent = from;
-    for (Change change :
-        learn(follow(LongStream.rangeClosed(from.version() + 1, last).toArray(), numbers))) {
-      if (change.parentDigest() != parent.digest()) {
-        throw forked(parent);
+    do {
+      long fitting = Math.max(FEW_VERSIONS, roomForSteps / numbers.length);
+      long last = Math.min(end, parent.version() + fitting);
+      for (Change change :
+          learn(follow(LongStream.rangeClosed(parent.version() + 1, last).toArray(), numbers))) {
+        if (change.parentDigest() != parent.digest()) {
+          throw forked(parent);
+        }
+        for (Change.Segment segment : change.segments()) {
+          steps
+              .computeIfAbsent(segment.shard(), shard -> new ArrayList<>())
+              .add(new Step(parent, change.head(), change.staging(), segment));
+        }
+        roomForSteps -= change.segments().size();
+        parent = change.head();
       }
-      for (Change.Segment segment : change.segments()) {
-        steps
-            .computeIfAbsent(segment.shard(), shard -> new ArrayList<>())
-            .add(new Step(parent, change.head(), change.staging(), segment));
-      }
-      parent = change.head();
-    }
+    } while (parent.version() < end && roomForSteps / numbers.length >= FEW_VERSIONS);
     machine.witness().saw(dictionary, parent);
     return new Window(from, parent, steps);
   }

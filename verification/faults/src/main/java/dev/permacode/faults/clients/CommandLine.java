@@ -29,6 +29,7 @@ final class CommandLine {
   private final Launcher launcher;
   private final Recorder recorder;
   private final Path folder;
+  private volatile boolean anOutputWasRead;
 
   CommandLine(Launcher launcher, Recorder recorder, Path folder) {
     this.launcher = launcher;
@@ -91,6 +92,9 @@ final class CommandLine {
           "a decode exits with 0, or 1 and a reason",
           ended.status() == 0 || (ended.status() == 1 && !ended.errors().contains("\tat ")),
           ended);
+      if (ended.status() == 0) {
+        anOutputWasRead = true;
+      }
       List<@Nullable String> values = new ArrayList<>();
       for (Path file : filesIn(out, ".txt")) {
         Files.readAllLines(file).forEach(line -> values.add(line.isEmpty() ? null : line));
@@ -100,6 +104,10 @@ final class CommandLine {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  void awaitOutputRead() {
+    recorder.expectSoon("an output is read back", () -> anOutputWasRead ? "" : "None is.");
   }
 
   private static List<Path> filesIn(Path folder, String ending) throws IOException {

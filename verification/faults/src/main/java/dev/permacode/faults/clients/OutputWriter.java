@@ -36,7 +36,9 @@ record OutputWriter(
     Outcome outcome = Outcome.UNKNOWN;
     for (int left = own.nextInt(MOST_RUNS); left >= 0 && outcome != Outcome.COMMITTED; left--) {
       int change = own.nextInt(1, 10);
-      outcome = commandLine.load(subject, input, 5, writer -> killAt(change, writer, input));
+      boolean spared = own.nextBoolean();
+      outcome =
+          commandLine.load(subject, input, 5, writer -> !spared && killAt(change, writer, input));
       commandLine.readBack(subject, input.loadId(), false);
     }
   }

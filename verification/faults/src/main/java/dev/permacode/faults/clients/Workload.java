@@ -169,6 +169,10 @@ public final class Workload {
         () -> gateway.read(subjects.getFirst(), random) ? "" : "It does not.");
   }
 
+  public void awaitOutputRead() {
+    commandLine.awaitOutputRead();
+  }
+
   private Subject busySubject(SplittableRandom own) {
     return subjects.get(own.nextBoolean() ? 0 : own.nextInt(subjects.size()));
   }

@@ -153,6 +153,9 @@ public final class Trial {
     if (cluster.has(Feature.GATEWAY)) {
       workload.awaitAnswer(gateway);
     }
+    if (cluster.has(Feature.OUTPUTS)) {
+      workload.awaitOutputRead();
+    }
   }
 
   private void awaitRequest(String what, Class<?> request) {

@@ -43,6 +43,14 @@ final class HealingPlants {
               new Edit(
                   "server.replica.Shards", "Math.min(version, from.version() + ahead)", "version")),
           new Plant(
+              "a repair waits behind verify",
+              "test RefillTest aHolderAnswersWhileItsChecksQueue",
+              new Edit("server.Node", "_ -> salvages;", "_ -> shardChecks;")),
+          new Plant(
+              "a window is sized as if each load touched every shard",
+              "test RefillTest smallLoadsAreFetchedInOneRoundTripForEachShard",
+              new Edit("server.replica.History", "parent.version() < end &&", "false &&")),
+          new Plant(
               "a client takes only a higher revision",
               "test LastingClientTest itLoadsIntoARestoredClusterWhoseRevisionHasGoneBack",
               new Edit("client.routing.ShardMap", "before::equals", "known -> false")),

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 /** What a repair's round trips cost, and how many it takes. */
 class RefillTest implements Observer {
   private static final int SHARDS = 64;
-  private static final int MISSED = 300;
+  private static final int MISSED = 160;
 
   /** With this memory, a window holds 16 versions if each touches every shard. */
   private final Scene scene = new Scene(1, 4, SHARDS, 2 << 20);

@@ -1,7 +1,7 @@
 # Checking the promises on real processes
 
 The simulator replaces the network, the disk and Ratis. Bugs in those three, and in the command's exit statuses and files, need real
-processes. The check was written from the promises and the docs, apart from the code that it checks. [docs/promises.md](../docs/promises.md)
+processes. The check was written from the promises and the docs, apart from the code that it checks. [Its README](../verification/faults/README.md)
 says how to run it.
 
 ## Cutting the network on one machine

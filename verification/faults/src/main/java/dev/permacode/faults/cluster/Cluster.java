@@ -272,7 +272,14 @@ public final class Cluster implements Closeable {
               : CompletableFuture.failedFuture(PermacodeException.unavailable("No route."));
         };
     return new Library(
-        Permacode.over(new SystemScheduler(), view, new LocalDisk(folder), seeds, options, fanOut),
+        Permacode.over(
+            new SystemScheduler(),
+            view,
+            new LocalDisk(folder),
+            Optional.empty(),
+            seeds,
+            options,
+            fanOut),
         recorder);
   }
 

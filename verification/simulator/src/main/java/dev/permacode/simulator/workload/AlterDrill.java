@@ -54,6 +54,10 @@ public final class AlterDrill {
   private final Coverage coverage;
   private final List<Saved> saved = new ArrayList<>();
   private final List<Runnable> lateAlters = new ArrayList<>();
+
+  /** The numbers that a load of bytes has read, and has not committed. */
+  private final Set<Integer> taken = new HashSet<>();
+
   private boolean holdsAlters;
   private int numbers;
   private int loads;
@@ -163,6 +167,7 @@ public final class AlterDrill {
         stream.end();
         writer.join(go);
         long version = load.commit().version();
+        rows.forEach(row -> taken.remove(Double.valueOf(row).intValue()));
         saved.add(new Saved(load.id(), rows, version, stream.nextCodes(rows.size()).array()));
       } catch (PermacodeException refused) {
         boolean stale = refused.getMessage().contains("was altered");
@@ -180,10 +185,18 @@ public final class AlterDrill {
     }
   }
 
-  /** Only where bytes were asked for may one number get two codes, so there it comes only once. */
+  /**
+   * Only where bytes were asked for may one number get two codes, so it comes there first. No other
+   * load has it before that commit, since a late alter can bring a lost rule back.
+   */
   private int number(Rule rule) {
     boolean unguarded = rule.kindGiven() && rule.kind() == ValueKind.BYTES;
-    return unguarded || chance.oneIn(3) ? ++numbers : numbers - chance.below(numbers + 1);
+    if (unguarded) {
+      taken.add(++numbers);
+      return numbers;
+    }
+    int number = chance.oneIn(3) ? ++numbers : numbers - chance.below(numbers + 1);
+    return taken.contains(number) ? ++numbers : number;
   }
 
   private void check(Dictionary dictionary) {

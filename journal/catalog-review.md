@@ -91,6 +91,16 @@ For the third, a refusal would have been simpler than a survey. But a version ke
 Two gaps remain there. A plain `encode` of an upgraded dictionary doubts no spelling until a load has surveyed it: its misses are true ones, and a survey
 would make a default read scan every string. And one part of a rerun isn't held to a share above none, since it can't see the others' rows.
 
+## Fresh seeds
+
+The simulator ran 9,121 new seeds, from 20,001, at d80939e8. Four failed, and none by a wrong code of the product's.
+
+| Seed | Cause | State |
+|---|---|---|
+| 22553 | A restore lost an `alter --as bytes`, and a late copy of it brought it back. A load that had stayed open under that rule then added a second spelling, as bytes allow. | The drill was wrong. It now keeps such a load's numbers from the others until it commits, and still catches its four planted bugs. |
+| 20641, 29059 | One node lost both records of its identity, and was refused for good. | **Open.** Before, it took the id of its address and healed. Nothing is lost, and the message gives the cure. But a safe design may exist, so the simulator still expects healing: take that id only if every shard in the folder is placed on it. |
+| 25735 | With one replica, a shard moved, and then every catalog was restored. | **Open in the drill.** The node kept the only copy and named the files to copy, as the manual says. The drill has no operator who copies them. |
+
 ## The model against the code
 
 `rosters.pml` has the gate's conditions as `Absences` has them. It leaves out the three entries of a change, the fence and `resume`. The first two are in

@@ -147,3 +147,16 @@ library's limit of 128 MiB, and the stream that can hides a cut, so `ZstdFrames`
 
 Hadoop's blocks are framed here, on the libraries' LZ4 and Snappy, to keep Hadoop off the class path. The tests hold them to Hadoop's own streams. A `.deflate` output is one stream, made
 by one core, because zlib's usual readers stop after the first of several without an error.
+
+### Three checks that came back
+
+An independent trial went through what the new checks had stopped noticing. Each of these is one id too many, with exit 0, in a dictionary with no kind.
+
+| File | Decision |
+|---|---|
+| An unusual header above ids in `.txt`, such as pandas' `0` | Refused if it is the only one of its class, word or number, above 20 values, or 2 long ones. The old test, by width, missed a header above integers. With a share p of junk words in n rows, an hour stops with a chance of p(1-p)^n, under 1/(en), and `--no-header` ends that for good. It looks at the first section, of 8 MiB. |
+| A last e-mail address that is cut but is not the shortest | Refused if there is no last line break, and every other value has a domain. `.com` cut to `.co` still passes. |
+| A header `id` glued to a row | Refused after values of one width, of 8 bytes or more. `david` after `ann` and `bob` is why, and `1234id` may be base 36. |
+| An escaped tab in a comma file with no quotes | Left. Its bytes are those of `CORP\tom` in an ordinary CSV file. |
+| A damaged encoding in a Parquet page header, with no counts of pages | Left. Such a file usually has no checksums either, so this is one of a page's many unguarded bytes. |
+| A lone null value in CSV, as an empty line | Left. `""` would read back as the empty string, which is a value, and a reader that skips the line changes no distinct count. |

@@ -43,14 +43,19 @@ final class CellCheck {
     return isHeaderQuoted;
   }
 
-  /** A plain value has nothing that {@link ByteSearch#findUnusual} finds. */
-  void check(Rows row, boolean plain) {
+  /**
+   * Refuses the row's value, or lets it pass.
+   *
+   * @param plain whether the value has nothing that {@link ByteSearch#findUnusual} finds
+   * @param width of all the values before it, or 0
+   */
+  void check(Rows row, boolean plain, int width) {
     boolean mayMatter =
         !plain
             || (row.valueIsQuoted && !sawQuoted)
             || row.valueLength == TWO_UUIDS_BYTES
             || endsInName(row);
-    String problem = mayMatter && !isLeftToKind ? problemWith(row) : null;
+    String problem = mayMatter && !isLeftToKind ? problemWith(row, width) : null;
     if (problem != null) {
       isLeftToKind = table.file().options().kindGuardsValues();
       if (!isLeftToKind) {
@@ -59,7 +64,7 @@ final class CellCheck {
     }
   }
 
-  private @Nullable String problemWith(Rows row) {
+  private @Nullable String problemWith(Rows row, int width) {
     byte[] value = row.value;
     int start = row.valueStart;
     int end = start + row.valueLength;
@@ -88,7 +93,8 @@ final class CellCheck {
     if (ByteOrderMark.starts(value, start, end)) {
       return "the value starts with a byte order mark" + JOINED;
     }
-    if (endsInName(row) && (row.valueLength == name.length || table.name().contains("_"))) {
+    int beforeName = row.valueLength - name.length;
+    if (endsInName(row) && (beforeName == 0 || beforeName == width || table.name().contains("_"))) {
       return "it repeats the header" + JOINED;
     }
     if (row.valueLength == TWO_UUIDS_BYTES && TWO_UUIDS.matcher(row.valueText()).matches()) {

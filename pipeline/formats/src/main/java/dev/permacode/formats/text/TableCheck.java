@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Framing.Escape;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a table whose rows can be told apart in two ways, until an option says which is meant.
@@ -20,8 +21,8 @@ final class TableCheck implements RowCheck {
   /** Programs write files in blocks of this size, or a multiple. */
   private static final int BLOCK_BYTES = 4096;
 
-  private static final int ENOUGH_VALUES = 20;
-  private static final int LONG_VALUE_BYTES = 8;
+  static final int ENOUGH_VALUES = 20;
+  static final int LONG_VALUE_BYTES = 8;
 
   private final Table table;
   private final RowShape shape;
@@ -39,6 +40,8 @@ final class TableCheck implements RowCheck {
   private int shortest = Integer.MAX_VALUE;
   private int longest;
   private boolean startsWithName;
+  private boolean allAreAddresses = true;
+  private @Nullable FirstLine firstLine;
 
   /**
    * How the values so far start, so that a word is not taken for the start of another kind of id.
@@ -67,6 +70,9 @@ final class TableCheck implements RowCheck {
     if (length <= 0) {
       return;
     }
+    if (firstLine != null) {
+      firstLine.compare(row);
+    }
     if (count < 2 && startsFile) {
       checkTop(row);
     }
@@ -75,14 +81,27 @@ final class TableCheck implements RowCheck {
     if (!plain && mayHoldRows) {
       countWholeRows(row.value, row.valueStart, end);
     }
-    cells.check(row, plain);
+    cells.check(row, plain, commonWidth());
     if (row.lacksLineBreak()) {
       checkWhole(row);
     }
     starts[row.value[row.valueStart] & 0xff] = true;
+    allAreAddresses = allAreAddresses && isAddress(row);
     count++;
     shortest = Math.min(shortest, length);
     longest = Math.max(longest, length);
+  }
+
+  /** Of the values so far, if they are too long to share one by chance. Otherwise 0. */
+  private int commonWidth() {
+    return count > 1 && shortest == longest && shortest >= LONG_VALUE_BYTES ? shortest : 0;
+  }
+
+  /** Whether the value has an at sign, then a point, and then at least two bytes. */
+  private static boolean isAddress(Rows row) {
+    int end = row.valueStart + row.valueLength;
+    int at = ByteSearch.find(row.value, row.valueStart, end, '@');
+    return ByteSearch.find(row.value, at, end, '.') + 2 < end;
   }
 
   /** To a writer that doesn't quote, {@code "smart tv} and a later {@code 27"} are two rows. */
@@ -122,6 +141,7 @@ final class TableCheck implements RowCheck {
     boolean isSaidToBeValue = table.isLines() && !framing.header();
     if (count == 0) {
       startsWithName = !table.hasHeader() && !isSaidToBeValue && Table.isUsualName(row.valueText());
+      firstLine = table.isLines() && !isSaidToBeValue ? new FirstLine(row.valueText()) : null;
     } else if (startsWithName) {
       throw errorAtTop(
           "the first row looks like a header. If it is one, give its name with --column"
@@ -159,6 +179,13 @@ final class TableCheck implements RowCheck {
         throw errorAtTop(problem);
       }
     }
+    if (firstLine != null
+        && firstLine.mayBeHeader()
+        && !table.file().options().kindGuardsValues()) {
+      throw errorAtTop(
+          "the first row is unlike the others. If it is a header, use --skip-rows 1; if not, use"
+              + " --no-header.");
+    }
   }
 
   private boolean startsLikeAnother(int first) {
@@ -171,10 +198,11 @@ final class TableCheck implements RowCheck {
     boolean tooShort =
         row.valueLength < shortest
             && startsLikeAnother(row.value[row.valueStart] & 0xff)
-            && (count >= ENOUGH_VALUES || (even && shortest >= LONG_VALUE_BYTES));
+            && (count >= ENOUGH_VALUES || commonWidth() > 0);
+    boolean lacksDomain = count > 1 && allAreAddresses && !isAddress(row);
     boolean endsWithBlock =
         row.window.offsetOf(row.rowEnd) % BLOCK_BYTES == 0 && !(even && row.valueLength == longest);
-    if ((tooShort || endsWithBlock)
+    if ((tooShort || lacksDomain || endsWithBlock)
         && !row.valueIsQuoted
         && shape.wanted() == shape.columns() - 1) {
       throw BadRow.unlessExact(

@@ -109,6 +109,10 @@ class FramingTest extends TextTestBase {
     }
   }
 
+  private static List<String> under(String first, List<String> values) {
+    return Stream.concat(Stream.of(first), values.stream()).toList();
+  }
+
   static Stream<Arguments> onlyExactTakesIt() {
     List<String> uuids = thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i));
     List<String> mails = thirty(i -> "x".repeat(1 + i) + "@example.com");
@@ -116,6 +120,14 @@ class FramingTest extends TextTestBase {
     return Stream.of(
         arguments(".txt", plus(uuids.subList(0, 2), "dadb1380-"), "line 3", "cut short"),
         arguments(".csv", plus(mails, "xx"), "line 32", "cut short"),
+        arguments(".csv", plus(mails, "bo"), "line 32", "cut short"),
+        arguments(".txt", plus(mails, "alonglocalpart@exam"), "line 31", "cut short"),
+        arguments(".txt", under("Besucher", uuids), "line 1", "If it is a header"),
+        arguments(".txt", under("0", uuids), "line 1", "If it is a header"),
+        arguments(
+            ".txt", under("Empf\303\244nger", mails.subList(0, 2)), "line 1", "If it is a header"),
+        arguments(".txt", under("Kunde", thirty(i -> "" + i)), "line 1", "If it is a header"),
+        arguments(".csv", plus(uuids, uuids.get(0) + "id"), "line 32", "repeats the header"),
         arguments(".txt", block, "line 3", "cut short"),
         arguments(".csv", list("a", "id", "b"), "line 3", "repeats the header"),
         arguments(".csv", list("a", "ID", "b"), "line 3", "repeats the header"),
@@ -149,6 +161,9 @@ class FramingTest extends TextTestBase {
         thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i)),
         plus(thirty(i -> "6513270e-269e-4d37-b2a7-4de452e6b4" + (10 + i)), "guest"),
         plus(thirty(i -> "user-" + i), "0042"),
+        under("guest", plus(thirty(i -> "user-" + i), "anonymous")),
+        list("ann", "bob7", "cyd8"),
+        list("ann", "bob", "david"),
         thirty(i -> Integer.toString(30 - i)),
         thirty(i -> Integer.toString(i)),
         thirty(i -> ("d41d8cd98f00b204e9800998ecf842" + (10 + i)).repeat(1 + i / 25)),
@@ -271,6 +286,17 @@ class FramingTest extends TextTestBase {
             "in.json: it has no column \"id\", only \"uid\"", "--allow-absent");
     options = "--allow-absent";
     assertThat(values(open(".json", "{\"n\":3}\n{}\n", "id"))).containsExactly(null, null);
+  }
+
+  @Test
+  void anOptionOrAKindSaysWhatAnUnusualFirstLineIs() throws IOException {
+    String lines = "who\n12345678\n23456789\n";
+    options = "--skip-rows 1";
+    assertThat(values(open(".txt", lines, null))).containsExactly("12345678", "23456789");
+    for (String option : List.of("--no-header", "--as integer")) {
+      options = option;
+      assertThat(values(open(".txt", lines, null))).startsWith("who");
+    }
   }
 
   @Test

@@ -238,3 +238,8 @@ It wrote 88 more files: 59 odd ones, and 29 real columns. Of the odd ones 37 loa
 
 Five of the real columns need an option. Two are lists in which every id holds a `|` or a comma, two are CSV files of one column of words under an
 unusual header, and one has a user called `user` in the column `user`. Each looks just like a file that must be refused.
+
+## Percent-encoding
+
+`ann%40x.com` beside `ann@x.com` got a second code in a trial. A value that is wholly such an address is now a spelling. Other escapes are not: `%20` is in ordinary URLs, beside
+URLs without. `USER_17` among over 16 prefixes is also left, as any bound only moves the line between numbered ids and names. So is `0x` before hex of under 22 digits.

@@ -120,6 +120,10 @@ public record Spelling(
     @Tag(35)
     UNSIGNED_64(Aspect.RANGE, "of 64 bits without a sign"),
 
+    /** It counts as a case, which is the one thing that is noted of every address. */
+    @Tag(36)
+    PERCENT_ENCODED(Aspect.CASE, "with percent-encoding"),
+
     // These are a doubt by themselves.
     @Tag(23)
     NULL_MARKER,

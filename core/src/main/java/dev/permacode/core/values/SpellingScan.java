@@ -58,6 +58,9 @@ public final class SpellingScan {
   private static final Pattern FROM_A_SPREADSHEET =
       Pattern.compile("'\\d++|-?(?:\\d++,0++|\\d{1,3}(?:,\\d{3}){1,9})");
 
+  private static final Pattern ENCODED_ADDRESS =
+      Pattern.compile("[\\w.+%-]+?%40[\\w-]++\\.[\\w.-]++");
+
   private final BitSet seen = new BitSet();
   private final Set<String> markers = new HashSet<>();
   private final List<byte[]> prefixes = new ArrayList<>();
@@ -251,6 +254,8 @@ public final class SpellingScan {
     }
     if (has(classes, AT) && has(classes, POINT_OR_PLUS) && has(classes, LOWER | UPPER)) {
       note(Family.EMAIL, caseOf(classes), 0);
+    } else if (has(classes, OTHER) && has(classes, POINT_OR_PLUS) && isEncodedAddress(from, to)) {
+      note(Family.EMAIL, Style.PERCENT_ENCODED, 0);
     } else if (to - from == UUID_IN_BASE_64 && bytes[to - 1] == '=' && bytes[to - 2] == '=') {
       note(Family.UUID, Style.BASE_64, 0);
     } else if (has(classes, DIGIT)
@@ -261,6 +266,15 @@ public final class SpellingScan {
     } else if (has(classes, DIGIT) && within(classes, DIGIT | LOWER | UPPER | SEPARATOR)) {
       spellCodeOrNumbered(from, to, classes);
     }
+  }
+
+  /** The value must have a byte of the class OTHER. A URL's first is a slash. */
+  private boolean isEncodedAddress(int from, int to) {
+    int at = from;
+    while (CLASSES[bytes[at] & 0xFF] != OTHER) {
+      at++;
+    }
+    return bytes[at] == '%' && ENCODED_ADDRESS.matcher(cell(from, to)).matches();
   }
 
   private void spellEncoding(int from, int to) {

@@ -148,6 +148,11 @@ final class RulingTest {
         respelled("USER_", n -> "user_" + n, RulingTest::upper, "Correct"),
         respelled("User", n -> "user" + n, id -> id.replace('u', 'U'), "Correct"),
         respelled("upper case", n -> "u" + n + "@example.com", RulingTest::upper, "Correct"),
+        respelled(
+            "percent-encoding",
+            n -> "u" + n + "@example.com",
+            id -> id.replace("@", "%40"),
+            "Correct"),
         respelled("quotes", name, id -> '"' + id + '"', "Correct"),
         respelled("padding", name, id -> id + "\0", "Correct"),
         respelled("invisible", name, id -> id + Cells.ofText("\u00a0"), "Correct"),

@@ -85,3 +85,9 @@ keep nothing, but `--by-name` would then hold every group's union at once, where
 
 `count` sizes its batches by the files' bytes, and the reader made 8 KB of each run of 6 bytes, so 30 files of 65 KB ran out of a gigabyte. Smaller
 batches can't help, since nothing tells a file's size in memory before it is read. A bitmap that is read now keeps its runs.
+
+## A day of floats, alone
+
+`count bitmaps/*/7.roaring` gave 1 for 2, because one day's file was `7.0.roaring` and the glob never touched its folder. Only `bitmap` can know. It now wants `--as` when one
+group is null and all others are whole floats, which is what pandas makes of integers. Without the null, an app's only release, `1.0`, would stop it. A whole day of
+`007`, or of upper-case UUIDs, is still seen only by `count --by-name` of the folders.

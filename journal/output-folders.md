@@ -221,3 +221,20 @@ readers, and `StallsTest` tries every pause of a few chosen pairs. After the com
 The first three took 500 to 2,900 seeds. 3,000 seeds of overlaps then passed. Of eight planted faults the two random tests caught four at their usual
 seeds. The others spoil a finished job's files, which readers refuse, so "no wrong read" can't see them. `StallsTest` was written for those, and
 catches all four.
+
+### An independent trial
+
+A reader of the new code ran what it suspected through the command.
+
+| Found | Cure |
+|---|---|
+| A `bitmap` paused after it had read its input. A later hour was loaded, the same command ran and counted 4, and the first then put its own bitmaps in their place: 2, with exit 0. Its claim with no names had been dropped, and it never looked. | A run that finds that claim gone, or another run's claim with names, lists its input again and is refused if that has changed. Refusing on the lost claim alone would fail the newer run whenever the older finishes first. Always listing again would fail a day's `bitmap` whenever an hour lands. |
+| An hour restated under new file names, in a folder with other hours. The refusals led to `--overwrite`, and then to "another id", which only adds files, so the old rows stayed. | Where `--replace-partitions` would take too much, the refusal says to delete the job's files, `forget` them, and use a new id. |
+| The advice to restate named what would go, but not a partition that the new input lacks, which stays as it does in Spark. | It names that too. |
+| `--replace-partitions` deleted a `notes.txt` and raw CSV files from `--out`, where the manual spoke of other ids' files. | That is as meant, and as in Spark. The manual and the help now say so. |
+
+Suspicions that did not hold: a late retry of a restated id; a late file under the old id; deleting, forgetting and rerunning a backfill's day; an hour restated
+to no rows; a PATH that is a link and has moved; reruns, restating and counts over f10d56e's outputs, and its killed part's claim.
+
+Left as they are, since nothing in the folders tells: a new id, or none, with new file names adds its rows to the hour that it was meant to restate; and
+a glob such as `day/*/*.csv` never touches the folder of an hour that failed before it had a file. `day` and `day/*` are refused.

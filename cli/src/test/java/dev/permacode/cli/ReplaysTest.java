@@ -117,6 +117,14 @@ final class ReplaysTest extends Workbench {
 
     run("load", write("d.csv", "user\ndan\n"), "--id", "next", "--out", "out").succeeded();
     assertThat(code("load --id hour").failed(1, "--overwrite").err()).doesNotContain("partitions");
+
+    code("load --id hour --overwrite").failed(1, "delete its files (a.csv, b.csv)", "forget out`");
+    Files.delete(folder.resolve("out/a.csv"));
+    Files.delete(folder.resolve("out/b.csv"));
+    cli.run("forget", "out").succeeded();
+    code("load --id restated").succeeded();
+    run("decode", "out", "--column", "user_code", "--out", "values").succeeded();
+    assertThat(dataFilesIn("values")).containsExactly("c.csv", "d.csv");
   }
 
   @Test
@@ -126,8 +134,9 @@ final class ReplaysTest extends Workbench {
     }
     List<String> backfill = List.of("raw", "--id", "backfill", "--out", "out");
     run("load", backfill).succeeded();
-    write("out/dt=1/foreign.txt", "7\n");
     write("part0/dt=1/b.txt", "bob\n");
+    run("load", "part0", "--out", "out").failed(1, "dt=1/b.txt but leaves dt=2/a.txt.");
+    write("out/dt=1/foreign.txt", "7\n");
     write("part1/dt=1/c.txt", "cat\n");
     run("load", "part0/dt=1", "--out", "out/dt=1", "--replace-partitions")
         .failed(1, "load backfill", "whose --out");

@@ -35,7 +35,7 @@ final class OutputOptions {
 
   @Option(
       names = "--replace-partitions",
-      description = "Remove other jobs' files from each folder that this one writes to.")
+      description = "Remove all other data files from each folder that this one writes to.")
   boolean replacePartitions;
 
   @Spec(Spec.Target.MIXEE)

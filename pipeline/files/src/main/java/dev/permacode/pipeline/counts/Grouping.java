@@ -69,6 +69,7 @@ public final class Grouping implements AutoCloseable {
     Parallel.forEach(
         Collections.nCopies(Math.min(CORES, sections.size()), sections), this::readAll);
     synonyms.check(groups.stems());
+    synonyms.checkNotFloats(groups.stems());
   }
 
   private void readAll(Queue<Section> sections) throws InterruptedException {

@@ -65,6 +65,24 @@ public enum Synonyms {
     }
   }
 
+  /**
+   * Refuses what pandas makes of integers beside a null. Their files would not have the names that
+   * other days' have, so a glob would miss them.
+   */
+  void checkNotFloats(Collection<String> stems) {
+    List<String> named = stems.stream().filter(stem -> !stem.equals(GroupName.NULL)).toList();
+    if (this == UNSAID
+        && !named.isEmpty()
+        && named.size() < stems.size()
+        && named.stream()
+            .allMatch(stem -> stem.endsWith(".0") && !INTEGER.groupOf(stem).equals(stem))) {
+      throw PermacodeException.invalid(
+          ("Every group is a float such as '%s', or null, which is how pandas writes integers. Name"
+                  + " them as integers with --as integer, or as they are with --as bytes.")
+              .formatted(GroupName.label(named.getFirst())));
+    }
+  }
+
   private void refuseTwoSpellings(Collection<String> stems) {
     Map<String, String> spellings = new HashMap<>();
     for (String stem : stems) {

@@ -94,6 +94,11 @@ public final class FolderOutlet implements Outlet, Closeable {
     }
   }
 
+  /** Whether another run with the same request has finished since {@link #announce}. */
+  boolean lostNotice() throws IOException {
+    return notice != null && !notice.isHeld();
+  }
+
   void withdrawNotice() throws IOException {
     if (notice != null) {
       notice.withdraw();

@@ -40,7 +40,10 @@ record Refusals(Location folder, Survey survey, Survey.Findings found) {
     return "drop its claim: permacode forget " + folder.resolve(claim.fileName());
   }
 
-  /** Empty unless the folders that this run writes to hold that load's files, and no others. */
+  /**
+   * Empty unless the folders that this run writes to hold some of that load's files. It advises
+   * {@code --replace-partitions} only if they hold no others.
+   */
   String adviceToRestate(Job restated) throws IOException {
     Job own = survey.plan.job();
     Set<String> going =
@@ -50,16 +53,25 @@ record Refusals(Location folder, Survey survey, Survey.Findings found) {
             .filter(claim -> !claim.job().sharesIdWith(restated) && !claim.job().sharesIdWith(own))
             .flatMap(Claim::changes)
             .anyMatch(found::isInOwnFolders);
-    if (!own.isLoad()
-        || !restated.isLoad()
-        || going.isEmpty()
-        || othersAreWriting
-        || !going.containsAll(survey.filesIn(found.folders()).keySet())) {
+    if (!own.isLoad() || !restated.isLoad() || going.isEmpty()) {
       return "";
     }
-    return " If this input restates load %s, give %s--replace-partitions, which removes %s."
-        .formatted(
-            restated.id(), restated.sharesIdWith(own) ? "a new --id and " : "", describe(going));
+    String ifRestated = " If this input restates load %s, ".formatted(restated.id());
+    if (othersAreWriting || !going.containsAll(survey.filesIn(found.folders()).keySet())) {
+      // Under a new id, files of other names would only be added, and the old rows would stay.
+      return restated.sharesIdWith(own)
+          ? ifRestated
+              + "delete its files (%s), run `permacode forget %s`, and give a new --id."
+                  .formatted(describe(found.namesOf(restated).toList()), folder)
+          : "";
+    }
+    List<String> staying = found.namesOf(restated).filter(name -> !going.contains(name)).toList();
+    return ifRestated
+        + "give %s--replace-partitions, which removes %s%s."
+            .formatted(
+                restated.sharesIdWith(own) ? "a new --id and " : "",
+                describe(going),
+                staying.isEmpty() ? "" : " but leaves " + describe(staying));
   }
 
   private static String describe(Collection<String> names) {

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
@@ -9,6 +10,7 @@ import dev.permacode.formats.store.Audience;
 import dev.permacode.formats.store.LocalFile;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.Outlet;
@@ -18,16 +20,20 @@ import dev.permacode.pipeline.tasks.CountTask;
 import dev.permacode.pipeline.tasks.Pipeline;
 import dev.permacode.pipeline.tasks.Task;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which files a PATH stands for. */
 final class FoldersTest {
@@ -224,6 +230,66 @@ final class FoldersTest {
     for (String path : List.of("one", "one/a.roaring", "link.roaring")) {
       assertThatThrownBy(() -> count(path, "two")).hasMessageContaining("was cut or changed");
     }
+  }
+
+  @Test
+  void integersThatPandasWroteAsFloatsNameNoBitmap() throws Exception {
+    assertThatThrownBy(() -> bitmap("g,code\n7.0,1\n,2\n-8.0,3\n", "floats"))
+        .hasMessageContainingAll("'7.0'", "--as integer", "--as bytes");
+    bitmap("g,code\n7.0,1\n,2\n7.1,3\n", "releases");
+    assertThat(count("releases/7.0.roaring")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOvertakenBitmapRunReplacesNoNewerBitmaps(boolean inputGrows) throws Exception {
+    write("in/a.txt", "1\n");
+    try (FolderOutlet slow = announced()) {
+      Outlet overtaken =
+          beforeOpening(
+              slow,
+              () -> {
+                if (inputGrows) {
+                  write("in/b.txt", "2\n");
+                }
+                try (FolderOutlet quick = announced()) {
+                  return run(bitmapOfIn(quick));
+                }
+              });
+      Throwable refusal = catchThrowable(() -> run(bitmapOfIn(overtaken)));
+      assertThat(String.valueOf(refusal)).contains(inputGrows ? "newer bitmaps" : "null");
+    }
+    assertThat(count("out")).isEqualTo(inputGrows ? 2 : 1);
+  }
+
+  private FolderOutlet announced() {
+    FolderOutlet outlet = new FolderOutlet(at("out"));
+    outlet.announce(Job.announced("bitmap", "", "", Part.WHOLE), "request", List.of(at("in")));
+    return outlet;
+  }
+
+  private BitmapTask bitmapOfIn(Outlet outlet) {
+    return new BitmapTask(
+        Selection.of(at("in")),
+        null,
+        null,
+        ReadOptions.DEFAULT,
+        Merging.DEFAULT,
+        BitmapFormat.ROARING,
+        outlet);
+  }
+
+  private static Outlet beforeOpening(Outlet outlet, Callable<?> step) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("open")) {
+            step.call();
+          }
+          return method.invoke(outlet, arguments);
+        };
+    return (Outlet)
+        Proxy.newProxyInstance(
+            Outlet.class.getClassLoader(), new Class<?>[] {Outlet.class}, handler);
   }
 
   @Test

@@ -164,6 +164,22 @@ class ScrubTest {
   }
 
   @Test
+  void verifyPutsBackTheSecondRecordOfTheIdentity() {
+    LocalDisk disk = new LocalDisk(folder);
+    try (SoloNode node = start(disk);
+        Permacode client = node.client(ClientOptions.defaults())) {
+      Dictionary users = client.create("users", ONE_SHARD.withReplicas(1));
+      LocalNodes.await(() -> client.status().nodes().getFirst().checkedSecondsAgo() >= 0);
+      users.load(numbered(0, 100));
+      String label = disk.list().stream().filter(it -> it.startsWith("member-")).findAny().get();
+      disk.delete(label);
+      assertThat(users.verify(1).problems()).anyMatch(problem -> problem.contains("node's id"));
+      assertThat(disk.list()).contains(label);
+      assertThat(users.verify(1).problems()).isEmpty();
+    }
+  }
+
+  @Test
   void aShardThatIsBehindLetsGoOfAnAbortedLoad() {
     LocalDisk disk = new LocalDisk(folder);
     try (SoloNode node = start(disk);

@@ -63,12 +63,19 @@ final class IdentityFiles {
   /** Writes whichever of the two says something else. */
   void write(NodeIdentity identity) {
     record.writeIfChanged(identity);
+    writeLabel(identity);
+  }
+
+  /** Returns whether it had to. */
+  boolean writeLabel(NodeIdentity identity) {
     String label = "member-%d-of-%016x".formatted(identity.node(), identity.cluster());
     List<String> present = labels(disk).stream().map(Matcher::group).toList();
-    if (!present.equals(List.of(label))) {
-      present.forEach(disk::delete);
-      disk.create(label).close();
-      disk.syncDirectory();
+    if (present.equals(List.of(label))) {
+      return false;
     }
+    present.forEach(disk::delete);
+    disk.create(label).close();
+    disk.syncDirectory();
+    return true;
   }
 }

@@ -121,6 +121,7 @@ final class Scrub {
 
   private List<Item> sharedItems() {
     List<Item> items = new ArrayList<>(records.stream().map(Scrub::itemOf).toList());
+    items.add(new Item("member", 0, _ -> machine.membership().mendLabel()));
     items.add(new Item("catalog", 0, _ -> catalogCheck.get()));
     return items;
   }

@@ -3,6 +3,7 @@ package dev.permacode.simulator.cluster;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,6 +19,7 @@ final class TraceText {
       case int[] numbers -> join(Arrays.stream(numbers).boxed());
       case long[] numbers -> join(Arrays.stream(numbers).boxed());
       case List<?> list -> join(list.stream());
+      case Optional<?> optional -> join(optional.stream());
       case Record record ->
           Arrays.stream(record.getClass().getRecordComponents())
               .map(part -> part.getName() + "=" + describe(read(record, part)))

@@ -11,6 +11,7 @@ import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -32,6 +33,11 @@ final class WaveCutter {
     final Strings keys = new Strings();
     final Deduplicator deduplicator = new Deduplicator();
     int[] places = new int[0];
+
+    /** So many chunks' slots hold an index into the first {@code rankedKeys} keys. */
+    int rankedChunks;
+
+    int rankedKeys;
   }
 
   private final KeyedHash hash;
@@ -41,6 +47,7 @@ final class WaveCutter {
   private final boolean markLast;
   private final int[] groupsLeft;
   private final List<Group> groups = new ArrayList<>();
+  private final long usualGroupBytes;
   private final Permits cores;
   private final Queue<Scratch> scratches = new ConcurrentLinkedQueue<>();
   private final AtomicInteger distinct = new AtomicInteger();
@@ -77,6 +84,7 @@ final class WaveCutter {
       slots += chunk.keys().count();
       bytes += chunk.keys().totalBytes();
     }
+    this.usualGroupBytes = Math.max(GROUP_BYTES, bytes / partitions);
     plan(counts, BYTES_PER_SLOT + bytes / Math.max(1, slots));
   }
 
@@ -119,10 +127,9 @@ final class WaveCutter {
   private void cut(Group group, Scratch scratch, List<Piece> pieces) {
     gather(group, scratch);
     Keys keys = new Keys(shapes, scratch.keys);
-    int count =
-        scratch.deduplicator.run(scratch.keys, scratch.places, (a, b) -> compare(keys, a, b));
+    int count = deduplicate(scratch);
     int position = distinct.getAndAdd(count);
-    scatterPositions(group, scratch.deduplicator.ranks(), position);
+    scatterRanks(group, scratch, chunks.size(), position);
     int[] order = scratch.deduplicator.distinct();
     int from = 0;
     do {
@@ -136,6 +143,11 @@ final class WaveCutter {
           number(group.shard(), to == count, position + from, to - from, places, packer.block()));
       from = to;
     } while (from < count);
+  }
+
+  private int deduplicate(Scratch scratch) {
+    Keys keys = new Keys(shapes, scratch.keys);
+    return scratch.deduplicator.run(scratch.keys, scratch.places, (a, b) -> compare(keys, a, b));
   }
 
   /** Segment order, for the few keys that have the same place. */
@@ -159,12 +171,21 @@ final class WaveCutter {
         packed);
   }
 
+  /** Every chunk has its own copy of a hot key, so one group may be most of the wave (R12). */
   private void gather(Group group, Scratch scratch) {
     scratch.keys.clear();
+    scratch.rankedChunks = 0;
+    scratch.rankedKeys = 0;
     if (scratch.places.length < group.count()) {
       scratch.places = new int[group.count() + group.count() / 8];
     }
-    for (Chunk.Contents chunk : chunks) {
+    long mostBytes = 2 * usualGroupBytes;
+    for (int i = 0; i < chunks.size(); i++) {
+      if (scratch.keys.totalBytes() > mostBytes) {
+        dropRepeats(group, scratch, i);
+        mostBytes = 2 * Math.max(usualGroupBytes, scratch.keys.totalBytes());
+      }
+      Chunk.Contents chunk = chunks.get(i);
       int from = chunk.partitionStarts()[group.from()];
       int to = chunk.partitionStarts()[group.to()];
       System.arraycopy(chunk.places(), from, scratch.places, scratch.keys.count(), to - from);
@@ -172,13 +193,32 @@ final class WaveCutter {
     }
   }
 
-  private void scatterPositions(Group group, int[] ranks, int position) {
-    int next = 0;
-    for (Chunk.Contents chunk : chunks) {
+  private void dropRepeats(Group group, Scratch scratch, int gatheredChunks) {
+    int count = deduplicate(scratch);
+    scatterRanks(group, scratch, gatheredChunks, 0);
+    int[] order = scratch.deduplicator.distinct();
+    int[] places = Arrays.copyOf(order, count);
+    Chunk.follow(places, 0, count, scratch.places);
+    System.arraycopy(places, 0, scratch.places, 0, count);
+    Strings kept = new Strings();
+    kept.addChosen(scratch.keys, order, 0, count);
+    scratch.keys.clear();
+    scratch.keys.addAll(kept, 0, count);
+    scratch.rankedChunks = gatheredChunks;
+    scratch.rankedKeys = count;
+  }
+
+  /** Leaves in each gathered slot its key's rank, counted from {@code first}. */
+  private void scatterRanks(Group group, Scratch scratch, int gatheredChunks, int first) {
+    int[] ranks = scratch.deduplicator.ranks();
+    int next = scratch.rankedKeys;
+    for (int i = 0; i < gatheredChunks; i++) {
+      Chunk.Contents chunk = chunks.get(i);
+      boolean ranked = i < scratch.rankedChunks;
       int[] slots = chunk.places();
       int to = chunk.partitionStarts()[group.to()];
       for (int slot = chunk.partitionStarts()[group.from()]; slot < to; slot++) {
-        slots[slot] = position + ranks[next++];
+        slots[slot] = first + ranks[ranked ? slots[slot] : next++];
       }
     }
   }

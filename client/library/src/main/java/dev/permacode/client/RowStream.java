@@ -84,6 +84,7 @@ public final class RowStream {
     }
     if (!ended) {
       ended = true;
+      source.end();
       waves.streamEnded(rows, nulls());
     }
   }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the rule to every row of one run, and keeps the run's {@link RowTally}. */
 public final class Intake {
@@ -89,8 +90,8 @@ public final class Intake {
   /** One stream's rows, for one thread at a time. */
   public final class Source {
     private final Origin origin;
-    private final SpellingScan spellings = new SpellingScan();
     private final Map<Spelling, Row> firsts = new LinkedHashMap<>();
+    private @Nullable SpellingScan spellings = spells ? new SpellingScan() : null;
     private long rows;
     private long invalid;
 
@@ -108,11 +109,16 @@ public final class Intake {
                 countInvalid(rowOf(cells, row));
                 origin.invalid(rows + row, Cells.of(cells, row));
               });
-      if (spells) {
+      if (spellings != null) {
         spellings.scan(values, (spelling, row) -> firsts.put(spelling, rowOf(cells, row)));
       }
       rows += cells.count();
       return values;
+    }
+
+    /** The scan holds the last batch, and a run may have thousands of streams (R12). */
+    public void end() {
+      spellings = null;
     }
 
     private Row rowOf(Strings cells, int row) {

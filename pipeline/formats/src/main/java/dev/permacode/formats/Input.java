@@ -49,6 +49,7 @@ public interface Input {
   /** The share of the file's bytes that readers have got through, for showing progress. */
   long bytesRead();
 
+  /** It may wait for memory until others have closed theirs, so read one section at a time. */
   Batches<Strings> readValues(int section);
 
   /** Reads the column as codes. A null has no code; anything else must be a whole number from 1. */

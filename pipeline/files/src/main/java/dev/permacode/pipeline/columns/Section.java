@@ -37,6 +37,15 @@ final class Section implements Origin {
   }
 
   void read() throws InterruptedException {
+    addRows();
+    stream.end();
+    if (invalidRows != null) {
+      invalidRows.flush();
+    }
+  }
+
+  /** A frame of its own, so that the reader's pages are garbage while the stream ends. */
+  private void addRows() throws InterruptedException {
     try (Batches<Strings> batches = column.input().readValues(index)) {
       for (Strings batch; (batch = batches.next()) != null; ) {
         if (Thread.interrupted()) {
@@ -44,10 +53,6 @@ final class Section implements Origin {
         }
         stream.add(batch);
       }
-    }
-    stream.end();
-    if (invalidRows != null) {
-      invalidRows.flush();
     }
   }
 

@@ -13,6 +13,9 @@ import java.nio.file.Path;
  * share its cores, and take turns at its memory. Nothing else outlives a task.
  */
 public final class Pipeline {
+  /** What classes, connections and readers take of the heap, however small it is. */
+  private static final long FIXED_BYTES = 16 << 20;
+
   private final MemoryPool memory;
   private final long bytesPerTask;
   private final SpareCores cores;
@@ -32,7 +35,8 @@ public final class Pipeline {
 
   /** What keeps a client's loads within a task's memory. Connect the tasks' clients with it. */
   public ClientOptions limit(ClientOptions options) {
-    return options.withMemoryBytes(bytesPerTask / 2).withSpillFolder(spillFolder);
+    long usable = bytesPerTask - Math.min(FIXED_BYTES, bytesPerTask / 2);
+    return options.withMemoryBytes(usable / 2).withSpillFolder(spillFolder);
   }
 
   public <R> R run(Task<R> task, Progress progress) throws IOException, InterruptedException {

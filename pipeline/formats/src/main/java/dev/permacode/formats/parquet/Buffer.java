@@ -14,7 +14,9 @@ final class Buffer implements AutoCloseable {
   /** A file can ask for any size, so one that would endanger the heap is refused. */
   private static final long MOST_BYTES = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);
 
-  private static final int MOST_POOLED_BYTES = 16 << 20;
+  /** No budget counts what is pooled, or what a borrower has beyond its need. */
+  private static final long MOST_POOLED_BYTES = Math.min(16 << 20, MOST_BYTES / 8);
+
   private static final byte[] EMPTY = new byte[0];
 
   /** Never holds more arrays than were once in use together. */

@@ -22,6 +22,7 @@ final class ColumnReader implements AutoCloseable {
   private final Iterator<Section.Chunk> chunks;
   private final LongConsumer progress;
   private final RangeReader file;
+  private final @Nullable PageMemory memory;
   private final Buffer pageBuffer = new Buffer();
   private final Buffer dictionaryBuffer = new Buffer();
 
@@ -40,8 +41,19 @@ final class ColumnReader implements AutoCloseable {
   private int rowsInRun;
   private long rowsBefore;
 
-  /** {@code progress} hears of each page's number of rows. */
-  ColumnReader(Source source, Footer.Column chosen, Section section, LongConsumer progress) {
+  /**
+   * Reads nothing yet.
+   *
+   * @param progress hears of each page's number of rows
+   * @param takesTurns whether to wait for memory, which is safe if no other reader waits for it
+   */
+  ColumnReader(
+      Source source,
+      Footer.Column chosen,
+      Section section,
+      LongConsumer progress,
+      boolean takesTurns) {
+    memory = takesTurns ? new PageMemory(source) : null;
     this.source = source;
     column = chosen.element();
     presentLevel = chosen.optionalLevels();
@@ -124,6 +136,9 @@ final class ColumnReader implements AutoCloseable {
 
   private void readPage() {
     PageHeader header = Thrift.read(new PageHeader(), file, "a page header");
+    if (memory != null) {
+      memory.reserve((long) header.compressed_page_size + header.uncompressed_page_size);
+    }
     Slice stored = file.take(header.compressed_page_size);
     if (header.isSetCrc() && header.crc != Page.checksum(stored)) {
       throw BadData.damaged("a page fails its checksum");
@@ -203,6 +218,8 @@ final class ColumnReader implements AutoCloseable {
   public void close() {
     pageBuffer.close();
     dictionaryBuffer.close();
-    file.close();
+    try (var _ = memory) {
+      file.close();
+    }
   }
 }

@@ -96,21 +96,21 @@ final class ParquetInput implements Input {
 
   @Override
   public Batches<Strings> readValues(int section) {
-    return new ValueBatches(reader(section), text);
+    return new ValueBatches(reader(section, true), text);
   }
 
   @Override
   public Batches<Codes> readCodes(int section) {
-    return new CodeBatches(reader(section), text);
+    return new CodeBatches(reader(section, false), text);
   }
 
   @Override
   public Batches<int[]> readNumbers(int section, Numbering numbering) {
-    return new NumberBatches(reader(section), text, numbering);
+    return new NumberBatches(reader(section, false), text, numbering);
   }
 
-  private ColumnReader reader(int section) {
-    return new ColumnReader(source, column, sections.get(section), rowsRead::addAndGet);
+  private ColumnReader reader(int section, boolean takesTurns) {
+    return new ColumnReader(source, column, sections.get(section), rowsRead::addAndGet, takesTurns);
   }
 
   @Override

@@ -1,6 +1,9 @@
 package dev.permacode.client.read;
 
+import dev.permacode.client.routing.ClientContext;
 import dev.permacode.client.routing.ShardMap;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
@@ -9,90 +12,163 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the shard of a code from the versions' prefix sums, which it fetches and caches. */
+/**
+ * Finds the shard of a code from the versions' prefix sums, which it fetches and caches. Every
+ * batch may need every version, so what doesn't fit in memory is spilled, and read a page at a time
+ * (R12).
+ */
 final class CodeMap {
   private static final int CODES_PER_QUESTION = 4096;
-  private static final int BYTES_PER_ENTRY = 12;
+  private static final int SHARDS_PER_PAGE = 512;
+  private static final int SHARD_BITS = 16;
 
-  /** One version: shard {@code shards[i]} has the codes up to {@code lastCodes[i]}. */
-  private record Sums(Head version, int[] shards, long[] lastCodes) {
-    boolean reaches(long code) {
-      return code <= lastCodes[lastCodes.length - 1];
-    }
-  }
+  /** What a page takes in memory even when it is spilled. */
+  private static final int BYTES_PER_PAGE = 160;
+
+  /**
+   * Consecutive codes of one version.
+   *
+   * @param entries for each shard, its last code less {@code firstCode}, above its number
+   */
+  private record Page(Head version, long firstCode, long lastCode, Supplier<long[]> entries) {}
+
+  /** Its files have no name, and go at the latest when it is collected. */
+  private record Cache(NavigableMap<Long, Page> pages, Spool spool, AtomicLong freeForPages) {}
 
   private final ShardMap shardMap;
-  private final ConcurrentNavigableMap<Long, Sums> byFirstCode = new ConcurrentSkipListMap<>();
-  private final AtomicLong entries = new AtomicLong();
+  private final AtomicReference<Cache> cache;
 
   CodeMap(ShardMap shardMap) {
     this.shardMap = shardMap;
+    this.cache = new AtomicReference<>(newCache(shardMap.context));
+  }
+
+  private static Cache newCache(ClientContext context) {
+    long share = context.options().memoryBytes() / 8;
+    Spool spool = new Spool(context.scheduler(), context.spill(), new AtomicLong(share));
+    return new Cache(new ConcurrentSkipListMap<>(), spool, new AtomicLong(share));
   }
 
   /** Cuts rising, committed codes into stretches by shard. */
   List<Stretch> stretches(Lineage history, long[] codes, int count) {
     List<Stretch> stretches = new ArrayList<>();
+    NavigableMap<Long, Page> fetched = new TreeMap<>();
     for (int from = 0, to = 0; from < count; ) {
-      Sums sums = sumsOf(history, codes, from, count);
-      for (int index = 0; from < count && sums.reaches(codes[from]); from = to) {
-        int found = Arrays.binarySearch(sums.lastCodes, index, sums.lastCodes.length, codes[from]);
+      Page page = find(fetched, history, codes[from]);
+      page = page != null ? page : recall(history, codes[from]);
+      if (page == null) {
+        fetched = fetch(history, codes, from, count);
+        page = Objects.requireNonNull(find(fetched, history, codes[from]));
+      }
+      long[] entries = page.entries.get();
+      for (int index = 0; from < count && codes[from] <= page.lastCode; from = to) {
+        long least = (codes[from] - page.firstCode) << SHARD_BITS;
+        int found = Arrays.binarySearch(entries, index, entries.length, least);
         index = found >= 0 ? found : -found - 1;
-        while (to < count && codes[to] <= sums.lastCodes[index]) {
+        long lastCode = page.firstCode + (entries[index] >>> SHARD_BITS);
+        while (to < count && codes[to] <= lastCode) {
           to++;
         }
-        stretches.add(new Stretch(sums.shards[index], from, to));
+        stretches.add(new Stretch((char) entries[index], from, to));
       }
     }
     return stretches;
   }
 
-  private Sums sumsOf(Lineage history, long[] codes, int from, int count) {
-    Sums cached = cached(history, codes[from]);
-    if (cached != null) {
-      return cached;
+  /** A page may be from before or after a restore, and so of another history. */
+  private static @Nullable Page find(NavigableMap<Long, Page> pages, Lineage history, long code) {
+    Map.Entry<Long, Page> entry = pages.floorEntry(code);
+    Page page = entry == null ? null : entry.getValue();
+    return page != null && code <= page.lastCode && history.contains(page.version) ? page : null;
+  }
+
+  /** The code's page, in memory, if it is cached. */
+  private @Nullable Page recall(Lineage history, long code) {
+    Cache current = cache.get();
+    Page page = find(current.pages, history, code);
+    if (page == null) {
+      return null;
     }
-    if (entries.get() * BYTES_PER_ENTRY > shardMap.context.options().memoryBytes() / 8) {
-      byFirstCode.clear();
-      entries.set(0);
+    try {
+      long[] entries = page.entries.get();
+      return new Page(page.version, page.firstCode, page.lastCode, () -> entries);
+    } catch (PermacodeException unreadable) {
+      // Any caller's interrupt closes the file for all. The catalog can be asked again.
+      forget(current);
+      return null;
     }
+  }
+
+  /** Gets the version of the code at {@code from}, and some later ones that aren't cached. */
+  private NavigableMap<Long, Page> fetch(Lineage history, long[] codes, int from, int count) {
+    NavigableMap<Long, Page> cached = cache.get().pages;
     long[] unknown =
         IntStream.range(from, count)
-            .filter(i -> i == from || cached(history, codes[i]) == null)
+            .filter(i -> i == from || find(cached, history, codes[i]) == null)
             .mapToLong(i -> codes[i])
             .limit(CODES_PER_QUESTION)
             .toArray();
-    List<Reply.Spread> spreads =
-        shardMap.context.ask(new CatalogRequest.Locate(shardMap.spec.id(), unknown)).versions();
-    if (!spreads.stream().map(Reply.Spread::version).allMatch(history::contains)) {
-      throw history.head().notInThisHistory();
+    NavigableMap<Long, Page> pages = new TreeMap<>();
+    for (Reply.Spread spread :
+        shardMap.context.ask(new CatalogRequest.Locate(shardMap.spec.id(), unknown)).versions()) {
+      if (!history.contains(spread.version())) {
+        throw history.head().notInThisHistory();
+      }
+      addPages(spread, pages);
     }
-    return spreads.stream().map(this::remember).toList().get(0);
+    remember(history, pages);
+    return pages;
   }
 
-  /** What is cached may be from before or after a restore, and so of another history. */
-  private @Nullable Sums cached(Lineage history, long code) {
-    Map.Entry<Long, Sums> entry = byFirstCode.floorEntry(code);
-    Sums sums = entry == null ? null : entry.getValue();
-    return sums != null && sums.reaches(code) && history.contains(sums.version) ? sums : null;
+  private static void addPages(Reply.Spread spread, Map<Long, Page> pages) {
+    long next = spread.firstCode();
+    for (int from = 0; from < spread.shards().length; from += SHARDS_PER_PAGE) {
+      long first = next;
+      long[] entries = new long[Math.min(SHARDS_PER_PAGE, spread.shards().length - from)];
+      for (int i = 0; i < entries.length; i++) {
+        next += spread.counts()[from + i];
+        entries[i] = (next - 1 - first) << SHARD_BITS | spread.shards()[from + i];
+      }
+      pages.put(first, new Page(spread.version(), first, next - 1, () -> entries));
+    }
   }
 
-  private Sums remember(Reply.Spread spread) {
-    long[] lastCodes = new long[spread.counts().length];
-    long last = spread.firstCode() - 1;
-    for (int i = 0; i < lastCodes.length; i++) {
-      last += spread.counts()[i];
-      lastCodes[i] = last;
+  private void remember(Lineage history, Map<Long, Page> pages) {
+    Cache current = cache.get();
+    try {
+      for (Page page : pages.values()) {
+        if (find(current.pages, history, page.firstCode) != null) {
+          continue;
+        }
+        if (current.freeForPages.addAndGet(-BYTES_PER_PAGE) < 0) {
+          forget(current);
+          return;
+        }
+        Supplier<long[]> kept = current.spool.keep(page.entries.get());
+        // Another history's pages would hide this one's later codes.
+        current.pages.subMap(page.firstCode, true, page.lastCode, true).clear();
+        current.pages.put(
+            page.firstCode, new Page(page.version, page.firstCode, page.lastCode, kept));
+      }
+    } catch (PermacodeException unwritable) {
+      // A full or read-only temporary folder only costs time.
+      forget(current);
     }
-    Sums sums = new Sums(spread.version(), spread.shards(), lastCodes);
-    if (byFirstCode.put(spread.firstCode(), sums) == null) {
-      entries.addAndGet(lastCodes.length);
+  }
+
+  private void forget(Cache old) {
+    if (cache.compareAndSet(old, newCache(shardMap.context))) {
+      old.spool.close();
     }
-    return sums;
   }
 }

@@ -1,0 +1,111 @@
+package dev.permacode.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.LocalDisk;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.env.Transport;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.net.NettyTransport;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A reader whose memory can't hold every version's count of codes for every shard. */
+class ReadersMemoryTest {
+  @TempDir Path folder;
+  private LocalNodes nodes;
+  private final NettyTransport network = new NettyTransport(1);
+  private final AtomicInteger questions = new AtomicInteger();
+  private final List<String> values = new ArrayList<>();
+  private Codes codes;
+
+  @BeforeEach
+  void loadVersions() {
+    nodes = new LocalNodes(folder, 1);
+    Dictionary users =
+        nodes
+            .client()
+            .create("users", DictionaryOptions.defaults().withShards(1024).withReplicas(1));
+    for (int hour = 0; hour < 8; hour++) {
+      List<String> ids =
+          IntStream.range(values.size(), values.size() + 2000).mapToObj(id -> "u" + id).toList();
+      users.load(Strings.of(ids));
+      values.addAll(ids);
+    }
+    codes = users.latest().encode(Strings.of(values));
+  }
+
+  @AfterEach
+  void stop() {
+    network.close();
+    nodes.close();
+  }
+
+  private Snapshot reader(Path spill) {
+    Transport counting =
+        (to, bytes) -> {
+          if (Envelope.decode(bytes).request() instanceof CatalogRequest.Locate) {
+            questions.incrementAndGet();
+          }
+          return network.call(to, bytes);
+        };
+    ClientOptions little = ClientOptions.defaults().withMemoryBytes(64 << 10);
+    return Permacode.over(
+            new SystemScheduler(),
+            counting,
+            new LocalDisk(spill),
+            List.of(nodes.address(0)),
+            little)
+        .dictionary("users")
+        .latest();
+  }
+
+  /** Returns how often it asked the catalog. */
+  private int decodeAll(Snapshot reader) {
+    Strings decoded = reader.decode(codes);
+    assertThat(IntStream.range(0, decoded.count()).mapToObj(decoded::text)).isEqualTo(values);
+    return questions.getAndSet(0);
+  }
+
+  @Test
+  void itAsksTheCatalogForEachVersionOnlyOnce() {
+    Snapshot reader = reader(folder);
+    assertThat(decodeAll(reader)).isPositive();
+    assertThat(decodeAll(reader)).isZero();
+  }
+
+  @Test
+  void itNeedsNoTemporaryFolder() {
+    Snapshot reader = reader(folder.resolve("gone"));
+    decodeAll(reader);
+    assertThat(decodeAll(reader)).isPositive();
+  }
+
+  @Test
+  void oneCallersInterruptDoesNotFailTheNext() {
+    Snapshot reader = reader(folder);
+    decodeAll(reader);
+    Thread.currentThread().interrupt();
+    assertThatThrownBy(() -> reader.decode(codes)).isInstanceOf(PermacodeException.class);
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(decodeAll(reader)).isPositive();
+    assertThat(decodeAll(reader)).isZero();
+  }
+}

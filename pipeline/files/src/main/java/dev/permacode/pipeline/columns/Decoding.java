@@ -4,6 +4,7 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
+import dev.permacode.formats.Entries;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
@@ -19,6 +20,8 @@ public final class Decoding implements Batches<Strings> {
   private final Snapshot snapshot;
   private final LongAdder rowsDecoded;
   private final Batches<Codes> batches;
+  private final Decoder decoder;
+  private Batches<Entries> parts = () -> null;
   private long rowsBefore;
 
   public Decoding(Column column, int section, Snapshot snapshot, LongAdder rowsDecoded) {
@@ -26,19 +29,24 @@ public final class Decoding implements Batches<Strings> {
     this.section = section;
     this.snapshot = snapshot;
     this.rowsDecoded = rowsDecoded;
+    decoder = new Decoder(snapshot);
     batches = column.input().readCodes(section);
   }
 
   @Override
   public @Nullable Strings next() {
-    Codes codes = batches.next();
-    if (codes == null) {
-      return null;
+    Entries part;
+    while ((part = parts.next()) == null) {
+      Codes codes = batches.next();
+      if (codes == null) {
+        return null;
+      }
+      snapshot.checkCodes(codes, row -> placeOf(rowsBefore + row));
+      parts = decoder.decode(codes);
     }
-    Strings values = snapshot.decode(codes, row -> placeOf(rowsBefore + row));
-    rowsBefore += codes.count();
-    rowsDecoded.add(codes.count());
-    return values;
+    rowsBefore += part.codes().count();
+    rowsDecoded.add(part.codes().count());
+    return part.values();
   }
 
   private String placeOf(long rowInSection) {

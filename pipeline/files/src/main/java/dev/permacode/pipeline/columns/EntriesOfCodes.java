@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries for a sequence of codes. Where files are fewer than cores, it decodes ahead. */
 public final class EntriesOfCodes implements Batches<Entries> {
-  private final Snapshot snapshot;
+  private final Decoder decoder;
   private final PrimitiveIterator.OfLong codes;
   private final LongAdder done;
-  private final InOrder<Entries> decoded;
+  private final InOrder<Batches<Entries>> decoded;
+  private Batches<Entries> parts = () -> null;
   private long rows;
 
   /** Writes the codes with their values, in the format of that name. Returns how many they are. */
@@ -35,29 +36,34 @@ public final class EntriesOfCodes implements Batches<Entries> {
   }
 
   private EntriesOfCodes(Snapshot snapshot, LongStream codes, SpareCores cores, LongAdder done) {
-    this.snapshot = snapshot;
+    this.decoder = new Decoder(snapshot);
     this.codes = codes.iterator();
     this.done = done;
     decoded = cores.inOrder(this::nextDecoding);
   }
 
-  private @Nullable Supplier<Entries> nextDecoding() {
+  private @Nullable Supplier<Batches<Entries>> nextDecoding() {
     long[] some = new long[ROWS];
     int count = 0;
     while (count < ROWS && codes.hasNext()) {
       some[count++] = codes.nextLong();
     }
     Codes batch = new Codes(Arrays.copyOf(some, count));
-    return count == 0 ? null : () -> new Entries(snapshot.decode(batch), batch);
+    return count == 0 ? null : () -> decoder.decode(batch);
   }
 
   @Override
   public @Nullable Entries next() {
-    Entries entries = decoded.next();
-    if (entries != null) {
-      rows += entries.codes().count();
-      done.add(entries.codes().count());
+    Entries entries;
+    while ((entries = parts.next()) == null) {
+      Batches<Entries> more = decoded.next();
+      if (more == null) {
+        return null;
+      }
+      parts = more;
     }
+    rows += entries.codes().count();
+    done.add(entries.codes().count());
     return entries;
   }
 

@@ -1,0 +1,105 @@
+package dev.permacode.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.TestCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Input of any shape goes through the least memory that is allowed. */
+final class MemoryTest extends Workbench {
+  private static final List<String> LEAST = List.of("--memory", "64m");
+
+  @BeforeEach
+  void createDictionary(TestCluster cluster) throws Exception {
+    create(cluster, new Model());
+  }
+
+  private static String longest(int number) {
+    return "u%04d".formatted(number) + "x".repeat(65_530);
+  }
+
+  @Test
+  void aLongValueOnMostRows() throws Exception {
+    List<String> some = new ArrayList<>(Collections.nCopies(10, longest(1)));
+    some.addAll(List.of("ann", longest(2), "bob"));
+    ByteArrayOutputStream member = new ByteArrayOutputStream();
+    try (OutputStream zip = new GZIPOutputStream(member)) {
+      zip.write((String.join("\n", some) + "\n").getBytes(UTF_8));
+    }
+    List<String> rows = new ArrayList<>();
+    try (OutputStream file = Files.newOutputStream(folder.resolve("a.txt.gz"))) {
+      for (int i = 0; i < 500; i++) {
+        member.writeTo(file);
+        rows.addAll(some);
+      }
+    }
+
+    run("load", "a.txt.gz", "--out", "out", LEAST).succeeded();
+    model.load(some);
+    assertThat(cli.launchedBy("zcat").run("out/a.txt.gz").succeeded().out().lines())
+        .isEqualTo(model.codes(rows));
+  }
+
+  /** DuckDB makes one page of a row group. */
+  private void writeParquet(int files, int rowsEach) throws Exception {
+    Path first = Files.createDirectory(folder.resolve("in")).resolve("0.parquet");
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      statement.execute(
+          "COPY (SELECT md5(i::TEXT) AS id FROM range(%d) AS t(i)) TO '%s' (ROW_GROUP_SIZE 1000000)"
+              .formatted(rowsEach, first));
+    }
+    for (int file = 1; file < files; file++) {
+      Files.copy(first, first.resolveSibling(file + ".parquet"));
+    }
+  }
+
+  @Test
+  void largeParquetPages() throws Exception {
+    writeParquet(4, 200_000);
+    assertThat(run("load", "in", LEAST).succeeded().out()).contains("800,000 rows", "200,000 new");
+  }
+
+  @Test
+  void manyFiles() throws Exception {
+    writeParquet(200, 10);
+    assertThat(run("load", "in", LEAST).succeeded().out()).contains("2,000 rows", "10 new");
+  }
+
+  @Test
+  void moreLongValuesThanFitAreDecodedAndExported() throws Exception {
+    List<String> values = IntStream.range(0, 800).mapToObj(MemoryTest::longest).toList();
+    run("load", write("a.txt", values), "--out", "codes").succeeded();
+
+    run("decode", "codes", "--out", "back", LEAST).succeeded();
+    assertThat(folder.resolve("back/a.txt")).hasSameBinaryContentAs(folder.resolve("a.txt"));
+    cli.run("bitmap", "codes", "--out", "set").succeeded();
+    run("decode", "set", "--out", "members", LEAST).succeeded();
+    List<String> members = lines("members/" + dataFilesIn("members").getFirst());
+    assertThat(members.stream().sorted().toList().equals(values)).isTrue();
+  }
+
+  @Test
+  void whatDoesNotFitGoesWhereTmpdirSays() throws Exception {
+    write("a.txt", "a\n".repeat(3_000_000));
+    Path noFolder = Files.createFile(folder.resolve("no-folder"));
+    cli = cli.with("TMPDIR", noFolder);
+    assertThat(run("load", "a.txt", "--out", "out", LEAST).err()).contains("Can't use " + noFolder);
+  }
+}

@@ -198,6 +198,11 @@ cost still grows with the jobs in one `--out`, and on an object store each head 
 to find its bytes under another name: 3.4 and 6.6 s in two runs. Reading no manifest when all names are free would miss one that lists a deleted
 file of the same name. An index would have to be kept true by every writer, and the first load would still pay.
 
+The crowding flattered those ratios. On a quiet machine a new folder took 0.60 s, and the first load beside a freshly made year 2.8, 3.0 and 2.4 s: four
+to five times, where the aim was three. Later loads took 1.8 to 2.0 s. Half of the profile is the four listings, each at about what `ls -f` takes, so
+only fewer or shorter ones would help. One listing for both claims and manifests can miss a run that finishes meanwhile. Claims and manifests in a
+subfolder would make each listing 33 times shorter, and is the next thing to try; readers would then have two places to look for ever.
+
 For readers, each manifest's file now finds its PATH through the folders above it. 800 folders took 4.1 s as one PATH and 4.5 s as 800.
 
 ### Shared file systems

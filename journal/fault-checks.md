@@ -430,5 +430,71 @@ about a dozen of those had no successor: among them another cluster's folder, da
 commits, other seeds, and a folder in use. `ReturningDisksTest`, `LeadershipTest` and `ClusterTest` have them again, and the code passed them all. The simulator had stopped
 harming a sole voter's disk; it now spares only that voter's log. It still does not empty the only seed after the log has moved away, which would found a second cluster.
 
-The record does not hold `resume`, retired codes, marks, output manifests or `--split` against their promises. Those rest on the simulator's drills and the
-commands' own tests. `bin/faults` never starts a copy of a running node, nor loses a voter while there is no leader.
+The record did not then hold `resume`, retired codes, marks, output manifests or `--split` against their promises.
+
+## The check of `give-up`, `resume`, marks and the rule
+
+Membership, the guard on misses, catching up, the rule for values and outputs had all been rewritten again. A model that had written none of that made this check.
+The runs shared 18 machines of 8 cores, with one to three trials on each, and Flight included. **No run gave a wrong code or lost a commit.**
+
+| Commit | Seed | Trials | Faults | Confirmed loads | Reads | Violations |
+|---|---|---|---|---|---|---|
+| 395e6d5 | 1 | The 28 older ones | 3,177 | 117,853 | 471,788 | 4: [a slow refill](#verify-held-up-the-repair-that-it-was-waiting-for), and a trial that relied on chance |
+| aa91413 | 1 | The six new ones, as first written | 1,134 | 18,995 | 89,472 | 63, all the new trials' own mistake |
+| a99527c, with a73d035 | 1 | All 34 | 3,831 | 86,971 | 382,442 | 0 |
+| The same | 2 | The new ones, and `gateway-tls` | 1,041 | 24,858 | 113,643 | 0 |
+| a3f2800 | 3 | All 34 | 3,907 | 88,293 | 387,372 | 0 |
+| 71181ca | 1 | All 34 | 3,791 | 86,132 | 378,294 | 0 |
+
+A `give-up` counts among the faults. The last run had 427 of them, 72 calls of `resume`, 78 of `alter`, 588 loads refused for their spellings, 86,960 marks
+accepted and 1,299 refused, and 167 outputs read and 539 refused.
+
+### Verify held up the repair that it was waiting for
+
+In `gateway-tls`, each cold start took longer than the one before: 9 s at first, and over the limit at 9,040 versions, for only 21 MB. Loads go on meanwhile, so
+a slow refill makes the next one slower still. Earlier misses of this kind had been put down to crowded processors, which was only part of it.
+
+We started the failed copy again by hand, with one folder empty. The refill took 47 s while `verify` was polled, and 29 s while it was not.
+
+| Change | Seconds, with `verify` polled (one run each) |
+|---|---|
+| None | 47 |
+| A holder has a queue for repairs' reads. They had shared one with `verify`'s checks of shards, which sends dozens at once, so each round trip waited for all of those. | 17 |
+| Also, a window of versions is filled by the segments that they really have. It had been sized as if each touched every shard, and a pass costs a round trip and a slab for each shard. | 10 |
+
+The manual tells operators to poll `verify` after replacing a disk, so they would have met the first. `RefillTest` fails without either change. A window still ends at 1,024 versions,
+which bounds what a shard that nobody can supply costs at each retry. `three-a` now takes 9 minutes, where it took 18.
+
+### Judging a lost history
+
+The checker rests on one final export being the truth about every answer, and a `resume` breaks that. Cutting the record by time would not do, since a reader may hold a lost version
+across the restore. So each call names its history, and a trial exports each history before it destroys it. Every older rule then applies to each history unchanged. The price
+is that the clients are stopped at the moment of the loss, though they run during the halt and the `resume`.
+
+Marks are judged by their meaning, and their eras are never parsed: two must mix exactly when the earlier version is among those that both lists of versions share.
+
+| Planted in the product | Trial | Caught by |
+|---|---|---|
+| Marks mix whatever their eras | `forks` | 428 violations, the first of them marks of two histories that mixed |
+| `resume` retires one code too few | `resume-restored` | Resumptions that nobody asked for, and a client that stays halted |
+| The leader does not judge spellings | `spellings` | Over 12,000 violations, the first of them ids with two codes |
+| Readers take incomplete outputs | `forks` | 5 violations: folders that gave back other rows |
+
+Three mistakes were the check's own:
+
+- A reader of a lost version is told `NOT_FOUND` after the `resume`, and the recorder allowed only errors that an outage explains. The manual says that such a reader fails. That kind is now allowed
+  for abandoned histories alone.
+- The first writer of outputs was killed so reliably that no output was ever read, and the rule passed with nothing to judge. Only the table of counts showed it. Half of its runs are
+  now spared, and a trial fails unless some output is read.
+- `old-voters-relayed` stopped its clients after two seconds, and at its end required that one had used a relay, which only a load in parts does. It now starts them again after the recovery.
+  Its faults, seed and limits are the same.
+
+### What others had changed in the check
+
+| Change | As strict? |
+|---|---|
+| Each trial runs `init` | Yes. |
+| The dictionaries are `--as bytes`, and Flight no longer sends `exact` | For codes, yes. But no load met the default guard on spellings. `spellings` now does. |
+| With fewer than five seeds, a watcher runs whatever `give-up` `status` prints | No: it would have hidden a cluster that needs an operator for a plain lost disk. It must now find that another node has restarted since all was last well, which is the documented price. |
+
+[The README](../verification/faults/README.md#the-record) says what the record still lacks. No machine lost power in these runs.

@@ -6,7 +6,7 @@ import java.util.concurrent.Semaphore;
 
 /** One reader's share of the heap for large pages, which a file may have on every core at once. */
 final class PageMemory implements AutoCloseable {
-  private static final int ALLOWANCE_MIB = (int) (Runtime.getRuntime().maxMemory() / 4 >> 20);
+  private static final int ALLOWANCE_MIB = (int) (Runtime.getRuntime().maxMemory() >> 20) / 4;
 
   /** Most writers' pages take less. It is part of what every core is given. */
   private static final int UNCOUNTED_MIB = 4;

@@ -36,5 +36,10 @@ reached 2 s. Two seconds with a small load take a disk, or a whole machine, that
 
 At d693583, 14 such hours on a quiet machine of 32 cores spent 19 to 37 ms in the phase, with no slow operation, pause or election in the logs.
 
+Later, f10d56e and 71181ca7 ran in turns on a new machine, nine hours each. The waits came back, at 1.6 and 2.8 s, both in f10d56e's first run, which was the
+machine's first. Those two hours also took twice as long to write their output files, which no node takes part in. With the order reversed on another new machine, the
+first run (ff888cc4) had that slow writing in the same two hours, but no wait and no slow disk in its logs. That points to a disk that is slow when first written, and
+doesn't prove it. The 18 hours of the newer commits spent 18 to 36 ms in the phase.
+
 **So the cause is not known, and no fault of ours was found.** Nodes now log [slow disks, pauses and slow loads](../docs/operations.md#why-a-load-was-slow), and `bench hourly`
 prints their lines under each hour, so the next such wait will name its cause.

@@ -57,7 +57,8 @@ final class MakeStoredCluster extends Workbench {
               "512m")
           .succeeded();
       cli = cluster.cli(folder);
-      cli.run("create", "users", "--shards", 3, new Model().createOptions()).succeeded();
+      cli.run("create", "users", "--as", "bytes", "--shards", 3, new Model().createOptions())
+          .succeeded();
       cli.run("create", "pages", "--shards", 2, new Model(6, 1L << 32).createOptions()).succeeded();
       List<Answers> answers;
       try (Permacode client = Permacode.connect(cluster.address())) {

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -81,9 +82,18 @@ final class StoredClusterTest {
           answers.versions().forEach(version -> readWhole(dictionary, answers, version));
           loadMore(dictionary, answers);
         }
-        // No release has recorded this spelling, so it was found by reading the strings.
-        assertThatThrownBy(() -> client.dictionary("users").load(Strings.of(List.of("7.0"))))
-            .hasMessageContaining("holds an integer without a point");
+        Dictionary users = client.dictionary("users");
+        Strings seven = Strings.of(List.of("7.0"));
+        if (stored.equals(StoredCluster.ofFormat("1"))
+            || stored.equals(StoredCluster.ofFormat("2"))) {
+          // These recorded no spellings, so this one was found by reading the strings.
+          assertThatThrownBy(() -> users.load(seven))
+              .hasMessageContaining("holds an integer without a point");
+        } else {
+          // It was created as bytes, and that is remembered.
+          long size = users.latest().size();
+          assertThat(users.load(seven).codes().array()).containsExactly(size + 1);
+        }
       }
       readOutputs(cluster.cli(folder));
       rerunOutputs(cluster.cli(folder), stored.equals(StoredCluster.ofFormat("1")));
@@ -94,9 +104,10 @@ final class StoredClusterTest {
     }
   }
 
-  @Test
-  void kindsAndRetiredCodesOfFormatTwoStillHold() throws Exception {
-    StoredCluster stored = StoredCluster.ofFormat("2");
+  @ParameterizedTest
+  @ValueSource(strings = {"2", "3"})
+  void kindsAndRetiredCodesStillHold(String format) throws Exception {
+    StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {
       copyToFreePorts(stored, cluster);
       StoredCluster.copy(stored.outputs(), folder, ".*");

@@ -192,6 +192,45 @@ class Rule(GatewayTest):
         with self.assertRaisesRegex(pa.ArrowInvalid, "holds codes already"):
             send("load", self.dictionary)
 
+    def decode_table(self, table: pa.Table, dictionary: str) -> pa.Table:
+        writer, reader = begin(self.client, op="decode", dictionary=dictionary)
+        writer.begin(table.schema)
+        writer.write_table(table)
+        return finish(writer, reader)
+
+    def test_a_mark_vouches_for_no_later_code(self) -> None:
+        both = pa.concat_tables([self.call("load", ["first"]), self.call("load", ["second"])])
+        with self.assertRaisesRegex(pa.ArrowInvalid, "Rows were added after it was marked"):
+            self.decode_table(both, self.dictionary)
+        bare = pa.table({"code": both.column(0)})
+        self.assertEqual(rows(self.decode_table(bare, self.dictionary)), ["first", "second"])
+
+    def test_all_of_a_columns_marks_must_mix_until_it_is_marked_afresh(self) -> None:
+        ours = self.call("load", ["recoded"])
+        other = new_dictionary()
+        with tempfile.TemporaryDirectory() as name:
+            folder = Path(name)
+            (folder / "in.txt").write_text("recoded\n")
+            permacode("load", other, folder / "in.txt")
+            stale = {"permacode.mark.code": report(ours)["permacode.mark"]}
+            writer, reader = begin(self.client, op="encode", dictionary=other)
+            values = pa.table({"value": ["recoded"]})
+            writer.begin(values.schema)
+            writer.write_table(values)
+            recoded = finish(writer, reader).replace_schema_metadata(stale)
+            for dictionary in (self.dictionary, other):
+                with self.assertRaisesRegex(pa.ArrowInvalid, "different dictionaries"):
+                    self.decode_table(recoded, dictionary)
+
+            file = folder / "recoded.parquet"
+            pq.write_table(recoded.append_column("value", values.column(0)), file)
+            with self.assertRaises(subprocess.CalledProcessError):
+                permacode("bitmap", file, "--column", "code", "--out", folder / "refused")
+            permacode("load", other, folder / "in.txt")
+            permacode("mark", other, file, "--column", "value", "--out", folder / "out")
+            marked = pq.read_table(folder / "out/recoded.parquet").select(["code"])
+        self.assertEqual(rows(self.decode_table(marked, other)), ["recoded"])
+
     def test_a_mark_passes_between_flight_and_the_command_through_parquet(self) -> None:
         other = new_dictionary()
         with tempfile.TemporaryDirectory() as name:

@@ -34,7 +34,7 @@ final class MarksTest extends Workbench {
   /** The file as a copy of the cluster would have written it, in an era of its own. */
   private String fromAnotherHistory() throws IOException {
     Source source = new Source(folder.resolve(FILE));
-    Mark mark = Mark.parse(Formats.open(source, "code").marks().get("code"));
+    Mark mark = Mark.parse(Formats.open(source, "code").marks().get("code").getFirst());
     Mark other = new Mark(mark.dictionary(), 1, 2, ",0000000000000007@1");
     try (OutputStream out = Files.newOutputStream(folder.resolve("other.parquet"))) {
       SpareCores cores = new SpareCores(new SystemScheduler(), 0);

@@ -1,7 +1,8 @@
 package dev.permacode.core;
 
-import java.util.Optional;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Where a table's metadata says whose codes a column holds: in Parquet, Arrow and Spark alike. */
 public final class MarkKeys {
@@ -18,14 +19,22 @@ public final class MarkKeys {
     return OF_COLUMN + "." + column;
   }
 
-  /** The text of a column's mark. The table's word comes first, as marking afresh replaces that. */
-  public static Optional<String> find(
+  /**
+   * The texts of all of a column's marks. None overrules another, since programs carry metadata
+   * over to other codes.
+   *
+   * @param ofColumn gives the values of a key in each of the column's own sets of metadata
+   */
+  public static List<String> findAll(
       String column,
-      Function<String, Optional<String>> ofTable,
-      Function<String, Optional<String>> ofColumn) {
-    return ofTable
-        .apply(inTable(column))
-        .or(() -> ofColumn.apply(OF_COLUMN))
-        .or(() -> ofColumn.apply(OF_FIRST_RELEASE).map(identity -> identity + ":0:0"));
+      Function<String, Stream<String>> ofTable,
+      Function<String, Stream<String>> ofColumn) {
+    return Stream.of(
+            ofTable.apply(inTable(column)),
+            ofColumn.apply(OF_COLUMN),
+            ofColumn.apply(OF_FIRST_RELEASE).map(identity -> identity + ":0:0"))
+        .flatMap(Function.identity())
+        .distinct()
+        .toList();
   }
 }

@@ -21,6 +21,9 @@ final class DecodeCommand extends FileCommand {
   @Option(names = "--exact", description = FramingOptions.EXACT_HELP)
   boolean exact;
 
+  @Option(names = "--assume-same", description = "Take codes that are later than their mark.")
+  boolean assumeSame;
+
   enum Ending {
     TXT,
     CSV,
@@ -52,6 +55,7 @@ final class DecodeCommand extends FileCommand {
                     selection,
                     target,
                     framing.toReadCodes(exact),
+                    assumeSame,
                     version::of,
                     layout(valuesOnly),
                     to == null ? null : to.name().toLowerCase(Locale.ROOT),

@@ -68,6 +68,11 @@ public final class Contribution implements AutoCloseable {
         new Receipt.Facts(run.id, Receipt.NOT_DELIVERED, 0, Strikes.NONE, 0, rule, tally));
   }
 
+  /** Frees the memory of the strings that wait to be sent, by sending them now. */
+  public void sendEarly() {
+    run.waves.sendEarly();
+  }
+
   /** Sends whatever is not yet where the ticket wants it. Every stream must have ended. */
   public Receipt deliver(Ticket ticket) {
     if (!(ticket.state(shardMap.spec) instanceof LoadState.Open open)) {

@@ -5,11 +5,14 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
+import dev.permacode.core.strings.Codes;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -146,6 +149,29 @@ public record Mark(String dictionary, long version, long size, String eras)
       }
     }
     return chains.isEmpty() ? chain : chains.get(0);
+  }
+
+  /** Of one column's marks, which must also mix, the one that vouches for the most codes. */
+  public static Optional<Mark> latest(Collection<Mark> marks) {
+    return marks.stream().max(Comparator.comparingLong(Mark::version));
+  }
+
+  /**
+   * Fails with {@code INVALID} if a code is beyond this mark's size. Programs that append to a
+   * table, or merge files, keep the first mark for codes of any later version or history.
+   *
+   * @param holder what has the codes and the mark, for the message
+   * @param advice says how to go on
+   */
+  public void checkVouchesFor(Codes codes, String holder, String advice) {
+    for (long code : codes.array()) {
+      if (size > 0 && code > size) {
+        throw PermacodeException.invalid(
+            ("The mark of %s is for codes up to %d, but it has the code %d. Rows were added after"
+                    + " it was marked, and may be from another dictionary or history. %s")
+                .formatted(holder, size, code, advice));
+      }
+    }
   }
 
   /** As far as the marks show. Two histories part where an era of one of them begins. */

@@ -120,6 +120,7 @@ public final class Snapshot {
 
   /** Hands over its strings from an index on, with their codes, many batches at once. */
   void readFrom(long first, BiConsumer<Codes, Strings> batches) {
+    Decoder decoder = decoder();
     shardMap
         .context
         .scheduler()
@@ -128,7 +129,9 @@ public final class Snapshot {
             batch -> {
               long from = first + (long) batch * BATCH;
               Codes codes = new Codes(codes(from, from + BATCH).toArray());
-              batches.accept(codes, decode(codes));
+              decoder
+                  .decode(codes)
+                  .forEachRemaining(part -> batches.accept(part.codes(), part.values()));
             });
   }
 
@@ -268,6 +271,12 @@ public final class Snapshot {
   public Optional<Strings> decodeWithin(Codes codes, long maxBytes) {
     checkCodes(codes, Snapshot::atIndex);
     return lookups.decode(lineage, codes.array(), maxBytes);
+  }
+
+  /** For batches whose strings may be too long to hold at once. */
+  public Decoder decoder() {
+    long memory = shardMap.context.options().memoryBytes();
+    return new Decoder(this, memory / shardMap.context.scheduler().parallelism());
   }
 
   private String whyUnused(long code) {

@@ -20,8 +20,12 @@ final class PageTest {
       ```python
       import unittest
 
-      call(["phone", "tablet"], op="load", dictionary="device_id")
-      for column in (codes, events.code, events[events.user == "bob"].code):
+      events["device"] = ["phone", "tablet", "watch", "phone"]
+      devices = call(events.device, op="load", dictionary="device_id")
+      events[devices.name] = devices
+      events.attrs |= devices.attrs
+      assert call(events.user_code, op="decode", dictionary="user_id")[1] == "bob"
+      for column in (codes, events.user_code, events[events.user == "bob"].user_code):
           with unittest.TestCase().assertRaisesRegex(pa.ArrowInvalid, "different dictionaries"):
               call(column, op="decode", dictionary="device_id")
       ```

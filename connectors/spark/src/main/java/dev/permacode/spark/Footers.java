@@ -16,7 +16,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,25 +83,32 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
     HashMap<Mark, String> marks = new HashMap<>();
     while (files.hasNext()) {
       String file = files.next();
-      markIn(footer(new Path(file))).ifPresent(mark -> marks.putIfAbsent(mark, file));
+      marksIn(footer(new Path(file))).forEach(mark -> marks.putIfAbsent(mark, file));
     }
     return marks;
   }
 
-  private Optional<Mark> markIn(Map<String, String> footer) throws IOException {
-    Map<String, String> own = arrowsMetadata(footer.get(ARROW_SCHEMA_KEY));
-    for (JsonNode field :
-        JSON.readTree(footer.getOrDefault(SPARK_SCHEMA_KEY, "{}")).path("fields")) {
+  private List<Mark> marksIn(Map<String, String> footer) throws IOException {
+    Map<String, String> arrows = arrowsMetadata(footer.get(ARROW_SCHEMA_KEY));
+    Map<String, String> sparks = sparksMetadata(footer.getOrDefault(SPARK_SCHEMA_KEY, "{}"));
+    return MarkKeys.findAll(
+            column,
+            key -> Stream.ofNullable(footer.get(key)),
+            key -> Stream.of(arrows, sparks).flatMap(own -> Stream.ofNullable(own.get(key))))
+        .stream()
+        .map(Mark::parse)
+        .toList();
+  }
+
+  private Map<String, String> sparksMetadata(String schema) throws IOException {
+    Map<String, String> own = new HashMap<>();
+    for (JsonNode field : JSON.readTree(schema).path("fields")) {
       if (field.path("name").asText().equalsIgnoreCase(column)) {
         JsonNode metadata = field.path("metadata");
         metadata.fieldNames().forEachRemaining(key -> own.put(key, metadata.get(key).asText()));
       }
     }
-    return MarkKeys.find(
-            column,
-            key -> Optional.ofNullable(footer.get(key)),
-            key -> Optional.ofNullable(own.get(key)))
-        .map(Mark::parse);
+    return own;
   }
 
   private Map<String, String> arrowsMetadata(@Nullable String base64) {

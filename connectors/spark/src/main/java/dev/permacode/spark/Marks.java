@@ -5,7 +5,7 @@ import dev.permacode.core.MarkKeys;
 import dev.permacode.spark.plan.Provenance;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
@@ -23,12 +23,13 @@ final class Marks {
     Map<Mark, String> marks = new LinkedHashMap<>();
     for (Attribute column : provenance.columns()) {
       Metadata metadata = column.metadata();
-      MarkKeys.find(
+      MarkKeys.findAll(
               column.name(),
-              key -> Optional.empty(),
-              key -> Optional.of(key).filter(metadata::contains).map(metadata::getString))
+              key -> Stream.empty(),
+              key -> Stream.of(key).filter(metadata::contains).map(metadata::getString))
+          .stream()
           .map(Mark::parse)
-          .ifPresent(mark -> marks.putIfAbsent(mark, "column '" + column.name() + "'"));
+          .forEach(mark -> marks.putIfAbsent(mark, "column '" + column.name() + "'"));
     }
     for (Provenance.Scan scan : provenance.scans()) {
       Footers.marks(scan).forEach(marks::putIfAbsent);

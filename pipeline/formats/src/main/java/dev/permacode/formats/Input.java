@@ -3,6 +3,7 @@ package dev.permacode.formats;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ public interface Input {
   @Nullable String newColumnName(NewColumn column, Layout layout);
 
   /** What the file itself says of whose codes its columns hold, by their names. */
-  default Map<String, String> marks() {
+  default Map<String, List<String>> marks() {
     return Map.of();
   }
 

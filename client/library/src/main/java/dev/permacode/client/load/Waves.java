@@ -173,6 +173,16 @@ public final class Waves implements AutoCloseable {
     idleBuilders.clear();
   }
 
+  /** Sends the rows that have gathered, without waiting for more. */
+  public void sendEarly() {
+    filling.run(
+        () -> {
+          if (!chunks.isEmpty()) {
+            sendWave(false);
+          }
+        });
+  }
+
   public void sendLastWave(boolean markLast) {
     filling.run(
         () -> {

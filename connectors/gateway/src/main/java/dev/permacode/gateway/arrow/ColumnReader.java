@@ -8,7 +8,9 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.gateway.arrow.ColumnType.Form;
 import dev.permacode.gateway.service.Rules;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.arrow.flatbuf.DictionaryBatch;
@@ -33,6 +35,7 @@ public final class ColumnReader {
   private @Nullable ColumnType entryType;
   private final Strings entries = new Strings();
   private @Nullable Column column;
+  private Optional<Mark> latestMark = Optional.empty();
   private int row;
   private long rowsBefore;
 
@@ -40,7 +43,7 @@ public final class ColumnReader {
    * Reads nothing yet.
    *
    * @param messages gives null at the stream's end, and whenever it is asked again
-   * @param marks is shown the column's mark, if it has one, before any of its rows are read
+   * @param marks is shown each of the column's marks before any of its rows are read
    */
   public ColumnReader(
       Supplier<@Nullable IpcMessage> messages, long maxDictionaryBytes, Consumer<Mark> marks) {
@@ -110,6 +113,12 @@ public final class ColumnReader {
               }
               return new Codes(count == RUN_ROWS ? run : Arrays.copyOf(run, count));
             });
+    latestMark.ifPresent(
+        mark ->
+            mark.checkVouchesFor(
+                codes,
+                "the column",
+                "If you know that they are from this one, send the column without its metadata."));
     return codes.count() == 0 ? null : codes;
   }
 
@@ -176,12 +185,16 @@ public final class ColumnReader {
       throw PermacodeException.invalid("The table is big-endian. Send it little-endian.");
     }
     Field field = schema.fields(0);
-    MarkKeys.find(
-            field.name(),
-            key -> ColumnType.metadata(schema.customMetadataVector(), key),
-            key -> ColumnType.metadata(field, key))
-        .map(Mark::parse)
-        .ifPresent(marks);
+    List<Mark> all =
+        MarkKeys.findAll(
+                field.name(),
+                key -> ColumnType.metadata(schema.customMetadataVector(), key).stream(),
+                key -> ColumnType.metadata(field, key).stream())
+            .stream()
+            .map(Mark::parse)
+            .toList();
+    all.forEach(marks);
+    latestMark = Mark.latest(all);
     entries.clear();
     if (field.dictionary() == null) {
       type = ColumnType.of(field);

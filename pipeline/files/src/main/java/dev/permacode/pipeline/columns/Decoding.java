@@ -1,15 +1,18 @@
 package dev.permacode.pipeline.columns;
 
+import dev.permacode.client.Decoder;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
-import dev.permacode.formats.Entries;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,29 +24,33 @@ public final class Decoding implements Batches<Strings> {
   private final LongAdder rowsDecoded;
   private final Batches<Codes> batches;
   private final Decoder decoder;
-  private Batches<Entries> parts = () -> null;
+  private final Consumer<Codes> vouching;
+  private Iterator<Decoder.Part> parts = Collections.emptyIterator();
   private long rowsBefore;
 
-  public Decoding(Column column, int section, Snapshot snapshot, LongAdder rowsDecoded) {
+  public Decoding(
+      Column column, int section, Snapshot snapshot, boolean assumeSame, LongAdder rowsDecoded) {
     this.column = column;
     this.section = section;
     this.snapshot = snapshot;
     this.rowsDecoded = rowsDecoded;
-    decoder = new Decoder(snapshot);
+    decoder = snapshot.decoder();
+    vouching = Provenance.vouchingFor(column, assumeSame);
     batches = column.input().readCodes(section);
   }
 
   @Override
   public @Nullable Strings next() {
-    Entries part;
-    while ((part = parts.next()) == null) {
+    while (!parts.hasNext()) {
       Codes codes = batches.next();
       if (codes == null) {
         return null;
       }
       snapshot.checkCodes(codes, row -> placeOf(rowsBefore + row));
+      vouching.accept(codes);
       parts = decoder.decode(codes);
     }
+    Decoder.Part part = parts.next();
     rowsBefore += part.codes().count();
     rowsDecoded.add(part.codes().count());
     return part.values();

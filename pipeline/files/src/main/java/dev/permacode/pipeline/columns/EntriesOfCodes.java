@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.columns;
 
+import dev.permacode.client.Decoder;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.env.InOrder;
 import dev.permacode.core.strings.Codes;
@@ -10,6 +11,8 @@ import dev.permacode.formats.Formats;
 import dev.permacode.formats.SpareCores;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -21,8 +24,8 @@ public final class EntriesOfCodes implements Batches<Entries> {
   private final Decoder decoder;
   private final PrimitiveIterator.OfLong codes;
   private final LongAdder done;
-  private final InOrder<Batches<Entries>> decoded;
-  private Batches<Entries> parts = () -> null;
+  private final InOrder<Iterator<Decoder.Part>> decoded;
+  private Iterator<Decoder.Part> parts = Collections.emptyIterator();
   private long rows;
 
   /** Writes the codes with their values, in the format of that name. Returns how many they are. */
@@ -36,13 +39,13 @@ public final class EntriesOfCodes implements Batches<Entries> {
   }
 
   private EntriesOfCodes(Snapshot snapshot, LongStream codes, SpareCores cores, LongAdder done) {
-    this.decoder = new Decoder(snapshot);
+    this.decoder = snapshot.decoder();
     this.codes = codes.iterator();
     this.done = done;
     decoded = cores.inOrder(this::nextDecoding);
   }
 
-  private @Nullable Supplier<Batches<Entries>> nextDecoding() {
+  private @Nullable Supplier<Iterator<Decoder.Part>> nextDecoding() {
     long[] some = new long[ROWS];
     int count = 0;
     while (count < ROWS && codes.hasNext()) {
@@ -54,17 +57,17 @@ public final class EntriesOfCodes implements Batches<Entries> {
 
   @Override
   public @Nullable Entries next() {
-    Entries entries;
-    while ((entries = parts.next()) == null) {
-      Batches<Entries> more = decoded.next();
+    while (!parts.hasNext()) {
+      Iterator<Decoder.Part> more = decoded.next();
       if (more == null) {
         return null;
       }
       parts = more;
     }
-    rows += entries.codes().count();
-    done.add(entries.codes().count());
-    return entries;
+    Decoder.Part part = parts.next();
+    rows += part.codes().count();
+    done.add(part.codes().count());
+    return new Entries(part.values(), part.codes());
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.columns;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.strings.Codes;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Whose codes files hold, by their manifests and by the marks inside them. */
 public final class Provenance {
+  private static final String TO_VOUCH =
+      "If their values are beside them, `permacode mark` checks them and marks a copy. If you know"
+          + " that they are the same, use --assume-same.";
+
   private Provenance() {}
 
   /** Refuses a column that is known not to be codes. */
@@ -45,8 +50,21 @@ public final class Provenance {
       if (origin != null || mayHaveCells(column)) {
         origins.add(origin, column.source().name());
       }
+      for (Mark mark : marksInside(column, column.input().columnName())) {
+        if (origin != null && !mark.abridged().equals(origin.mark().abridged())) {
+          origins.add(new Origin("", mark), "another mark in " + column.source().name());
+        }
+      }
     }
     return origins;
+  }
+
+  /** Refuses codes that came into the column after its marks, unless the user vouches for them. */
+  public static Consumer<Codes> vouchingFor(Column column, boolean assumeSame) {
+    Origin origin = assumeSame ? null : originOf(column);
+    return origin == null
+        ? _ -> {}
+        : codes -> origin.mark().checkVouchesFor(codes, column.source().name(), TO_VOUCH);
   }
 
   private static boolean mayHaveCells(Column column) {
@@ -70,16 +88,20 @@ public final class Provenance {
     return origins;
   }
 
-  /** Every column of the table that is known to hold codes. */
+  private static List<Mark> marksInside(Column table, @Nullable String name) {
+    List<String> texts = name == null ? null : table.input().marks().get(name);
+    try {
+      return texts == null ? List.of() : texts.stream().map(Mark::parse).toList();
+    } catch (PermacodeException e) {
+      throw new PermacodeException(e.kind(), table.source().name() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Every column of the table that is known to hold codes, with the latest of its marks. */
   static Map<String, Origin> codeColumnsOf(Column column) {
     Map<String, Origin> columns = new TreeMap<>();
-    try {
-      column
-          .input()
-          .marks()
-          .forEach((name, text) -> columns.put(name, new Origin("", Mark.parse(text))));
-    } catch (PermacodeException e) {
-      throw new PermacodeException(e.kind(), column.source().name() + ": " + e.getMessage(), e);
+    for (String name : column.input().marks().keySet()) {
+      columns.put(name, new Origin("", Mark.latest(marksInside(column, name)).orElseThrow()));
     }
     Listed listed = column.file().listed();
     if (listed != null) {

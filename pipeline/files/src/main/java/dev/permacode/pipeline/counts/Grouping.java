@@ -9,6 +9,7 @@ import dev.permacode.formats.Numbering;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.columns.Column;
+import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,8 @@ public final class Grouping implements AutoCloseable {
   /** A bitmap as its file is to hold it. */
   public record Built(Supplier<byte[]> bytes, long members) {}
 
-  private record Section(Column codes, @Nullable Column names, int index) {}
+  private record Section(
+      Column codes, @Nullable Column names, int index, Consumer<Codes> vouching) {}
 
   private final Synonyms synonyms;
   private final Groups groups;
@@ -55,15 +58,17 @@ public final class Grouping implements AutoCloseable {
   }
 
   /** Reads two columns of the same files. Without {@code names}, all rows are one group. */
-  public void read(List<Column> codes, @Nullable List<Column> names)
+  public void read(List<Column> codes, @Nullable List<Column> names, boolean assumeSame)
       throws IOException, InterruptedException {
     if (names == null) {
       groups.add(GroupName.ALL);
     }
     Queue<Section> sections = new ConcurrentLinkedQueue<>();
     for (int file = 0; file < codes.size(); file++) {
+      Consumer<Codes> vouching = Provenance.vouchingFor(codes.get(file), assumeSame);
       for (int index = 0; index < codes.get(file).input().sections(); index++) {
-        sections.add(new Section(codes.get(file), names == null ? null : names.get(file), index));
+        sections.add(
+            new Section(codes.get(file), names == null ? null : names.get(file), index, vouching));
       }
     }
     Parallel.forEach(
@@ -96,6 +101,7 @@ public final class Grouping implements AutoCloseable {
         if (numbers == null || (names != null && numbers.length != batch.count())) {
           throw section.codes().source().changed();
         }
+        section.vouching().accept(batch);
         numberNulls(numbers, batch.array());
         nulls.add(batch.count() - dealer.add(numbers, batch.array()));
         rows.add(batch.count());

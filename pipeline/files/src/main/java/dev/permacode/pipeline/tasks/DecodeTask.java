@@ -30,12 +30,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes the strings that a column of codes, or some bitmaps, stand for.
  *
+ * @param assumeSame whether codes beyond the size of their column's mark are this dictionary's
  * @param bitmapsAs the ending of the files that bitmaps become, or null for plain text
  */
 public record DecodeTask(
     Selection selection,
     Target target,
     ReadOptions options,
+    boolean assumeSame,
     Function<Dictionary, Snapshot> version,
     Layout layout,
     @Nullable String bitmapsAs,
@@ -81,7 +83,9 @@ public record DecodeTask(
             column
                 .input()
                 .writeValues(
-                    to, layout, section -> new Decoding(column, section, snapshot, inFile));
+                    to,
+                    layout,
+                    section -> new Decoding(column, section, snapshot, assumeSame, inFile));
             rows.add(inFile.sum());
             return inFile.sum();
           });

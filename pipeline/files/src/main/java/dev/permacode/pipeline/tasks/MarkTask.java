@@ -52,7 +52,9 @@ public record MarkTask(Coding coding, @Nullable String codeColumn, Outlet outlet
       out.write(
           snapshot.mark(),
           (file, to) -> {
-            Formats.copyMarked(codes.get(file).source(), name, to);
+            Column column = codes.get(file);
+            String found = Objects.requireNonNullElse(column.input().columnName(), name);
+            Formats.copyMarked(column.source(), found, to);
             return encoding.rowsOf(file);
           });
       return new Result(snapshot.mark(), encoding.rows());

@@ -2,6 +2,7 @@ package dev.permacode.formats.parquet;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import com.google.flatbuffers.Table;
+import dev.permacode.core.MarkKeys;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -38,6 +39,13 @@ final class ArrowSchema {
   private static final int FIELDS = 6;
   private static final int CUSTOM_METADATA = 8;
 
+  // And where a Field table's has these.
+  private static final int NAME = 4;
+  private static final int TYPE = 10;
+  private static final int DICTIONARY = 12;
+  private static final int CHILDREN = 14;
+  private static final int NOTES_OF_FIELD = 16;
+
   private ArrowSchema() {}
 
   /** The new schema in Base64, or null if the old one can't be understood. */
@@ -45,13 +53,19 @@ final class ArrowSchema {
     return rewrite(
         base64,
         added,
+        null,
         PandasLabels.KEY,
         old -> old == null ? null : PandasLabels.extend(old, added.name));
   }
 
-  /** Arrow's readers show these notes in place of the footer's. */
-  static String withNote(String base64, String key, String value) {
-    return Objects.requireNonNullElse(rewrite(base64, null, key, _ -> value), base64);
+  /**
+   * With the mark among the table's notes, which Arrow's readers show in place of the footer's, and
+   * in place of any that the column's field has.
+   */
+  static String withMark(String base64, String column, String mark) {
+    String key = MarkKeys.inTable(column);
+    return Objects.requireNonNullElse(
+        rewrite(base64, null, new Marking(column, mark), key, _ -> mark), base64);
   }
 
   /** Each field's own metadata, by its name. */
@@ -100,6 +114,8 @@ final class ArrowSchema {
     @Nullable String change(@Nullable String old);
   }
 
+  private record Marking(String column, String mark) {}
+
   private static ByteBuffer unframed(String base64) {
     ByteBuffer framed = littleEndian(Base64.getDecoder().decode(base64));
     if (framed.getInt(0) != CONTINUATION) {
@@ -118,9 +134,13 @@ final class ArrowSchema {
   }
 
   private static @Nullable String rewrite(
-      String base64, @Nullable SchemaElement added, String key, Note note) {
+      String base64,
+      @Nullable SchemaElement added,
+      @Nullable Marking marking,
+      String key,
+      Note note) {
     try {
-      byte[] message = rewrite(unframed(base64), added, key, note);
+      byte[] message = rewrite(unframed(base64), added, marking, key, note);
       int padded = Math.ceilDiv(message.length, Long.BYTES) * Long.BYTES;
       byte[] result = new byte[PREFIX_BYTES + padded];
       littleEndian(result).putInt(CONTINUATION).putInt(padded).put(message);
@@ -135,10 +155,14 @@ final class ArrowSchema {
   }
 
   private static byte[] rewrite(
-      ByteBuffer old, @Nullable SchemaElement added, String key, Note note) {
+      ByteBuffer old,
+      @Nullable SchemaElement added,
+      @Nullable Marking marking,
+      String key,
+      Note note) {
     Schema parsed = schemaIn(old);
     Message message = Message.getRootAsMessage(old);
-    OldSchema schema = (OldSchema) message.header(new OldSchema());
+    OldTable schema = (OldTable) message.header(new OldTable());
     FlatBufferBuilder builder = new FlatBufferBuilder();
     builder.prep(Long.BYTES, old.limit());
     for (int i = old.limit() - 1; i >= 0; i--) {
@@ -149,6 +173,12 @@ final class ArrowSchema {
     int[] fields = schema.elements(FIELDS, oldStart, added == null ? 0 : 1);
     if (added != null) {
       fields[fields.length - 1] = field(builder, added);
+    }
+    for (int i = 0; marking != null && i < parsed.fieldsLength(); i++) {
+      if (marking.column().equals(parsed.fields(i).name())) {
+        OldTable field = schema.tableAt(oldStart - fields[i]);
+        fields[i] = marked(builder, parsed.fields(i), field, oldStart, marking.mark());
+      }
     }
     int fieldVector = Schema.createFieldsVector(builder, fields);
     int[] notes = schema.elements(CUSTOM_METADATA, oldStart, 0);
@@ -172,6 +202,28 @@ final class ArrowSchema {
     return builder.sizedByteArray();
   }
 
+  /** A new field that points at the parts of the old one, but for its marks. */
+  private static int marked(
+      FlatBufferBuilder builder, Field parsed, OldTable field, int oldStart, String mark) {
+    int[] notes = field.elements(NOTES_OF_FIELD, oldStart, 0);
+    for (int i = 0; i < notes.length; i++) {
+      String key = parsed.customMetadata(i).key();
+      if (MarkKeys.OF_COLUMN.equals(key) || MarkKeys.OF_FIRST_RELEASE.equals(key)) {
+        int newKey = builder.createString(MarkKeys.OF_COLUMN);
+        notes[i] = KeyValue.createKeyValue(builder, newKey, builder.createString(mark));
+      }
+    }
+    return Field.createField(
+        builder,
+        field.part(NAME, oldStart),
+        parsed.nullable(),
+        parsed.typeType(),
+        field.part(TYPE, oldStart),
+        field.part(DICTIONARY, oldStart),
+        field.part(CHILDREN, oldStart),
+        Field.createCustomMetadataVector(builder, notes));
+  }
+
   private static int field(FlatBufferBuilder builder, SchemaElement column) {
     byte kind;
     int type;
@@ -192,8 +244,20 @@ final class ArrowSchema {
     return Field.createField(builder, name, true, kind, type, 0, children, 0);
   }
 
-  /** The generated class hides where its vectors' elements are. */
-  private static final class OldSchema extends Table {
+  /** The generated classes hide where their parts are. */
+  private static final class OldTable extends Table {
+    OldTable tableAt(int position) {
+      OldTable table = new OldTable();
+      table.__reset(position, bb);
+      return table;
+    }
+
+    /** The builder's offset of a string, table or vector, or 0 if there is none. */
+    int part(int slot, int oldStart) {
+      int offset = __offset(slot);
+      return offset == 0 ? 0 : oldStart - checkInside(__indirect(bb_pos + offset));
+    }
+
     /** The builder's offsets of a vector's elements, followed by spare places. */
     int[] elements(int vector, int oldStart, int spare) {
       int offset = __offset(vector);

@@ -2,8 +2,10 @@ package dev.permacode.formats.parquet;
 
 import dev.permacode.core.MarkKeys;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.parquet.format.FileMetaData;
 
 /**
@@ -14,7 +16,7 @@ final class FooterMarks {
   private FooterMarks() {}
 
   /** By column. Tools carry a footer's keys over to files that have lost the column. */
-  static Map<String, String> read(Footer footer) {
+  static Map<String, List<String>> read(Footer footer) {
     Map<String, String> stored = StoredSchemas.asMap(footer.metadata().key_value_metadata);
     String sparkText = stored.getOrDefault(SparkSchema.KEY, "");
     SparkSchema spark = sparkText.contains("permacode.") ? SparkSchema.parse(sparkText) : null;
@@ -22,31 +24,34 @@ final class FooterMarks {
         stored.containsKey(ArrowSchema.KEY)
             ? ArrowSchema.notesOfFields(stored.get(ArrowSchema.KEY))
             : Map.of();
-    Map<String, String> marks = new HashMap<>();
+    Map<String, List<String>> marks = new HashMap<>();
     for (String column : footer.names()) {
-      MarkKeys.find(
+      List<String> found =
+          MarkKeys.findAll(
               column,
-              key -> Optional.ofNullable(stored.get(key)),
+              key -> Stream.ofNullable(stored.get(key)),
               key ->
-                  Optional.ofNullable(spark)
-                      .flatMap(schema -> schema.metadataOf(column))
-                      .flatMap(metadata -> metadata.path(key).stringValueOpt())
-                      .or(
-                          () ->
-                              Optional.ofNullable(arrow.get(column)).map(notes -> notes.get(key))))
-          .ifPresent(mark -> marks.put(column, mark));
+                  Stream.concat(
+                      Optional.ofNullable(spark)
+                          .flatMap(schema -> schema.metadataOf(column))
+                          .flatMap(metadata -> metadata.path(key).stringValueOpt())
+                          .stream(),
+                      Stream.ofNullable(arrow.getOrDefault(column, Map.of()).get(key))));
+      if (!found.isEmpty()) {
+        marks.put(column, found);
+      }
     }
     return marks;
   }
 
   /**
-   * It adds no schema of Spark's, which would overrule Spark's settings and outlive its columns.
+   * Replaces every mark that the column had. It adds no schema of Spark's, which would overrule
+   * Spark's settings and outlive its columns.
    */
   static void write(FileMetaData metadata, String column, String mark) {
     Map<String, String> stored = StoredSchemas.asMap(metadata.key_value_metadata);
-    String key = MarkKeys.inTable(column);
-    stored.put(key, mark);
-    stored.computeIfPresent(ArrowSchema.KEY, (_, text) -> ArrowSchema.withNote(text, key, mark));
+    stored.put(MarkKeys.inTable(column), mark);
+    stored.computeIfPresent(ArrowSchema.KEY, (_, text) -> ArrowSchema.withMark(text, column, mark));
     SparkSchema spark = SparkSchema.parse(stored.get(SparkSchema.KEY));
     if (spark != null) {
       spark

@@ -33,7 +33,7 @@ final class ParquetInput implements Input {
   private final Footer.Column column;
   private final ValueText text;
   private final List<Section> sections;
-  private final Map<String, String> marks;
+  private final Map<String, List<String>> marks;
   private final long rows;
   private final AtomicLong rowsRead = new AtomicLong();
 
@@ -65,7 +65,7 @@ final class ParquetInput implements Input {
   }
 
   @Override
-  public Map<String, String> marks() {
+  public Map<String, List<String>> marks() {
     return marks;
   }
 

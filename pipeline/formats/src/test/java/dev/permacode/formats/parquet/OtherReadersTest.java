@@ -100,7 +100,7 @@ class OtherReadersTest {
     duck(in, "COPY (SELECT TIMESTAMP '2026-01-05 07:00:00' AS time, 1 AS id) TO $");
     encode("id");
     assertThat(sparksSchema()).isNull();
-    assertThat(Tables.open(out, "id").marks()).isEqualTo(Map.of("id_code", MARK));
+    assertThat(Tables.open(out, "id").marks()).isEqualTo(Map.of("id_code", List.of(MARK)));
 
     String schema =
         """
@@ -124,12 +124,14 @@ class OtherReadersTest {
     duck(in, "COPY (SELECT 1 AS a, 2 AS b) TO $");
     Map<String, String> stored = Map.of(SparkSchema.KEY, schema, "permacode.mark.gone", "x");
     changeFooter(in, footer -> footer.setKey_value_metadata(StoredSchemas.asList(stored)));
-    assertThat(Tables.open(in, "a").marks()).isEqualTo(Map.of("a", "new", "b", "old:0:0"));
+    assertThat(Tables.open(in, "a").marks())
+        .isEqualTo(Map.of("a", List.of("new"), "b", List.of("old:0:0")));
 
     try (OutputStream stream = Files.newOutputStream(out)) {
       Formats.copyMarked(new Source(in), "b", marked(stream, MARK));
     }
-    assertThat(Tables.open(out, "a").marks()).isEqualTo(Map.of("a", "new", "b", MARK));
+    assertThat(Tables.open(out, "a").marks())
+        .isEqualTo(Map.of("a", List.of("new"), "b", List.of(MARK)));
     assertThat(sparksSchema()).contains(MARK).doesNotContain("old");
     assertThat(duck(out, "SELECT a + b FROM $")).containsExactly("3");
   }

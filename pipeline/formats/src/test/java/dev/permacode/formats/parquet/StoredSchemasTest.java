@@ -2,8 +2,12 @@ package dev.permacode.formats.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.Destination;
+import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
+import dev.permacode.formats.Source;
+import dev.permacode.formats.SpareCores;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,12 +18,14 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.WriteChannel;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.junit.jupiter.api.Test;
@@ -65,6 +71,44 @@ class StoredSchemasTest {
     assertThat(arrowSchema(afterAdding(false, before)))
         .isEqualTo(
             new Schema(List.of(time, Field.nullable("i\"d_value", new ArrowType.Utf8())), notes));
+  }
+
+  @Test
+  void markingAfreshReplacesTheMarkOnArrowsFieldAndKeepsTheRest() throws IOException {
+    Function<String, Field> marked =
+        mark ->
+            new Field(
+                "code",
+                new FieldType(
+                    false,
+                    new ArrowType.Int(64, false),
+                    null,
+                    Map.of("permacode.mark", mark, "owner", "ads")),
+                null);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    MessageSerializer.serialize(
+        new WriteChannel(Channels.newChannel(bytes)), new Schema(List.of(marked.apply("own"))));
+    Map<String, String> before =
+        Map.of(
+            ARROW,
+            Base64.getEncoder().encodeToString(bytes.toByteArray()),
+            "permacode.mark.code",
+            "table's");
+    Path in = folder.resolve("in.parquet");
+    Path out = folder.resolve("out.parquet");
+    Tables.write(in, "required int64 code", List.of(1L), b -> b.withExtraMetaData(before));
+    assertThat(Tables.open(in, null).marks()).containsEntry("code", List.of("table's", "own"));
+
+    try (OutputStream stream = Files.newOutputStream(out)) {
+      SpareCores cores = new SpareCores(new SystemScheduler(), 0);
+      Formats.copyMarked(new Source(in), "code", new Destination(stream, cores, "new"));
+    }
+
+    assertThat(Tables.open(out, null).marks()).containsEntry("code", List.of("new"));
+    try (ParquetFileReader reader = Tables.javaReader(out)) {
+      assertThat(arrowSchema(reader.getFileMetaData().getKeyValueMetaData()).getFields())
+          .containsExactly(marked.apply("new"));
+    }
   }
 
   private static Schema arrowSchema(Map<String, String> metadata) throws IOException {

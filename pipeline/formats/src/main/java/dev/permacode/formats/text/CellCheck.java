@@ -5,16 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Framing.Escape;
 import dev.permacode.formats.Utf8;
+import dev.permacode.formats.text.StyleSigns.Sign;
 import java.nio.charset.Charset;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a cell that its writer may have meant as another value, or as none. A dictionary of UUIDs
- * or integers needs none of this: the wrong reading is an invalid value, which its rule counts.
+ * Refuses a cell that its writer may have meant as another value, or as none. In a dictionary of
+ * UUIDs or integers the wrong reading is an invalid value, which its rule counts. There only joined
+ * files are refused, since their odd values hide real ids.
  */
 final class CellCheck {
   private static final String JOINED = ", as when files are joined. Give the files one by one.";
+  static final String REPEATED_HEADER = "it repeats the header" + JOINED;
   private static final Pattern ROW_COUNT = Pattern.compile("\\(\\d+ rows?( affected)?\\)");
   private static final int TWO_UUIDS_BYTES = 72;
   private static final Pattern TWO_UUIDS =
@@ -27,15 +30,19 @@ final class CellCheck {
   /** The header of a lone column, or else nothing. */
   private final byte[] name;
 
-  private boolean sawQuoted;
-  private boolean sawBareQuote;
+  /** Whether nothing says if the writer quotes. */
+  private final boolean mayNotQuote;
+
+  private final TableEvidence evidence;
   private boolean isLeftToKind;
 
-  CellCheck(Table table) {
+  CellCheck(Table table, TableEvidence evidence) {
     this.table = table;
+    this.evidence = evidence;
     framing = table.file().framing();
     isHeaderQuoted = table.hasHeader() && table.shape().header()[0] == '"';
-    name = table.names().size() == 1 ? table.name().getBytes(UTF_8) : OutputStyle.NOTHING;
+    mayNotQuote = framing.quote() == null && framing.escape() != Escape.SPARK && !isHeaderQuoted;
+    name = table.loneName();
   }
 
   /** Only a writer that quotes can have written such a header. */
@@ -47,36 +54,58 @@ final class CellCheck {
    * Refuses the row's value, or lets it pass.
    *
    * @param plain whether the value has nothing that {@link ByteSearch#findUnusual} finds
-   * @param width of all the values before it, or 0
    */
-  void check(Rows row, boolean plain, int width) {
-    boolean mayMatter =
-        !plain
-            || (row.valueIsQuoted && !sawQuoted)
-            || row.valueLength == TWO_UUIDS_BYTES
-            || endsInName(row);
-    String problem = mayMatter && !isLeftToKind ? problemWith(row, width) : null;
+  void check(Rows row, boolean plain) {
+    if (!plain || row.valueLength == TWO_UUIDS_BYTES || endsInName(row)) {
+      checkNotJoined(row);
+    }
+    boolean mayMatter = !plain || (mayNotQuote && row.valueIsQuoted) || isName(row);
+    String problem = mayMatter && !isLeftToKind ? problemWith(row, plain) : null;
     if (problem != null) {
       isLeftToKind = table.file().options().kindGuardsValues();
       if (!isLeftToKind) {
         throw BadRow.unlessExact(problem);
       }
     }
+    if (plain && !row.valueIsQuoted) {
+      evidence.signs.note(Sign.BARE_VALUE, row);
+    }
   }
 
-  private @Nullable String problemWith(Rows row, int width) {
+  private void checkNotJoined(Rows row) {
+    if (ByteOrderMark.starts(row.value, row.valueStart, row.valueStart + row.valueLength)) {
+      throw BadRow.unlessExact("the value starts with a byte order mark" + JOINED);
+    }
+    if (row.valueLength == TWO_UUIDS_BYTES && TWO_UUIDS.matcher(row.valueText()).matches()) {
+      throw BadRow.unlessExact("it is two UUIDs" + JOINED);
+    }
+    if (row.valueLength > name.length && endsInName(row)) {
+      if (table.name().contains("_")) {
+        throw BadRow.unlessExact(REPEATED_HEADER);
+      }
+      evidence.gluedHeader.add(row);
+    }
+  }
+
+  private @Nullable String problemWith(Rows row, boolean plain) {
     byte[] value = row.value;
     int start = row.valueStart;
     int end = start + row.valueLength;
-    boolean hasSpecial = ByteSearch.findJsonEscape(value, start, end) < end;
-    if ((hasSpecial || row.valueIsQuoted) && hasOpenQuotes(row)) {
-      return "the value's quotes may or may not be part of it." + CellStyle.SAY_QUOTE;
+    boolean hasSpecial = !plain && ByteSearch.findJsonEscape(value, start, end) < end;
+    if ((hasSpecial || row.valueIsQuoted) && mayNotQuote && hasOpenQuotes(row, hasSpecial)) {
+      return StyleSigns.OPEN_QUOTES;
+    }
+    if (isName(row)) {
+      return REPEATED_HEADER;
+    }
+    if (plain) {
+      return null;
     }
     for (int at = start; hasSpecial && at < end; at++) {
       byte next = value[at];
       if (next == '\\'
           && (at + 1 == end ? framing.escape() == null : mayBeEscape(row, value[at + 1]))) {
-        return "a backslash in the value may or may not be an escape." + CellStyle.SAY_ESCAPE;
+        return StyleSigns.OPEN_ESCAPE;
       }
       if (next >= 0 && next < ' ' && next != '\t' && next != '\n' && next != '\r') {
         return "the value has the control character %#04x in it, so the file may not be text. Check its format, --delimiter and --encoding."
@@ -90,47 +119,50 @@ final class CellCheck {
     if (wasUtf8Already(row)) {
       return "the value is UTF-8, and not " + table.file().encoding() + ". Leave out --encoding.";
     }
-    if (ByteOrderMark.starts(value, start, end)) {
-      return "the value starts with a byte order mark" + JOINED;
-    }
-    int beforeName = row.valueLength - name.length;
-    if (endsInName(row) && (beforeName == 0 || beforeName == width || table.name().contains("_"))) {
-      return "it repeats the header" + JOINED;
-    }
-    if (row.valueLength == TWO_UUIDS_BYTES && TWO_UUIDS.matcher(row.valueText()).matches()) {
-      return "it is two UUIDs" + JOINED;
-    }
     if (value[start] == '(' && ROW_COUNT.matcher(row.text()).matches()) {
       return "it is a count of the rows. Remove the line, or export the rows alone.";
     }
     return null;
   }
 
-  /** Whether the value is between quotes, and nothing says if its writer quotes. */
-  private boolean hasOpenQuotes(Rows row) {
-    if (framing.quote() != null || framing.escape() == Escape.SPARK || isHeaderQuoted) {
-      sawQuoted = true;
-      return false;
-    }
+  /** Whether the value is between quotes, and the delimiter is no sign that its writer quotes. */
+  private boolean hasOpenQuotes(Rows row, boolean hasSpecial) {
+    byte[] value = row.value;
     int start = row.valueStart;
-    int last = start + row.valueLength - 1;
-    sawQuoted |=
-        row.valueIsQuoted || (last > start && row.value[start] == '"' && row.value[last] == '"');
-    sawBareQuote |= !row.valueIsQuoted && ByteSearch.find(row.value, start, last + 1, '"') <= last;
-    return sawQuoted && (sawBareQuote || !table.shape().delimiter().impliesQuotes());
+    int end = start + row.valueLength;
+    Delimiter delimiter = table.shape().delimiter();
+    if (row.valueIsQuoted) {
+      evidence.signs.note(Sign.QUOTED_VALUE, row);
+      if (!hasSpecial && ByteSearch.find(value, start, end, delimiter.first) == end) {
+        evidence.signs.note(Sign.NEEDLESS_QUOTES, row);
+      }
+      return !delimiter.impliesQuotes();
+    }
+    if (ByteSearch.find(value, start, end, '"') < end) {
+      evidence.signs.note(Sign.BARE_QUOTE, row);
+    }
+    return end - start > 1 && value[start] == '"' && value[end - 1] == '"';
   }
 
   /** A writer that has quotes needs no letters, so {@code CORP\tom} is itself in a CSV file. */
   private boolean mayBeEscape(Rows row, byte next) {
     Delimiter delimiter = table.shape().delimiter();
-    boolean hasQuotes =
-        delimiter.impliesQuotes()
-            || isHeaderQuoted
-            || row.valueIsQuoted
-            || framing.quote() == Framing.Quote.DOUBLE;
-    return framing.escape() == null
-        && CellStyle.ESCAPED.unescape(next, delimiter) != CellStyle.NO_ESCAPE
-        && !(hasQuotes && Character.isLetterOrDigit(next));
+    if (framing.escape() != null
+        || CellStyle.ESCAPED.unescape(next, delimiter) == CellStyle.NO_ESCAPE) {
+      return false;
+    }
+    if (!Character.isLetterOrDigit(next)) {
+      return true;
+    }
+    if (isHeaderQuoted || row.valueIsQuoted || framing.quote() == Framing.Quote.DOUBLE) {
+      return false;
+    }
+    evidence.signs.note(Sign.LETTER_ESCAPE, row);
+    return !delimiter.impliesQuotes();
+  }
+
+  private boolean isName(Rows row) {
+    return row.valueLength == name.length && endsInName(row);
   }
 
   private boolean wasUtf8Already(Rows row) {

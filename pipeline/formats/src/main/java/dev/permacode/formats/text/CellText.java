@@ -33,7 +33,7 @@ final class CellText {
     }
   }
 
-  private static boolean isNullMarker(byte[] bytes, int start, int end) {
+  static boolean isNullMarker(byte[] bytes, int start, int end) {
     return end - start == 2 && bytes[start] == '\\' && bytes[start + 1] == 'N';
   }
 

@@ -14,7 +14,6 @@ import net.jpountz.lz4.LZ4FrameOutputStream;
 import net.jpountz.xxhash.XXHashFactory;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
@@ -50,13 +49,9 @@ final class Codecs {
   static final class Gzip implements Codec {
     private static final int DEFLATE_BYTES = 1 << 14;
 
-    /** The JDK's reader takes a damaged member after the first for the end of the file. */
     @Override
-    public InputStream decompress(InputStream stored, Source source) throws IOException {
-      return GzipCompressorInputStream.builder()
-          .setInputStream(buffered(stored))
-          .setDecompressConcatenated(true)
-          .get();
+    public InputStream decompress(InputStream stored, Source source) {
+      return new GzipMembers(stored, source.sizeBytes());
     }
 
     @Override
@@ -148,7 +143,7 @@ final class Codecs {
   static final class SnappyFrames implements Codec {
     @Override
     public InputStream decompress(InputStream stored, Source source) throws IOException {
-      return new SnappyFramedInputStream(buffered(stored));
+      return new SnappyFramedInputStream(new SnappyChunks(buffered(stored)));
     }
 
     @Override

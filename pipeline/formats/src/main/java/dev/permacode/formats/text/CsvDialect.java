@@ -28,6 +28,9 @@ final class CsvDialect extends TableDialect {
 
   private final byte[] lineBreak;
 
+  /** Set once an output is to copy the rows, so that reading refuses one that it can't extend. */
+  private volatile boolean gainsColumn;
+
   private record FirstRow(
       RowShape shape, List<String> cells, byte[] bytes, byte[] lineBreak, long end) {}
 
@@ -148,7 +151,7 @@ final class CsvDialect extends TableDialect {
   private static FirstRow readFirstRow(TextFile file, long top, Delimiter delimiter) {
     RowShape shape = RowShape.ofFirstRow(file, delimiter);
     try (Window window = file.window(Span.from(top))) {
-      CsvRows rows = new CsvRows(window, shape, List.of());
+      CsvRows rows = new CsvRows(window, shape, List.of(), false);
       List<String> cells = rows.readCells();
       long end = window.offsetOf(window.position);
       if (cells.isEmpty()) {
@@ -156,13 +159,14 @@ final class CsvDialect extends TableDialect {
       }
       byte[] row = Arrays.copyOfRange(window.bytes, rows.rowStart, rows.rowEnd);
       byte[] lineBreak = Arrays.copyOfRange(window.bytes, rows.rowEnd, window.position);
-      return new FirstRow(shape, cells, row, lineBreak.length > 0 ? lineBreak : LINE_FEED, end);
+      return new FirstRow(
+          shape.endingIn(lineBreak), cells, row, lineBreak.length > 0 ? lineBreak : LINE_FEED, end);
     }
   }
 
   @Override
   public Rows rows(Window window) {
-    return new CsvRows(window, table.shape(), table.names());
+    return new CsvRows(window, table.shape(), table.names(), gainsColumn);
   }
 
   @Override
@@ -186,12 +190,14 @@ final class CsvDialect extends TableDialect {
     byte[] ending = whole ? lineBreak : LINE_FEED;
     Sink top = new Sink();
     if (whole) {
+      gainsColumn = true;
       top.add(opening.getBytes(ISO_8859_1));
     }
     if (table.hasHeader()) {
       String name = newColumnName(column, layout);
       if (whole) {
         Columns.checkAbsent(table.file().source(), table.names(), name);
+        checkHeaderExtends();
         top.add(shape.header());
         top.add(shape.delimiter().bytes);
       }
@@ -199,8 +205,31 @@ final class CsvDialect extends TableDialect {
       cells.write(nameBytes, 0, nameBytes.length, top);
       top.add(ending);
     }
-    // Many readers skip an empty line, and the codes after it would move up to other rows.
-    byte[] none = whole || column == NewColumn.VALUE ? cells.nullCell() : LONE_NULL;
-    return new OutputStyle(top.toArray(), whole, NOTHING, none, ending, ending, cells);
+    if (whole) {
+      return new OutputStyle(
+          top.toArray(), true, NOTHING, cells.nullCell(), false, ending, ending, cells);
+    }
+    // Many readers skip an empty line, and the cells after it would move up to other rows. Two
+    // quotes can stand for no code, but as a value they are the empty string.
+    byte[] none = column == NewColumn.CODE ? LONE_NULL : cells.nullCell();
+    boolean emptyIsNull = column == NewColumn.CODE || none.length == 0;
+    boolean holdsNulls = none.length > 0 || table.file().options().exact();
+    return new OutputStyle(
+        top.toArray(),
+        false,
+        NOTHING,
+        holdsNulls ? none : null,
+        emptyIsNull,
+        ending,
+        ending,
+        cells);
+  }
+
+  private void checkHeaderExtends() {
+    byte[] header = table.shape().header();
+    int lastName = Math.max(0, header.length - table.names().getLast().getBytes(UTF_8).length);
+    if (table.shape().delimiter().startsEarlyAfter(header, lastName, header.length)) {
+      throw table.file().source().invalid("its header", CsvRows.RUNS_INTO_DELIMITER);
+    }
   }
 }

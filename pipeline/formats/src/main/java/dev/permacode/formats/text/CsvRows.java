@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvRows extends Rows {
   private static final int MOST_COLUMNS = 100_000;
+  static final String RUNS_INTO_DELIMITER =
+      "its last cell ends as the delimiter starts, so a new cell after it would be misread. Put"
+          + " the cell between quotes, or write the new column alone, with --codes-only or"
+          + " --values-only.";
   private static final String OTHER_STYLES = CellStyle.SAY_ESCAPE + CellStyle.SAY_QUOTE;
 
   private final RowShape shape;
@@ -20,11 +24,13 @@ final class CsvRows extends Rows {
   private final int wanted;
   private final boolean returnEndsRow;
   private final boolean firstHitEndsCell;
+  private final boolean checksLastCell;
   private final CellText text;
   private final Header header;
   private @Nullable List<String> names;
 
-  CsvRows(Window window, RowShape shape, List<String> headerCells) {
+  /** With {@code gainsColumn}, it refuses a row that {@link #copyOpenEnded} would spoil. */
+  CsvRows(Window window, RowShape shape, List<String> headerCells, boolean gainsColumn) {
     super(window);
     this.shape = shape;
     style = shape.style();
@@ -32,6 +38,7 @@ final class CsvRows extends Rows {
     wanted = shape.wanted();
     returnEndsRow = shape.linesEndInReturn() || style == CellStyle.RFC_4180;
     firstHitEndsCell = style == CellStyle.RFC_4180 && delimiter.bytes.length <= 1;
+    checksLastCell = gainsColumn && delimiter.bytes.length > 1;
     text = new CellText(shape);
     header = new Header(headerCells, shape);
   }
@@ -74,17 +81,19 @@ final class CsvRows extends Rows {
     int width = delimiter.bytes.length;
     int at = rowStart - width;
     valueLength = NULL;
-    hasOddLineBreak = false;
+    hasQuotedLineBreak = false;
+    hasNullMarker = false;
     mayEscapeQuote = false;
     if (names != null) {
       names.clear();
     }
+    int start;
     do {
-      int start = at + width;
+      start = at + width;
       boolean quoted = start < limit && bytes[start] == '"' && style.hasQuotes();
       at = quoted ? afterQuotes(start) : endOfBareCell(start);
-      // Two bytes are needed to tell CR from CRLF, and a delimiter may have more.
-      if (at + 1 + width >= limit && !window.ended) {
+      // Three bytes are needed to tell the line breaks apart, and a delimiter may have more.
+      if (at + 2 + width >= limit && !window.ended) {
         return false;
       }
       if (names != null) {
@@ -92,9 +101,15 @@ final class CsvRows extends Rows {
       } else if (cells == wanted) {
         text.take(bytes, start, at, quoted, this);
       }
+      hasNullMarker |= CellText.isNullMarker(bytes, start, at);
       cells++;
     } while (at < limit && delimiter.isAt(bytes, at, limit));
     endRow(at, cells);
+    if (checksLastCell
+        && delimiter.startsEarlyAfter(bytes, start, at)
+        && !endsInEscape(start, at)) {
+      throw new BadRow(RUNS_INTO_DELIMITER);
+    }
     return true;
   }
 
@@ -117,7 +132,24 @@ final class CsvRows extends Rows {
     if (bytes[at] != '\r') {
       return bytes[at] == '\n' || delimiter.isAt(bytes, at, window.limit);
     }
-    return returnEndsRow || at + 1 == window.limit || bytes[at + 1] == '\n';
+    return returnEndsRow || at + 1 == window.limit || lineBreakBytes(at) > 1;
+  }
+
+  /** Of the line break that starts there. */
+  private int lineBreakBytes(int at) {
+    byte[] bytes = window.bytes;
+    int left = window.limit - at;
+    if (left < 2 || bytes[at] != '\r') {
+      return 1;
+    }
+    if (shape.doublesReturns() && left > 2 && bytes[at + 1] == '\r' && bytes[at + 2] == '\n') {
+      return 3;
+    }
+    return bytes[at + 1] == '\n' ? 2 : 1;
+  }
+
+  private boolean endsInEscape(int cellStart, int end) {
+    return style.escapes(false) && isEscaped(cellStart, end - 1);
   }
 
   private boolean isEscaped(int cellStart, int at) {
@@ -133,9 +165,10 @@ final class CsvRows extends Rows {
     int limit = window.limit;
     int at = openingQuote;
     boolean isFirst = true;
-    while ((at = ByteSearch.findAny(bytes, at + 1, limit, '"', '\n', '\n')) < limit) {
-      if (bytes[at] == '\n') {
-        hasOddLineBreak = true;
+    int lineEnd = shape.linesEndInReturn() ? '\r' : '\n';
+    while ((at = ByteSearch.findAny(bytes, at + 1, limit, '"', '\n', lineEnd)) < limit) {
+      if (bytes[at] != '"') {
+        hasQuotedLineBreak = true;
       } else if (style != CellStyle.RFC_4180) {
         if (!isEscaped(openingQuote, at)) {
           break;
@@ -181,11 +214,13 @@ final class CsvRows extends Rows {
       throw new BadRow(
           "it repeats the header, as when files are joined. Give the files one by one, or remove the line.");
     }
-    int breakBytes = 1;
-    if (end + 1 < limit && bytes[end] == '\r') {
-      breakBytes = bytes[end + 1] == '\n' ? 2 : 1;
-      hasOddLineBreak |= !shape.linesEndInReturn() && endsInReturn();
-    }
+    int breakBytes = lineBreakBytes(end);
+    endsInOddReturn =
+        breakBytes == 1
+            && !shape.linesEndInReturn()
+            && end + 1 < limit
+            && bytes[end] == '\r'
+            && bytes[end + 1] != '\r';
     window.position = Math.min(limit, end + breakBytes);
   }
 

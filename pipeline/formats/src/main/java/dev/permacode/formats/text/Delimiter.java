@@ -28,6 +28,19 @@ final class Delimiter {
             && Arrays.equals(text, at, at + length, bytes, 0, length);
   }
 
+  /**
+   * Whether it would be found inside this cell if it followed it, as {@code ::} after {@code a:}.
+   */
+  boolean startsEarlyAfter(byte[] cell, int start, int end) {
+    for (int inCell = 1; inCell < bytes.length && inCell <= end - start; inCell++) {
+      if (Arrays.equals(cell, end - inCell, end, bytes, 0, inCell)
+          && Arrays.equals(bytes, inCell, bytes.length, bytes, 0, bytes.length - inCell)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** With any other than a comma or a semicolon, many writers leave a quote as it is. */
   boolean impliesQuotes() {
     return bytes.length == 1 && (first == ',' || first == ';');

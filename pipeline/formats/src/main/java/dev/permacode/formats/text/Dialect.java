@@ -4,6 +4,7 @@ import dev.permacode.formats.Input;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** How one file spells its rows, as learned from its start. */
@@ -26,8 +27,8 @@ interface Dialect {
 
   Rows rows(Window window);
 
-  /** For one pass over a section. */
-  RowCheck check(boolean startsFile);
+  /** Gives the check for one pass over a section, by its number. */
+  IntFunction<RowCheck> checks(int sections);
 
   /** The same rows, which need not be checked or have their values found. */
   default Rows rowsToCopy(Window window) {

@@ -1,5 +1,8 @@
 package dev.permacode.formats.text;
 
+import static dev.permacode.formats.text.ValueProfile.ENOUGH_VALUES;
+import static dev.permacode.formats.text.ValueProfile.LONG_VALUE_BYTES;
+
 import java.util.regex.Pattern;
 
 /**
@@ -9,37 +12,18 @@ import java.util.regex.Pattern;
 final class FirstLine {
   private static final Pattern WORDS = Pattern.compile("[\\p{L}_][\\p{L}_ .-]*+");
 
-  private final boolean isWord;
-  private boolean standsAlone;
-  private long others;
-  private int shortest = Integer.MAX_VALUE;
+  private final String value;
+  private final boolean isShort;
 
-  FirstLine(String value) {
-    isWord = WORDS.matcher(value).matches();
-    standsAlone = isWord || value.equals("0");
+  FirstLine(Rows row) {
+    value = row.valueText();
+    isShort = row.valueLength < LONG_VALUE_BYTES;
   }
 
-  /** Of each later value that is not empty. */
-  void compare(Rows row) {
-    if (standsAlone) {
-      int at = row.valueStart;
-      int end = at + row.valueLength;
-      while (at < end && isAlike(row.value[at])) {
-        at++;
-      }
-      standsAlone = at < end;
-      others++;
-      shortest = Math.min(shortest, row.valueLength);
-    }
-  }
-
-  private boolean isAlike(byte next) {
-    boolean isDigit = next >= '0' && next <= '9';
-    return isWord ? !isDigit && next != '@' : isDigit;
-  }
-
-  boolean mayBeHeader() {
-    return standsAlone
-        && others >= (shortest >= TableCheck.LONG_VALUE_BYTES ? 2 : TableCheck.ENOUGH_VALUES);
+  boolean mayBeHeader(ValueProfile all) {
+    boolean standsAlone =
+        value.equals("0") ? all.hasOneNumber() : all.hasOneWord() && WORDS.matcher(value).matches();
+    boolean othersAreLong = all.noLongerThan(LONG_VALUE_BYTES - 1) == (isShort ? 1 : 0);
+    return standsAlone && all.count() > (othersAreLong ? 2 : ENOUGH_VALUES);
   }
 }

@@ -14,6 +14,7 @@ record FromUtf8(Chunks chunks, Charset encoding) implements Chunks {
         style.copiesRows(),
         style.opening(),
         style.none(),
+        style.keepsEmptyLines(),
         style.closing(),
         style.lineBreak(),
         (bytes, start, end, out) -> {

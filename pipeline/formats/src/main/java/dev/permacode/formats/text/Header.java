@@ -14,15 +14,15 @@ import java.util.stream.Stream;
 final class Header {
   private static final Pattern AROUND_NAME = Pattern.compile("[\"\uFEFF]");
 
-  private final List<String> names;
+  private final List<String> pieces;
   private final Pattern delimiter;
 
   /** For each last byte of a name, in either case, a bit for the name's length. */
   private final long[] lengths = new long[256];
 
   Header(List<String> cells, RowShape shape) {
-    names = sorted(cells.stream());
     delimiter = Pattern.compile(new String(shape.delimiter().bytes, UTF_8), Pattern.LITERAL);
+    pieces = cells.size() > 1 ? piecesOf(new String(shape.header(), UTF_8)) : List.of();
     for (String name : cells.size() > 1 ? cells : List.<String>of()) {
       byte[] bytes = name.getBytes(UTF_8);
       if (bytes.length > 0) {
@@ -33,8 +33,9 @@ final class Header {
     }
   }
 
-  private static List<String> sorted(Stream<String> cells) {
-    return cells
+  /** A name that holds the delimiter is cut too, in the header as in the row. */
+  private List<String> piecesOf(String row) {
+    return Stream.of(delimiter.split(row, -1))
         .map(cell -> AROUND_NAME.matcher(cell).replaceAll("").toLowerCase(Locale.ROOT))
         .sorted()
         .toList();
@@ -43,9 +44,9 @@ final class Header {
   boolean isRepeatedBy(Rows row) {
     int end = row.valueStart + row.valueLength;
     return row.valueLength > 0
-        && names.size() > 1
+        && !pieces.isEmpty()
         && ((lengths[row.value[end - 1] & 0xff] >>> row.valueLength & 1) != 0
             || ByteOrderMark.starts(row.window.bytes, row.rowStart, row.rowEnd))
-        && sorted(Stream.of(delimiter.split(row.text(), -1))).equals(names);
+        && piecesOf(row.text()).equals(pieces);
   }
 }

@@ -8,21 +8,16 @@ import dev.permacode.formats.Columns;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Utf8;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /** JSON Lines. The columns are the objects' fields, and a field that a row lacks is a null. */
 final class JsonDialect implements Dialect {
-  private static final int MOST_NAMES_KEPT = 1000;
-
-  /** Not one at the start: _id is another field than id. */
-  private static final Pattern SEPARATORS = Pattern.compile("\\s|(?<=.)[_-]");
+  static final int MOST_NAMES_KEPT = 1000;
 
   private final TextFile file;
   private final long start;
@@ -90,26 +85,10 @@ final class JsonDialect implements Dialect {
         "Check --column. If its writer leaves nulls out, and it has only those, use --allow-absent.");
   }
 
-  /** A row without the field is a null, unless it has the field under another spelling. */
   @Override
-  public RowCheck check(boolean startsFile) {
-    Set<String> cleared = new HashSet<>();
-    return row -> {
-      for (String name : file.options().exact() ? List.<String>of() : row.fieldsInsteadOfValue()) {
-        if (!cleared.contains(name) && lettersOf(name).equals(lettersOf(column))) {
-          throw BadRow.unlessExact(
-              "the row has no field %s, and would be a null, but it has %s. Write the field under one name."
-                  .formatted(Columns.show(column), Columns.show(name)));
-        }
-        if (cleared.size() < MOST_NAMES_KEPT) {
-          cleared.add(name);
-        }
-      }
-    };
-  }
-
-  private static String lettersOf(String name) {
-    return SEPARATORS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  public IntFunction<RowCheck> checks(int sections) {
+    FileEvidence<JsonCheck> whole = new FileEvidence<>(sections);
+    return section -> new JsonCheck(file, column, part -> whole.add(section, part));
   }
 
   private static boolean note(String name, Set<String> names, @Nullable String column) {
@@ -182,6 +161,7 @@ final class JsonDialect implements Dialect {
         whole,
         opening.toArray(),
         "null".getBytes(UTF_8),
+        true,
         "}\n".getBytes(UTF_8),
         LINE_FEED,
         JsonDialect::writeValue);

@@ -45,6 +45,7 @@ final class JsonRows extends JsonLines {
   private final List<String> otherFields = new ArrayList<>();
   private @Nullable JsonParser parser;
   private boolean found;
+  private @Nullable String valueOnPath;
 
   // Views of the parser's characters and of the value, which are kept to save garbage.
   private CharBuffer characters = CharBuffer.allocate(0);
@@ -66,6 +67,8 @@ final class JsonRows extends JsonLines {
   @Override
   boolean next() {
     otherFields.clear();
+    found = false;
+    valueOnPath = null;
     if (!super.next()) {
       return false;
     }
@@ -86,9 +89,19 @@ final class JsonRows extends JsonLines {
     return true;
   }
 
-  @Override
-  List<String> fieldsInsteadOfValue() {
+  /** Whether the current row has the wanted field, even as a null. */
+  boolean hasColumn() {
+    return found;
+  }
+
+  /** The names of the current row's other fields, until the next row. */
+  List<String> otherFields() {
     return otherFields;
+  }
+
+  /** A field of the current row that has a plain value, where an object should hold the column. */
+  @Nullable String valueOnPath() {
+    return valueOnPath;
   }
 
   private BadRow notOneObject() {
@@ -112,7 +125,6 @@ final class JsonRows extends JsonLines {
     if (json.nextToken() != JsonToken.START_OBJECT) {
       throw notOneObject();
     }
-    found = false;
     parseFields(json, "");
     if (feeder.next < rowEnd || json.currentLocation().getByteOffset() != feeder.bytesFed) {
       throw notOneObject();
@@ -124,11 +136,11 @@ final class JsonRows extends JsonLines {
       String name = prefix.isEmpty() ? own : prefix + own;
       JsonToken token = json.nextToken();
       if (!isWanted.test(name)) {
-        if (!found) {
-          otherFields.add(name);
-        }
-        if (!token.isStructStart() || !leadsToColumn(name)) {
+        otherFields.add(name);
+        if (token == JsonToken.VALUE_NULL || !leadsToColumn(name)) {
           json.skipChildren();
+        } else if (!token.isStructStart()) {
+          valueOnPath = name;
         } else if (token == JsonToken.START_OBJECT) {
           parseFields(json, name + ".");
         } else {
@@ -139,7 +151,6 @@ final class JsonRows extends JsonLines {
         throw new BadRow("the field " + Columns.show(name) + " appears twice. Remove one.");
       } else {
         found = true;
-        otherFields.clear();
         takeValue(json, token, name);
       }
     }

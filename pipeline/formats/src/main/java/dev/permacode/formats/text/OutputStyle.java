@@ -1,12 +1,15 @@
 package dev.permacode.formats.text;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How to write a file with a new column.
  *
  * @param header what comes before the first row
  * @param copiesRows whether each row starts with the input's row
  * @param opening what comes before the new cell
- * @param none the cell for a null
+ * @param none the cell for a null, unless the file can't hold one
+ * @param keepsEmptyLines whether an empty line of the input stays one, where rows are not copied
  * @param closing what comes after the new cell, with the line break
  * @param lineBreak all that is written for an empty line
  */
@@ -14,7 +17,8 @@ record OutputStyle(
     byte[] header,
     boolean copiesRows,
     byte[] opening,
-    byte[] none,
+    byte @Nullable [] none,
+    boolean keepsEmptyLines,
     byte[] closing,
     byte[] lineBreak,
     ValueWriter values) {
@@ -23,6 +27,16 @@ record OutputStyle(
 
   /** A null code that is alone in its row of a table. */
   static final byte[] LONE_NULL = {'"', '"'};
+
+  void writeNull(Sink out) {
+    if (none == null) {
+      throw new BadRow(
+          "its null would be an empty line, which many readers skip, and the later values would move"
+              + " up to other rows. Leave out --values-only, or add --exact for readers that keep"
+              + " empty lines.");
+    }
+    out.add(none);
+  }
 
   /** Writes a value so that it reads back the same, or throws {@link BadRow}. */
   interface ValueWriter {

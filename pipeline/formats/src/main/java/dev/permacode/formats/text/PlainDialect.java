@@ -16,7 +16,7 @@ final class PlainDialect extends TableDialect {
 
   private static RowShape shapeOf(TextFile file) {
     CellStyle style = CellStyle.of(file.framing(), Delimiter.NONE);
-    return new RowShape(Delimiter.NONE, style, false, NOTHING, 1, 0);
+    return new RowShape(Delimiter.NONE, style, false, false, NOTHING, 1, 0);
   }
 
   static Dialect open(TextFile file) {
@@ -45,7 +45,7 @@ final class PlainDialect extends TableDialect {
     RowShape shape = table.shape();
     return shape.style() == CellStyle.RAW
         ? new Lines(window)
-        : new CsvRows(window, shape, List.of());
+        : new CsvRows(window, shape, List.of(), false);
   }
 
   @Override
@@ -59,7 +59,7 @@ final class PlainDialect extends TableDialect {
     CsvCells cells = new CsvCells(style, Delimiter.NONE);
     byte[] none = column == NewColumn.VALUE ? cells.nullCell() : NOTHING;
     OutputStyle.ValueWriter values = style == CellStyle.RAW ? PlainDialect::writeValue : cells;
-    return new OutputStyle(NOTHING, false, NOTHING, none, LINE_FEED, LINE_FEED, values);
+    return new OutputStyle(NOTHING, false, NOTHING, none, false, LINE_FEED, LINE_FEED, values);
   }
 
   static void writeValue(byte[] bytes, int start, int end, Sink out) {

@@ -2,8 +2,6 @@ package dev.permacode.formats.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
-
 /** A parser that steps through the rows in a window, and finds one column's value in each. */
 abstract class Rows {
   static final int NULL = -1;
@@ -25,8 +23,13 @@ abstract class Rows {
 
   boolean valueIsQuoted;
 
-  /** Whether a quoted cell of the row has a line feed in it, or the row {@link #endsInReturn}. */
-  boolean hasOddLineBreak;
+  boolean hasQuotedLineBreak;
+
+  /** Whether a carriage return alone ends the row, in a file whose other rows have line feeds. */
+  boolean endsInOddReturn;
+
+  /** Whether a cell of the row is a bare {@code \N}. */
+  boolean hasNullMarker;
 
   /** Whether a backslash comes before the first quote after a cell's opening one. */
   boolean mayEscapeQuote;
@@ -50,23 +53,9 @@ abstract class Rows {
     return window.offsetOf(rowStart);
   }
 
-  /** The names of the current row's fields, if it has such names and lacks the wanted one. */
-  List<String> fieldsInsteadOfValue() {
-    return List.of();
-  }
-
   /** Whether the file ends in the current row. */
   final boolean lacksLineBreak() {
     return rowEnd == window.limit;
-  }
-
-  /** Whether a carriage return alone ends the current row. Some writers double the one of CRLF. */
-  final boolean endsInReturn() {
-    byte[] bytes = window.bytes;
-    return rowEnd + 1 < window.limit
-        && bytes[rowEnd] == '\r'
-        && bytes[rowEnd + 1] != '\n'
-        && bytes[rowEnd + 1] != '\r';
   }
 
   /** The current row as it is written. */

@@ -2,6 +2,7 @@ package dev.permacode.formats.text;
 
 import dev.permacode.core.PermacodeException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** A span of whole rows. It remembers how many its first pass found. */
 final class Section {
@@ -10,12 +11,14 @@ final class Section {
   private final TextFile file;
   private final Dialect dialect;
   private final Span span;
+  private final Supplier<RowCheck> checks;
   private final long countedFrom;
   private final AtomicLong bytesRead = new AtomicLong();
   private final AtomicLong rowCount = new AtomicLong(UNKNOWN);
 
   /** The first section also counts the header's bytes as its own. */
-  Section(TextFile file, Dialect dialect, Span span, boolean first) {
+  Section(TextFile file, Dialect dialect, Span span, boolean first, Supplier<RowCheck> checks) {
+    this.checks = checks;
     this.file = file;
     this.dialect = dialect;
     this.span = span;
@@ -32,7 +35,7 @@ final class Section {
   }
 
   RowCheck check() {
-    return dialect.check(isFirst());
+    return file.options().exact() ? _ -> {} : checks.get();
   }
 
   /** Like {@link #open}, for rows that another pass reads first and that are now only copied. */

@@ -1,9 +1,9 @@
 package dev.permacode.formats.text;
 
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Cursor;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one section's output, a chunk at a time, from the cells of the new column. */
@@ -76,13 +76,15 @@ final class SectionWriter<T> implements Chunks {
   }
 
   /**
-   * Codes alone have an empty line just where their table has one, so that the two stay in step for
+   * A column alone has an empty line just where its table has one, so that the two stay in step for
    * readers that skip those. The table is read again only as far as its last null.
    */
   private boolean wasEmptyLine() {
-    if (!(cells.batch() instanceof Codes codes)
-        || codes.has(cells.row())
-        || !Arrays.equals(style.none(), OutputStyle.LONE_NULL)) {
+    boolean isNull =
+        cells.batch() instanceof Strings values
+            ? values.isNull(cells.row())
+            : cells.batch() instanceof Codes codes && !codes.has(cells.row());
+    if (!isNull || !style.keepsEmptyLines()) {
       return false;
     }
     if (lagging == null) {

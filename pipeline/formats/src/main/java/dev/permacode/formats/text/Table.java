@@ -1,5 +1,8 @@
 package dev.permacode.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.permacode.core.PermacodeException;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -32,6 +35,16 @@ record Table(TextFile file, RowShape shape, List<String> names, long start) {
   /** The wanted column's name in the header. */
   String name() {
     return names.get(shape.wanted());
+  }
+
+  /** The header of a lone column, or else nothing. */
+  byte[] loneName() {
+    return names.size() == 1 ? name().getBytes(UTF_8) : OutputStyle.NOTHING;
+  }
+
+  /** The refusal of a table that can be read in two ways from its first row on. */
+  PermacodeException doubtAtTop(String problem) {
+    return file.errorAt(start, 0, BadRow.unlessExact(problem));
   }
 
   /** Its rows, in spans of about that many bytes that can be parsed apart. */

@@ -1,6 +1,7 @@
 package dev.permacode.formats.text;
 
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** What delimited rows and plain lines share: both are a {@link Table}, under the same checks. */
 abstract class TableDialect implements Dialect {
@@ -16,7 +17,8 @@ abstract class TableDialect implements Dialect {
   }
 
   @Override
-  public final RowCheck check(boolean startsFile) {
-    return table.file().options().exact() ? _ -> {} : new TableCheck(table, startsFile);
+  public final IntFunction<RowCheck> checks(int sections) {
+    FileEvidence<TableEvidence> whole = new FileEvidence<>(sections);
+    return section -> new TableCheck(table, section == 0, part -> whole.add(section, part));
   }
 }

@@ -10,18 +10,22 @@ import dev.permacode.formats.Source;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * A file of lines, perhaps compressed. Whatever its encoding, it is seen as UTF-8.
  *
  * @param head its first bytes, one to a character
+ * @param linesEndInReturn as on old Macs. Otherwise a carriage return alone may be part of a value.
  */
 record TextFile(
-    Source source, Compression compression, Charset encoding, ReadOptions options, String head) {
+    Source source,
+    Compression compression,
+    Charset encoding,
+    ReadOptions options,
+    String head,
+    boolean linesEndInReturn) {
   private static final int HEAD_BYTES = 1024;
   private static final int LINE_SEARCH_BYTES = 4096;
-  private static final Pattern ONLY_RETURNS = Pattern.compile("[^\\n]*\\r[^\\r\\n]+\\r?");
 
   /** Refuses a file that is plainly not text. */
   static TextFile open(Source source, Compression named, ReadOptions options) {
@@ -33,13 +37,36 @@ record TextFile(
       compression = named.variantOf(head(source, Compression.NONE, UTF_8));
     }
     String head = head(source, compression, UTF_8);
+    if (compression == Compression.NONE) {
+      Misnamed.checkUnmarkedCodecs(source, head, codec -> head(source, codec, UTF_8));
+    }
     Charset encoding = Encodings.of(source, options.framing().encoding(), head);
     Misnamed.check(source, head);
     if (!encoding.equals(UTF_8)) {
       head = head(source, compression, encoding);
       Encodings.checkDecoded(source, encoding, head);
     }
-    return new TextFile(source, compression, encoding, options, head);
+    boolean onlyReturns = !head.contains("\n") && hasOnlyReturns(source, compression, encoding);
+    return new TextFile(source, compression, encoding, options, head, onlyReturns);
+  }
+
+  /** Whether a carriage return is the first line break, and no line feed follows soon. */
+  private static boolean hasOnlyReturns(Source source, Compression compression, Charset encoding) {
+    long end = Long.MAX_VALUE;
+    Span longestRow = new Span(0, Window.MAX_ROW_BYTES);
+    try (Window window = new Window(source, compression, encoding, longestRow)) {
+      while (window.offsetOf(window.limit) < end && window.nextBlock()) {
+        int firstReturn = ByteSearch.find(window.bytes, 0, window.limit, '\r');
+        if (firstReturn < window.limit) {
+          end = Math.min(end, window.offsetOf(firstReturn) + HEAD_BYTES);
+        }
+        int lineFeed = ByteSearch.find(window.bytes, 0, window.limit, '\n');
+        if (lineFeed < window.limit && window.offsetOf(lineFeed) < end) {
+          return false;
+        }
+      }
+    }
+    return end < Long.MAX_VALUE;
   }
 
   private static String head(Source source, Compression compression, Charset encoding) {
@@ -59,15 +86,21 @@ record TextFile(
     if (left == 0) {
       return ByteOrderMark.skip(head);
     }
-    int lineEnd = linesEndInReturn() ? '\r' : '\n';
+    int lineEnd = linesEndInReturn ? '\r' : '\n';
+    int previous = 0;
     try (Window window = window(Span.from(0))) {
       while (window.nextBlock()) {
-        for (int at = 0;
-            (at = ByteSearch.find(window.bytes, at, window.limit, lineEnd)) < window.limit;
-            at++) {
-          if (--left == 0) {
+        for (int at = 0; at < window.limit; at++) {
+          int next = window.bytes[at];
+          if (!linesEndInReturn && previous == '\r' && next != '\r' && next != '\n') {
+            throw source.invalid(
+                "some of its lines end in a carriage return alone, so it is not clear what"
+                    + " --skip-rows should pass over. Save it with LF or CRLF line breaks.");
+          }
+          if (next == lineEnd && --left == 0) {
             return window.offsetOf(at + 1);
           }
+          previous = next;
         }
       }
       return window.offsetOf(window.limit);
@@ -76,11 +109,6 @@ record TextFile(
 
   Window window(Span span) {
     return new Window(source, compression, encoding, span);
-  }
-
-  /** As on old Macs. Otherwise a carriage return alone may be part of a value. */
-  boolean linesEndInReturn() {
-    return ONLY_RETURNS.matcher(head).matches();
   }
 
   /** Cuts the file from {@code start} on into spans of about that size, each after a line feed. */

@@ -26,8 +26,11 @@ final class TextInput implements Input {
   TextInput(TextFile file, Dialect dialect, int sectionBytes) {
     this.file = file;
     this.dialect = dialect;
-    for (Span span : dialect.sections(sectionBytes)) {
-      sections.add(new Section(file, dialect, span, sections.isEmpty()));
+    List<Span> spans = dialect.sections(sectionBytes);
+    IntFunction<RowCheck> checks = dialect.checks(spans.size());
+    for (Span span : spans) {
+      int number = sections.size();
+      sections.add(new Section(file, dialect, span, number == 0, () -> checks.apply(number)));
     }
   }
 
@@ -117,13 +120,13 @@ final class TextInput implements Input {
     if (codes.has(row)) {
       out.addDecimal(codes.get(row));
     } else {
-      out.add(style.none());
+      style.writeNull(out);
     }
   }
 
   private static void writeValue(Strings values, int row, OutputStyle style, Sink out) {
     if (values.isNull(row)) {
-      out.add(style.none());
+      style.writeNull(out);
     } else {
       int start = values.start(row);
       style.values().write(values.bytes(), start, start + values.length(row), out);

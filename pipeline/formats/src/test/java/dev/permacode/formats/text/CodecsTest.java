@@ -116,6 +116,35 @@ class CodecsTest extends TextTestBase {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("peers")
+  void aFileThatIsReadAsTextIsToldItsCodec(Peer peer) throws IOException {
+    byte[] stored = peer.compress("alpha\nbeta\ngamma\n");
+    assertThatThrownBy(() -> openBytes(".txt", stored))
+        .hasMessageContaining("Add " + peer.ending.substring(".txt".length()) + " to its name");
+  }
+
+  @Test
+  void aSnappyChunkIsNotSkippedForAFlippedBit() throws IOException {
+    byte[] stored = new Peer(".txt.snappy", "snappy-framed").compress("alpha\nbeta\n");
+    byte[] padding = {(byte) 0xfe, 1, 0, 0, 0};
+    assertThat(values(openBytes(".txt.snappy", stored, padding))).containsExactly("alpha", "beta");
+    stored[10] ^= (byte) 0x80;
+    assertThatThrownBy(() -> values(openBytes(".txt.snappy", stored)))
+        .hasMessageContaining("corrupt");
+  }
+
+  @Test
+  void zerosAfterGzipArePaddingOnlyIfTheyFillABlockAndEndTheFile() throws IOException {
+    byte[] member = new Peer(".txt.gz", "gzip").compress("alpha\n");
+    byte[] padded = Arrays.copyOf(member, 512);
+    assertThat(values(openBytes(".txt.gz", padded))).containsExactly("alpha");
+    assertThatThrownBy(() -> values(openBytes(".txt.gz", member, new byte[member.length])))
+        .hasMessageContaining("corrupt");
+    assertThatThrownBy(() -> values(openBytes(".txt.gz", padded, padded)))
+        .hasMessageContaining("corrupt");
+  }
+
   @Test
   void aLittleTextInTheLargestWindowIsRead() throws IOException {
     ByteArrayOutputStream stored = new ByteArrayOutputStream();

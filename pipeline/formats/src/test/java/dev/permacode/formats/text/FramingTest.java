@@ -336,7 +336,7 @@ class FramingTest extends TextTestBase {
     Input input = open(".csv", "n,id\n1,\n\n2,ann\n3,\n\n", "id", 4);
     assertThat(encode(".csv", input, NEW_COLUMN_ONLY, String::length))
         .isEqualTo("id_code\n\"\"\n\n3\n\"\"\n\n");
-    options = "--quote none";
+    options = "--quote none --exact";
     assertThat(decode(".csv", open(".csv", "code\n\"\"\n3\n", null), NEW_COLUMN_ONLY, _ -> "a"))
         .isEqualTo("code_value\n\na\n");
   }

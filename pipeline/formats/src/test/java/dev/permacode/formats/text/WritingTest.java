@@ -51,7 +51,7 @@ class WritingTest extends TextTestBase {
             ".jsonl",
             "{\"id\":\"a\", \"n\":1.50} \r\n\n{ }",
             "{\"id\":\"a\", \"n\":1.50,\"id_code\":1}\n\n{ \"id_code\":null}\n",
-            "{\"id_code\":1}\n{\"id_code\":null}\n{\"id_code\":null}\n"));
+            "{\"id_code\":1}\n\n{\"id_code\":null}\n"));
   }
 
   @ParameterizedTest(name = "{index} {0}")

@@ -1,0 +1,53 @@
+package dev.permacode.formats.text;
+
+import org.jspecify.annotations.Nullable;
+
+/** All that can be judged of a table only once every row has been seen. */
+final class TableEvidence implements FileEvidence.Part<TableEvidence> {
+  final ValueProfile values = new ValueProfile();
+  final StyleSigns signs = new StyleSigns();
+  final GluedHeader gluedHeader = new GluedHeader();
+  final WholeRows wholeRows = new WholeRows();
+  final Totals totals = new Totals();
+  @Nullable FirstLine firstLine;
+  @Nullable OpenEnd openEnd;
+
+  private final Table table;
+
+  TableEvidence(Table table) {
+    this.table = table;
+  }
+
+  @Override
+  public void add(TableEvidence other) {
+    values.add(other.values);
+    signs.add(other.signs);
+    gluedHeader.add(other.gluedHeader);
+    wholeRows.add(other.wholeRows);
+    totals.add(other.totals);
+    firstLine = firstLine == null ? other.firstLine : firstLine;
+    openEnd = openEnd == null ? other.openEnd : openEnd;
+  }
+
+  @Override
+  public void judge() {
+    TextFile file = table.file();
+    signs.judge(file);
+    gluedHeader.judge(table, values);
+    if (openEnd != null && openEnd.looksCut(values)) {
+      throw file.errorAt(
+          openEnd.offset(),
+          0,
+          BadRow.unlessExact(
+              "the file ends with no line break, in a value that looks cut short. Copy the file"
+                  + " again once it is whole. If it is whole, add the line break."));
+    }
+    wholeRows.judge(table, values.count());
+    totals.judge(file, values);
+    if (firstLine != null && firstLine.mayBeHeader(values) && !file.options().kindGuardsValues()) {
+      throw table.doubtAtTop(
+          "the first row is unlike the others. If it is a header, use --skip-rows 1; if not, use"
+              + " --no-header.");
+    }
+  }
+}

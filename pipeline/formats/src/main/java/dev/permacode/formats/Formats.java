@@ -42,6 +42,15 @@ public final class Formats {
     return fileName.substring(0, fileName.length() - endingOf(fileName).length());
   }
 
+  /** The name without the ending that gives its compression, if it has one. */
+  public static String withoutCodec(String fileName) {
+    String ending = endingOf(fileName);
+    int codec = ending.indexOf('.', 1);
+    return codec < 0
+        ? fileName
+        : fileName.substring(0, fileName.length() - ending.length() + codec);
+  }
+
   /** Whether the name is of a format in which even a file with no rows has some bytes. */
   public static boolean needsBytes(String fileName) {
     return knows(fileName) && of(fileName).needsBytes();

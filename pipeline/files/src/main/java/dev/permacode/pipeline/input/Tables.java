@@ -30,8 +30,14 @@ final class Tables {
 
   private static final String HIVE = "a transactional Hive table";
   private static final String DATABRICKS = "a folder with Databricks' commit markers";
-  private static final String ICEBERG_FOLDER = "metadata";
-  private static final Pattern ICEBERG_FILE = Pattern.compile(".*\\.metadata\\.json(\\.gz)?");
+
+  /** A table's log, in a folder whose name alone is too common to give it away. */
+  private record Log(String table, String folder, Pattern file) {}
+
+  private static final List<Log> LOGS =
+      List.of(
+          new Log("an Iceberg table", "metadata", Pattern.compile(".*\\.metadata\\.json(\\.gz)?")),
+          new Log("a Paimon table", "schema", Pattern.compile("schema-\\d+")));
 
   private static final List<Marker> MARKERS =
       List.of(
@@ -52,8 +58,10 @@ final class Tables {
     for (String name : entries) {
       refuseIfMarker(folder, name);
     }
-    if (entries.contains(ICEBERG_FOLDER)) {
-      refuseIceberg(folder);
+    for (Log log : LOGS) {
+      if (entries.contains(log.folder)) {
+        refuseIfLog(folder, log);
+      }
     }
   }
 
@@ -115,21 +123,23 @@ final class Tables {
           throw refusal(above, marker.table, marker.prefix);
         }
       }
-      try {
-        refuseIceberg(above);
-      } catch (AccessDeniedException notThisUsers) {
-        // A table's readers can read its log, so this folder only shares the name.
+      for (Log log : LOGS) {
+        try {
+          refuseIfLog(above, log);
+        } catch (AccessDeniedException notThisUsers) {
+          // A table's readers can read its log, so this folder only shares the name.
+        }
       }
     }
   }
 
-  private static void refuseIceberg(Location folder) throws IOException {
-    Location metadata = folder.resolve(ICEBERG_FOLDER);
-    Location.Status status = metadata.status();
+  private static void refuseIfLog(Location folder, Log log) throws IOException {
+    Location entry = folder.resolve(log.folder);
+    Location.Status status = entry.status();
     if (status != null
         && status.kind() == Location.Kind.FOLDER
-        && metadata.list("").keySet().stream().anyMatch(ICEBERG_FILE.asMatchPredicate())) {
-      throw refusal(folder, "an Iceberg table", ICEBERG_FOLDER);
+        && entry.list("").keySet().stream().anyMatch(log.file.asMatchPredicate())) {
+      throw refusal(folder, log.table, log.folder);
     }
   }
 

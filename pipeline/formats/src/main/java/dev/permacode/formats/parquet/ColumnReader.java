@@ -29,12 +29,18 @@ final class ColumnReader implements AutoCloseable {
   private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
   private Set<Encoding> allowedEncodings = Set.of();
   private Values.@Nullable Dictionary dictionary;
+  private @Nullable Bounds bounds;
   private long rowsAfterPage;
 
   private @Nullable HybridDecoder presence;
   private Encoding encoding = Encoding.PLAIN;
   private @Nullable Slice encodedValues;
   private @Nullable Values values;
+  private boolean hasChecksum;
+
+  /** The same values again, to be held against the bounds as they are consumed. */
+  private @Nullable Values unchecked;
+
   private int rowsAfterRun;
 
   private boolean nullRun;
@@ -89,7 +95,12 @@ final class ColumnReader implements AutoCloseable {
         throw BadData.damaged(
             "a page is encoded as " + encoding + ", which its footer doesn't list");
       }
-      values = Values.of(column, encoding, Objects.requireNonNull(encodedValues), dictionary);
+      Slice data = Objects.requireNonNull(encodedValues);
+      if (bounds != null && !hasChecksum) {
+        Slice copy = new Slice(data.bytes(), data.position(), data.remaining());
+        unchecked = Values.of(column, encoding, copy, dictionary);
+      }
+      values = Values.of(column, encoding, data, dictionary);
     }
     return values;
   }
@@ -100,6 +111,9 @@ final class ColumnReader implements AutoCloseable {
 
   /** Notes that the caller has been through that many of the run's rows. */
   void consumed(int rows) {
+    if (bounds != null && unchecked != null && !nullRun) {
+      bounds.check(unchecked, rows);
+    }
     rowsInRun -= rows;
     rowsBefore += rows;
   }
@@ -124,6 +138,7 @@ final class ColumnReader implements AutoCloseable {
         file.select(chunk.start(), chunk.length());
         codec = chunk.codec();
         allowedEncodings = chunk.encodings();
+        bounds = chunk.bounds();
         rowsAfterPage = chunk.rows();
         dictionary = null;
       } else {
@@ -140,7 +155,8 @@ final class ColumnReader implements AutoCloseable {
       memory.reserve((long) header.compressed_page_size + header.uncompressed_page_size);
     }
     Slice stored = file.take(header.compressed_page_size);
-    if (header.isSetCrc() && header.crc != Page.checksum(stored)) {
+    hasChecksum = header.isSetCrc();
+    if (hasChecksum && header.crc != Page.checksum(stored)) {
       throw BadData.damaged("a page fails its checksum");
     }
     int size = header.uncompressed_page_size;
@@ -207,6 +223,7 @@ final class ColumnReader implements AutoCloseable {
     encoding = valueEncoding;
     encodedValues = page;
     values = null;
+    unchecked = null;
     progress.accept(rows);
   }
 

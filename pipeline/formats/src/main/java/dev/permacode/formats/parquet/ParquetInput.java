@@ -48,7 +48,7 @@ final class ParquetInput implements Input {
     rows = footer.metadata().num_rows;
     try {
       text = ValueText.of(footer, column, options);
-      sections = Section.of(footer, column);
+      sections = Section.of(footer, column, options.exact() ? null : text.type());
     } catch (BadData e) {
       throw source.invalid(e.problem());
     }

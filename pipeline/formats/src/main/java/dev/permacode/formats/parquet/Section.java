@@ -11,6 +11,7 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One column's chunks in a few neighbouring row groups: the work of one reader.
@@ -23,9 +24,15 @@ record Section(long firstRow, List<Section.Chunk> chunks) {
 
   /** {@code encodings} are those that the footer allows the chunk's data pages. */
   record Chunk(
-      long start, long length, CompressionCodec codec, long rows, Set<Encoding> encodings) {}
+      long start,
+      long length,
+      CompressionCodec codec,
+      long rows,
+      Set<Encoding> encodings,
+      @Nullable Bounds bounds) {}
 
-  static List<Section> of(Footer footer, Footer.Column column) {
+  /** With a null {@code boundsOf}, the chunks have no bounds. */
+  static List<Section> of(Footer footer, Footer.Column column, @Nullable ValueType boundsOf) {
     List<Section> sections = new ArrayList<>();
     List<Chunk> chunks = new ArrayList<>();
     long firstRow = 0;
@@ -42,7 +49,8 @@ record Section(long firstRow, List<Section.Chunk> chunks) {
               chunk.total_compressed_size,
               chunk.codec,
               group.num_rows,
-              encodingsOf(chunk)));
+              encodingsOf(chunk),
+              boundsOf == null ? null : Bounds.of(chunk.statistics, chunk.type, boundsOf)));
       endRow += group.num_rows;
       if (endRow - firstRow >= LEAST_ROWS || endRow == footer.metadata().num_rows) {
         sections.add(new Section(firstRow, List.copyOf(chunks)));

@@ -4,6 +4,7 @@ import static dev.permacode.formats.parquet.Tables.duck;
 import static dev.permacode.formats.parquet.Tables.open;
 import static dev.permacode.formats.parquet.Tables.readValues;
 import static dev.permacode.formats.parquet.Tables.write;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +15,7 @@ import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Source;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -25,6 +27,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -47,6 +50,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -101,6 +105,42 @@ class DamageTest {
     Files.write(file, bytes);
     assertThatThrownBy(() -> readValues(file, "id"))
         .hasMessageContainingAll("row 1", "encoded as PLAIN, which its footer doesn't list");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "100500 + i, 7",
+    "(100500 + i)::INT, 3",
+    "(100500 + i)::UINTEGER, 3",
+    "(100500 + i)::UBIGINT, 7",
+    "chr(117) || (100500 + i), 0"
+  })
+  void aValueOutsideItsChunksBoundsIsRefused(String value, int damagedByte) throws Exception {
+    duck(
+        file,
+        "COPY (SELECT %s AS id FROM range(300) t(i)) TO $ (COMPRESSION uncompressed)"
+            .formatted(value));
+    assertThat(readValues(file, "id")).hasSize(300);
+    byte[] bytes = Files.readAllBytes(file);
+    // 100,607 is 0x0188ff.
+    String stored = damagedByte == 0 ? "u100607" : "\377\210\1\0";
+    bytes[new String(bytes, ISO_8859_1).indexOf(stored) + damagedByte] ^= (byte) 0x80;
+    Files.write(file, bytes);
+    assertThatThrownBy(() -> readValues(file, "id"))
+        .hasMessageContainingAll("ids.parquet, row", "outside the bounds", "--exact");
+    assertThatThrownBy(() -> Tables.readByNumber(file)).hasMessageContaining("outside the bounds");
+    assertThat(readValues(file, "id", "--exact")).hasSize(300);
+  }
+
+  @Test
+  void metadataThatIsNotTextIsKept() throws IOException {
+    write(file, "required int64 id", List.of(7L), b -> b.withExtraMetaData(Map.of("k", "abcd")));
+    String raw = "\200\4\377\1";
+    Files.writeString(file, Files.readString(file, ISO_8859_1).replace("abcd", raw), ISO_8859_1);
+    Input input = open(file, "id");
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    input.writeCodes(new Destination(out), Input.Layout.WHOLE_TABLE, input::readCodes);
+    assertThat(out.toString(ISO_8859_1)).contains(raw);
   }
 
   @Test

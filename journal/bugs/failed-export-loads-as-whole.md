@@ -1,0 +1,14 @@
+# What an exporter adds to the rows became users
+
+Cases: failed-export-loads-as-whole, row-of-types-becomes-a-user, row-of-totals-becomes-a-user, unload-manifest-becomes-users.
+
+**Found by** an independent tester (a model), from public reports on ClickHouse and Redshift.
+
+**Showed as** exit 0 with half an hour and its error as a user; or with `String`, `Total`, `0` or a manifest's lines as users.
+
+**Cause.** Of the lines that are no data, only comments, rules and `(7 rows)` were known.
+
+**Fix.** Each is refused by its own evidence: the error's text (`FailedExport`), a type's name right below the header, a last row that is named or set apart as totals (`Totals`), and the start of a JSON
+document of several lines (`Misnamed`). A general rule, "the last value is the only word", was rejected: it refuses `guest` after UUIDs.
+
+**Test.** `LostRowsTest.isRefused` and `isRead`. **Cost:** a real user called `Total` in the last row needs `--exact`.

@@ -147,7 +147,7 @@ final class Applier {
     try {
       if (voter.folder.snapshots.isIntact(snapshot)) {
         try (Disk.File file = voter.folder.snapshots.open(snapshot)) {
-          machine.restore(new FileStream(file, snapshot.bytes()));
+          machine.restore(SnapshotFiles.state(file));
         }
         return true;
       }
@@ -203,6 +203,7 @@ final class Applier {
     try (SnapshotFiles.Draft draft = voter.folder.snapshots.newDraft()) {
       OutputStream out = new BufferedOutputStream(draft, 1 << 18);
       machine.snapshot(out);
+      out.write(Terms.trailer(voter.read(() -> log.termStartsThrough(applied.index()))));
       out.flush();
       Snapshot snapshot = draft.finish(applied, roster);
       bytesSinceSnapshot = 0;

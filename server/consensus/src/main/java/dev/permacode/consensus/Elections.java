@@ -117,10 +117,7 @@ final class Elections {
       }
     }
     LongPredicate agrees =
-        id ->
-            id == self
-                || (asked.containsKey(id)
-                    && asked.get(id).ack().filter(Reply.Ack::accepted).isPresent());
+        id -> id == self || (asked.containsKey(id) && isGranted(id, asked.get(id)));
     LongPredicate mayAgree =
         id -> agrees.test(id) || (asked.containsKey(id) && !asked.get(id).future().isDone());
     answered.await(() -> roster.isQuorum(agrees) || !roster.isQuorum(mayAgree), timeout);
@@ -129,5 +126,13 @@ final class Elections {
       sent.future().cancel(false);
     }
     return roster.isQuorum(agrees);
+  }
+
+  private boolean isGranted(long id, Post.Sent sent) {
+    Peer peer = new Peer(id, sent.to());
+    return sent.ack()
+        .filter(Reply.Ack::accepted)
+        .filter(ack -> !voter.read(() -> voter.runs.isSuperseded(peer, ack.boot(), ack.term())))
+        .isPresent();
   }
 }

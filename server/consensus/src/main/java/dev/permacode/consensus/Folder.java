@@ -65,6 +65,7 @@ final class Folder {
       Owner was = log.owner();
       log.setOwner(new Owner(blank.id(), was.cluster(), was.address(), was.seeds()));
     }
+    log.learnTerms(snapshots.termStarts(log.snapshot()));
     log.askForNewFile();
     return log;
   }

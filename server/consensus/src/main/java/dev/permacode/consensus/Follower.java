@@ -70,7 +70,7 @@ final class Follower {
 
   void pulsed(long pulseRound, Optional<Reply.Ack> reply) {
     synchronized (voter) {
-      refused = reply.isEmpty();
+      refused = reply.filter(this::counts).isEmpty();
       if (reply.isPresent() && heed(reply.get())) {
         savedCommit = pulseRound >= round ? reply.get().index() : savedCommit;
         round = Math.max(round, pulseRound);
@@ -78,10 +78,14 @@ final class Follower {
     }
   }
 
+  private boolean counts(Reply.Ack ack) {
+    return !voter.runs.isSuperseded(peer(), ack.boot(), ack.term());
+  }
+
   /** Returns whether it still follows this leader. */
   private boolean heed(Reply.Ack ack) {
     voter.observe(ack.term());
-    if (ack.term() != leadership.term) {
+    if (ack.term() != leadership.term || !counts(ack)) {
       return false;
     }
     heardAtNanos = voter.scheduler.nanoTime();

@@ -7,5 +7,11 @@ import dev.permacode.core.wire.Tag;
  *
  * @param cluster the sender's, or 0 if it is blank
  * @param to the voter that it is meant for, whoever has the address now
+ * @param boot the sender's run
  */
-record Letter(@Tag(1) long cluster, @Tag(2) Peer from, @Tag(3) long to, @Tag(4) Request request) {}
+record Letter(
+    @Tag(1) long cluster,
+    @Tag(2) Peer from,
+    @Tag(3) long to,
+    @Tag(4) Request request,
+    @Tag(Tag.SKIPPABLE) long boot) {}

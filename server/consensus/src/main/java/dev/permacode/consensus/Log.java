@@ -34,6 +34,9 @@ final class Log {
   /** Those after the snapshot, by index. */
   private final NavigableMap<Long, Roster> rosters = new TreeMap<>();
 
+  /** The first known entry of each term, those in the snapshot too. */
+  private final List<Position> termStarts = new ArrayList<>();
+
   private Owner owner;
   private Snapshot snapshot;
   private Position start;
@@ -59,6 +62,7 @@ final class Log {
     this.snapshot = snapshot;
     this.start = snapshot.at();
     this.commit = start.index();
+    learnTerms(List.of());
   }
 
   Owner owner() {
@@ -108,6 +112,21 @@ final class Log {
         && position(position.index()).equals(position);
   }
 
+  Terms terms() {
+    return new Terms(termStartsThrough(lastIndex()), last());
+  }
+
+  List<Position> termStartsThrough(long index) {
+    List<Position> starts = termStarts.stream().filter(it -> it.index() <= index).toList();
+    return starts.subList(Math.max(0, starts.size() - Terms.MOST_KEPT), starts.size());
+  }
+
+  /** Takes the terms that its snapshot lists. */
+  void learnTerms(List<Position> inSnapshot) {
+    termStarts.removeIf(it -> it.index() <= snapshot.at().index());
+    termStarts.addAll(0, inSnapshot.isEmpty() ? List.of(snapshot.at()) : inSnapshot);
+  }
+
   Entry entry(long index) {
     return after(index - 1).getFirst();
   }
@@ -143,6 +162,9 @@ final class Log {
 
   void append(Entry entry) {
     boolean changesRoster = !entry.roster().orElse(roster()).equals(roster());
+    if (entry.term() != last().term()) {
+      termStarts.add(new Position(entry.term(), lastIndex() + 1));
+    }
     entries.add(entry);
     rosterSince = changesRoster ? lastIndex() : rosterSince;
     entry.roster().ifPresent(roster -> rosters.put(lastIndex(), roster));
@@ -151,6 +173,7 @@ final class Log {
 
   void cutAfter(long index) {
     after(index).clear();
+    termStarts.removeIf(it -> it.index() > index);
     rosters.tailMap(index, false).clear();
     rosterSince = Math.min(rosterSince, index);
     takenIndex = Math.min(takenIndex, index);
@@ -173,11 +196,13 @@ final class Log {
   }
 
   /** Drops every entry, and goes on from this snapshot. */
-  void restartFrom(Snapshot given) {
+  void restartFrom(Snapshot given, List<Position> itsTerms) {
     cutAfter(start.index());
     rosters.clear();
     snapshot = given;
     start = given.at();
+    termStarts.clear();
+    learnTerms(itsTerms);
     commit = start.index();
     savedIndex = 0;
     takenIndex = 0;

@@ -3,8 +3,8 @@ package dev.permacode.consensus;
 import dev.permacode.core.wire.Tag;
 
 /** A place in the log. The later of two logs' last places marks the better log. */
-record Position(@Tag(1) long term, @Tag(2) long index) implements Comparable<Position> {
-  static final Position NONE = new Position(0, 0);
+public record Position(@Tag(1) long term, @Tag(2) long index) implements Comparable<Position> {
+  public static final Position NONE = new Position(0, 0);
 
   @Override
   public int compareTo(Position other) {

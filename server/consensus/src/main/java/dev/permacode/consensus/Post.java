@@ -88,7 +88,8 @@ final class Post {
   }
 
   Sent send(Peer to, Request request) {
-    Letter letter = voter.read(() -> new Letter(voter.cluster(), voter.peer(), to.id(), request));
+    Letter letter =
+        voter.read(() -> new Letter(voter.cluster(), voter.peer(), to.id(), request, voter.boot()));
     return new Sent(
         to.address(),
         to.address().port() == 0
@@ -98,7 +99,7 @@ final class Post {
 
   /** Makes itself known at the address, and does not wait. */
   void greet(Address address) {
-    Sent sent = send(new Peer(0, address), new Request.Ask());
+    Sent sent = send(new Peer(0, address), new Request.Ask(0));
     voter.spawn(
         () -> {
           voter.scheduler.await(sent.future(), Duration.ofSeconds(1));

@@ -3,7 +3,9 @@ package dev.permacode.consensus;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
@@ -12,8 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 
 /**
- * The files {@code snapshot-NUMBER}. Each has only the state machine's bytes, and counts only while
- * the log describes it.
+ * The files {@code snapshot-NUMBER}. Each has the state machine's bytes and then its {@link Terms},
+ * and counts only while the log describes it.
  */
 final class SnapshotFiles {
   private static final String PREFIX = "snapshot-";
@@ -45,6 +47,32 @@ final class SnapshotFiles {
     return snapshot.equals(Snapshot.NONE)
         || (disk.size(name).equals(OptionalLong.of(snapshot.bytes()))
             && FileStream.checksum(disk, name, snapshot.bytes()) == snapshot.checksum());
+  }
+
+  /** Of an intact snapshot. */
+  List<Position> termStarts(Snapshot snapshot) {
+    if (snapshot.equals(Snapshot.NONE)) {
+      return List.of();
+    }
+    try (Disk.File file = open(snapshot)) {
+      return Terms.startsIn(tail(file, trailerBytes(file)));
+    }
+  }
+
+  static InputStream state(Disk.File file) {
+    return new FileStream(file, file.size() - trailerBytes(file));
+  }
+
+  private static int trailerBytes(Disk.File file) {
+    return file.size() < Terms.FOOTER_BYTES
+        ? 0
+        : Terms.trailerBytes(tail(file, Terms.FOOTER_BYTES));
+  }
+
+  private static ByteBuffer tail(Disk.File file, int length) {
+    byte[] bytes = new byte[length];
+    file.read(file.size() - length, bytes, 0, length);
+    return ByteBuffer.wrap(bytes);
   }
 
   /** The files that are not being written. Ask the log what it needs after this, not before. */

@@ -1,0 +1,106 @@
+package dev.permacode.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.simulator.world.Drive;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Folders and processes that look like a cluster's own, and are not. */
+class StrangersTest {
+  @Test
+  void aFolderFromAnotherHistoryNeitherOverrulesNorIsOverwritten() {
+    assertThat(Storms.play(60, ForkStorm::play))
+        .containsOnlyKeys(
+            "restored", "resumed", "restored, in a full stop", "resumed, in a full stop");
+  }
+
+  @Test
+  void aFormerOnlyVoterFollowsTheLeaderThatCallsIt() {
+    Stories.tell(
+        1,
+        2,
+        cluster -> {
+          LogNode first = cluster.nodes.getFirst();
+          Drive.Image old = first.drive.imageAfterPowerLoss();
+          StandInsTest.grow(cluster, 3, List.of());
+          cluster.settle(3);
+          first.moveTo(first.address(), List.of(first.address()));
+          cluster.commit(3);
+          first.stopWith(old);
+          cluster.harmed.add(first);
+          first.start();
+          cluster.world.runFor(Stories.A_WHILE);
+          cluster.settle(3);
+        });
+  }
+
+  /** A name leads to a clone, while the original still runs and can call out. */
+  @Test
+  void aCloneAndItsOriginalNeverBothVote() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          cluster.withhold(0);
+          LogNode original = cluster.leader();
+          LogNode near = Stories.followers(cluster).getFirst();
+          LogNode far = Stories.followers(cluster).getLast();
+          LogNode clone = cluster.add(original.address());
+          clone.stopWith(original.drive.imageAfterPowerLoss());
+          cluster.harmed.add(clone);
+          clone.start();
+          cluster.world.runFor(Duration.ofSeconds(1));
+
+          // The far voter hears no more of the original, which would go on with the near one.
+          cluster.network.cut(near.address().host(), far.address().host());
+          cluster.network.cut(far.address().host(), near.address().host());
+          cluster.cutCallsOf(original, far);
+          cluster.cutCallsOf(clone, near);
+          for (int loads = 0; loads < 10; loads++) {
+            cluster.tryToCommit(Duration.ofSeconds(1));
+            cluster.world.runFor(Duration.ofMillis(500));
+          }
+
+          cluster.network.mendAll();
+          cluster.mendCalls();
+          Stories.awaitAdvice(cluster, original, "on a copy of its folder");
+          cluster.commit(1);
+        });
+  }
+
+  @Test
+  void initOnEmptiedSeedsFindsTheClusterThatRuns() {
+    Stories.tell(
+        3,
+        3,
+        cluster -> {
+          cluster.withhold(0);
+          List<LogNode> seeds = cluster.nodes.subList(0, 3);
+          for (int seed = 0; seed < 3; seed++) {
+            cluster.replace(seeds.get(seed), cluster.nodes.get(seed + 3));
+            cluster.settle(3);
+          }
+          seeds.forEach(LogNode::wipe);
+          seeds.forEach(LogNode::start);
+          cluster.world.runFor(Duration.ofMillis(20));
+          assertThat(cluster.succeeds(seeds.getFirst(), log -> log.found())).isTrue();
+          cluster.world.runFor(Stories.A_WHILE);
+          assertThat(seeds).allMatch(seed -> seed.drive.names().isEmpty());
+        });
+  }
+
+  @Test
+  void aSeedThatNeverVotedKeepsNoVoterFromItsLeader() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode voter = Stories.followers(cluster).getFirst();
+          voter.moveTo(voter.address(), LogCluster.addresses("n", 5));
+          voter.start();
+          cluster.settle(3);
+        });
+  }
+}

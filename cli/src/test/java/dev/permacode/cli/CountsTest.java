@@ -130,15 +130,29 @@ final class CountsTest extends Workbench {
       }
     }
     JsonNode report =
-        cli.run("bitmap", write("t.jsonl", rows), BY_GROUP, "--out", "deep/out", "--json").json();
+        cli.run(
+                "bitmap",
+                write("t.jsonl", rows),
+                BY_GROUP,
+                "--as",
+                "bytes",
+                "--out",
+                "deep/out",
+                "--json")
+            .json();
     assertThat(report.get("nulls").asInt()).isEqualTo(names.size());
     assertThat(dataFilesIn("deep/out")).hasSize(names.size()).noneMatch(f -> f.contains("/"));
 
-    Map<String, Long> counts = countByName("deep/out");
+    Map<String, Long> counts = countByName("deep/out", "--as", "bytes");
     assertThat(counts.values())
         .containsExactlyInAnyOrderElementsOf(LongStream.range(0, names.size()).boxed().toList());
     assertThat(counts).containsEntry("", 0L).containsEntry("A", 11L).containsEntry("a\nb", 17L);
-    assertThat(cli.inShell("\"$@\" deep/out/*").run("count", "--by-name").succeeded().out().lines())
+    assertThat(
+            cli.inShell("\"$@\" deep/out/*")
+                .run("count", "--by-name", "--as", "bytes")
+                .succeeded()
+                .out()
+                .lines())
         .hasSize(names.size())
         .contains("@null\t26", "%40null\t2", "@empty\t0", "a\\nb\t17");
   }
@@ -299,7 +313,7 @@ final class CountsTest extends Workbench {
       Map<String, Long> merged = Map.of(each.get(1), 3L, "other", 1L);
       assertThat(countByName(kind + "/both")).isEqualTo(merged);
 
-      cli.run("bitmap", "b.csv", BY_GROUP, "--out", kind + "/b").succeeded();
+      cli.run("bitmap", "b.csv", BY_GROUP, "--as", "bytes", "--out", kind + "/b").succeeded();
       cli.run("count", kind, "--by-name").failed(1, each.get(2), "--as " + kind);
       assertThat(countByName(kind, "--as", kind)).isEqualTo(merged);
       assertThat(countByName(kind, "--as", "bytes")).containsEntry(each.get(2), 2L).hasSize(3);
@@ -336,7 +350,16 @@ final class CountsTest extends Workbench {
     assertThat(count("again", "b")).isEqualTo(count("again")).isEqualTo(expected.size());
     run("decode", "b", "--version", 1, "--out", "early").failed(1, "is not in version 1");
 
-    run("load", write("odd.csv", "v\n\"a\nb\"\n"), "--column", "v", "--out", "odd").succeeded();
+    run(
+            "load",
+            write("odd.csv", "v\n\"a\nb\"\n"),
+            "--column",
+            "v",
+            "--quote",
+            "double",
+            "--out",
+            "odd")
+        .succeeded();
     cli.run("bitmap", "odd", "--column", "v_code", "--out", "c").succeeded();
     run("decode", "c", "--out", "lines").failed(1, "line break", "CSV");
     assertWroteNothing("lines");

@@ -30,7 +30,7 @@ abstract class CountingCommand implements Callable<Integer> {
       names = "--as",
       paramLabel = "KIND",
       description =
-          "Groups that spell one integer, uuid, boolean or time are one. With bytes, they stay apart.")
+          "Groups that spell one integer, number, uuid, boolean, time or text are one. With bytes, they stay apart.")
   Synonyms synonyms = Synonyms.UNSAID;
 
   @Mixin final PathOptions input = new PathOptions();

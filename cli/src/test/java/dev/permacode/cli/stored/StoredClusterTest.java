@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,7 @@ final class StoredClusterTest {
       copyToFreePorts(stored, cluster);
       StoredCluster.copy(stored.outputs(), folder, ".*");
       cluster.start().succeeded();
+      boolean isEarly = Stream.of("1", "2").map(StoredCluster::ofFormat).anyMatch(stored::equals);
       try (Permacode client = Permacode.connect(cluster.address())) {
         assertThat(client.status().nodes()).hasSize(StoredCluster.NODES);
         for (Answers answers : stored.answers()) {
@@ -84,8 +86,7 @@ final class StoredClusterTest {
         }
         Dictionary users = client.dictionary("users");
         Strings seven = Strings.of(List.of("7.0"));
-        if (stored.equals(StoredCluster.ofFormat("1"))
-            || stored.equals(StoredCluster.ofFormat("2"))) {
+        if (isEarly) {
           // These recorded no spellings, so this one was found by reading the strings.
           assertThatThrownBy(() -> users.load(seven))
               .hasMessageContaining("holds an integer without a point");
@@ -95,7 +96,7 @@ final class StoredClusterTest {
           assertThat(users.load(seven).codes().array()).containsExactly(size + 1);
         }
       }
-      readOutputs(cluster.cli(folder));
+      readOutputs(cluster.cli(folder), isEarly);
       rerunOutputs(cluster.cli(folder), stored.equals(StoredCluster.ofFormat("1")));
       // Repair must not have hidden a file that could not be read.
       for (Path log : filesNamed(cluster.folder(), ".*\\.log")) {
@@ -191,7 +192,7 @@ final class StoredClusterTest {
         .isEqualTo(model.codes(rows).stream().mapToLong(Long::parseLong).toArray());
   }
 
-  private void readOutputs(Cli cli) throws Exception {
+  private void readOutputs(Cli cli, boolean groupingUnrecorded) throws Exception {
     List<String> users = column(0);
     assertThat(decode(cli, "users", "user_code").succeeded().out().lines().skip(1))
         .isEqualTo(users);
@@ -202,7 +203,13 @@ final class StoredClusterTest {
     // Bitmaps made today must merge with the old ones, name by name.
     cli.run("bitmap", "table", "--column", "user_code", "--by", "country", "--out", "today")
         .succeeded();
-    assertThat(cli.run("count", "bitmaps", "today", "--by-name").succeeded().out())
+    List<String> byName = new ArrayList<>(List.of("count", "bitmaps", "today", "--by-name"));
+    if (groupingUnrecorded) {
+      cli.run(byName).failed(1, "did not record what it was grouped by", "--assume-same");
+      cli.run("count", "bitmaps", "--by-name").succeeded();
+      byName.add("--assume-same");
+    }
+    assertThat(cli.run(byName).succeeded().out())
         .isEqualTo(cli.run("count", "today", "--by-name").succeeded().out());
     assertThat(cli.run("count", "bitmaps").succeeded().out().strip())
         .isEqualTo(Long.toString(users.stream().distinct().count()));

@@ -8,7 +8,9 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,7 +19,8 @@ import java.util.regex.Pattern;
 public final class Times {
   private static final Pattern ISO =
       Pattern.compile(
-          "(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:[\\d:.]{2,15}) ?(?:UTC|(Z|[+-][\\d:]{2,5}))?)?");
+          "(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:[\\d:.]{2,15})"
+              + " ?(UTC|GMT|Z|[+-][\\d:]{2,5}|[A-Z]\\w+/[\\w/+-]{1,40})?)?");
 
   private Times() {}
 
@@ -34,8 +37,13 @@ public final class Times {
     }
     try {
       LocalTime time = parts.group(2) == null ? LocalTime.MIN : LocalTime.parse(parts.group(2));
-      ZoneOffset zone = parts.group(3) == null ? UTC : ZoneOffset.of(parts.group(3));
-      return Optional.of(text(LocalDate.parse(parts.group(1)).atTime(time).toInstant(zone)));
+      ZoneId zone = parts.group(3) == null ? UTC : ZoneId.of(parts.group(3));
+      LocalDateTime local = LocalDate.parse(parts.group(1)).atTime(time);
+      // The hour in which clocks go back has two instants.
+      List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+      return offsets.size() == 1
+          ? Optional.of(text(local.toInstant(offsets.getFirst())))
+          : Optional.empty();
     } catch (DateTimeException noSuchTime) {
       return Optional.empty();
     }

@@ -2,9 +2,12 @@ package dev.permacode.pipeline.counts;
 
 import dev.permacode.client.Mark;
 import dev.permacode.formats.Columns;
+import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Listed;
 import dev.permacode.pipeline.manifest.GroupColumn;
+import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Origin;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,17 +18,20 @@ public final class Groupings {
   private final Map<List<GroupColumn>, String> holders = new LinkedHashMap<>();
 
   /**
-   * A job that did not group shares no name with one that did, and an earlier release's can't say.
+   * By the ids of jobs too old to say how they grouped. Such an id stands for all of the options.
    */
+  private final Map<String, String> unsaid = new LinkedHashMap<>();
+
+  /** A job that did not group shares no name with one that did. */
   public void add(List<InputFile> bitmaps) {
     for (InputFile file : bitmaps) {
-      if (file.listed() != null) {
-        file.listed()
-            .account()
-            .job()
-            .by()
-            .filter(by -> !by.isEmpty())
-            .ifPresent(by -> holders.putIfAbsent(by, file.source().name()));
+      Listed listed = file.listed();
+      if (listed != null && !BitmapFormat.stem(listed.name()).equals(GroupName.ALL)) {
+        Job job = listed.account().job();
+        String holder = file.source().name();
+        job.by()
+            .ifPresentOrElse(
+                by -> holders.putIfAbsent(by, holder), () -> unsaid.putIfAbsent(job.id(), holder));
       }
     }
   }
@@ -43,6 +49,13 @@ public final class Groupings {
             byPosition.computeIfAbsent(position, _ -> new Origins("groups")).add(origin, holder);
           }
         });
+    if (!unsaid.isEmpty() && unsaid.size() + holders.size() > 1) {
+      Origins.needWord(
+          assumeSame,
+          unsaid.values().iterator().next()
+              + " is from an earlier release, which did not record what it was grouped by, so its"
+              + " groups may not be those of the other bitmaps.");
+    }
     if (byNames.size() > 1) {
       List<String> two =
           byNames.entrySet().stream()

@@ -1,17 +1,23 @@
 package dev.permacode.pipeline.counts;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Times;
+import dev.permacode.formats.Utf8;
+import java.math.BigDecimal;
+import java.text.Normalizer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which names of groups are one group. {@code 7} and {@code 7.0} may be one campaign, or two
@@ -23,10 +29,24 @@ public enum Synonyms {
   BYTES,
   INTEGER,
   UUID,
+  NUMBER,
   BOOLEAN,
-  TIME;
+  TIME,
+  TEXT;
 
-  private static final List<Synonyms> KINDS = List.of(INTEGER, UUID, BOOLEAN, TIME);
+  private static final List<Synonyms> KINDS = List.of(INTEGER, UUID, NUMBER, BOOLEAN, TIME, TEXT);
+
+  /** What databases write for a null. Under any kind, it names the group of nulls. */
+  private static final Pattern NULL_MARKER = Pattern.compile("\\s*+(\\\\N|(?i:null))\\s*+");
+
+  private static final Pattern DECIMAL =
+      Pattern.compile("[+-]?(\\d{1,76}(\\.\\d{0,76})?|\\.\\d{1,76})([eE][+-]?\\d{1,3})?");
+
+  /** More digits than a float has show that it was widened to a double. */
+  private static final int MOST_FLOAT_DIGITS = 9;
+
+  private static final Map<String, String> BOOLEANS =
+      Map.of("true", "true", "t", "true", "false", "false", "f", "false");
 
   public static Synonyms named(String kind) {
     return Stream.of(values())
@@ -35,28 +55,59 @@ public enum Synonyms {
         .orElseThrow(
             () ->
                 PermacodeException.invalid(
-                    "Groups can be read as integer, uuid, boolean, time or bytes."));
+                    "Groups can be read as integer, number, uuid, boolean, time, text or bytes."));
   }
 
   /** The stem of the group that the name with this stem belongs to. */
   String groupOf(String stem) {
-    byte[] name = KINDS.contains(this) ? GroupName.bytes(stem) : null;
-    return name == null
-        ? stem
-        : canonical(new String(name, ISO_8859_1))
-            .map(text -> GroupName.stem(text.getBytes(ISO_8859_1)))
-            .orElse(stem);
+    String name = KINDS.contains(this) ? nameOf(stem) : null;
+    if (name == null) {
+      return stem;
+    }
+    if (NULL_MARKER.matcher(name).matches()) {
+      return GroupName.NULL;
+    }
+    return canonical(name).map(text -> GroupName.stem(text.getBytes(ISO_8859_1))).orElse(stem);
+  }
+
+  /** A character for each byte. */
+  private static @Nullable String nameOf(String stem) {
+    byte[] name = GroupName.bytes(stem);
+    return name == null ? null : new String(name, ISO_8859_1);
   }
 
   private Optional<String> canonical(String name) {
     return switch (this) {
       case INTEGER -> ValueKind.INTEGER.canonical(name);
       case UUID -> ValueKind.UUID.canonical(name);
-      case BOOLEAN ->
-          Optional.of(name.toLowerCase(Locale.ROOT)).filter(List.of("true", "false")::contains);
+      case NUMBER ->
+          Optional.of(name.strip()).filter(DECIMAL.asMatchPredicate()).map(Synonyms::plain);
+      case BOOLEAN -> Optional.ofNullable(BOOLEANS.get(name.toLowerCase(Locale.ROOT)));
+      case TEXT -> folded(name.getBytes(ISO_8859_1));
       case TIME -> Times.canonical(name);
       case UNSAID, BYTES -> Optional.empty();
     };
+  }
+
+  private static String plain(String decimal) {
+    BigDecimal number = new BigDecimal(decimal).stripTrailingZeros();
+    float narrow = number.floatValue();
+    if (number.scale() > 0
+        && number.precision() > MOST_FLOAT_DIGITS
+        && Float.isFinite(narrow)
+        && number.compareTo(BigDecimal.valueOf(narrow)) == 0) {
+      number = new BigDecimal(Float.toString(narrow)).stripTrailingZeros();
+    }
+    return number.toPlainString();
+  }
+
+  private static Optional<String> folded(byte[] name) {
+    if (!Utf8.isValid(name, 0, name.length)) {
+      return Optional.empty();
+    }
+    String text = new String(name, UTF_8).strip().toLowerCase(Locale.ROOT);
+    byte[] composed = Normalizer.normalize(text, Normalizer.Form.NFC).getBytes(UTF_8);
+    return Optional.of(new String(composed, ISO_8859_1));
   }
 
   void check(Collection<String> stems) {
@@ -66,28 +117,36 @@ public enum Synonyms {
   }
 
   /**
-   * Refuses what pandas makes of integers beside a null. Their files would not have the names that
-   * other days' have, so a glob would miss them.
+   * Refuses a column of integers that has one in another spelling, as pandas makes of them beside a
+   * null. Its file would not have the name that other days' have, so a glob would miss it.
    */
   void checkNotFloats(Collection<String> stems) {
-    List<String> named = stems.stream().filter(stem -> !stem.equals(GroupName.NULL)).toList();
-    if (this == UNSAID
-        && !named.isEmpty()
-        && named.size() < stems.size()
-        && named.stream()
-            .allMatch(stem -> stem.endsWith(".0") && !INTEGER.groupOf(stem).equals(stem))) {
-      throw PermacodeException.invalid(
-          ("Every group is a float such as '%s', or null, which is how pandas writes integers. Name"
-                  + " them as integers with --as integer, or as they are with --as bytes.")
-              .formatted(GroupName.label(named.getFirst())));
+    if (this != UNSAID) {
+      return;
+    }
+    List<String> integers =
+        stems.stream()
+            .filter(
+                stem -> Optional.ofNullable(nameOf(stem)).flatMap(INTEGER::canonical).isPresent())
+            .toList();
+    if (2 * integers.size() > stems.size() - (stems.contains(GroupName.NULL) ? 1 : 0)) {
+      for (String stem : integers) {
+        if (!INTEGER.groupOf(stem).equals(stem)) {
+          throw PermacodeException.invalid(
+              ("Most groups are integers, and '%s' is not in the usual spelling, which other days"
+                      + " may have. Name them as integers with --as integer, or as they are with --as bytes.")
+                  .formatted(GroupName.label(stem)));
+        }
+      }
     }
   }
 
   private void refuseTwoSpellings(Collection<String> stems) {
     Map<String, String> spellings = new HashMap<>();
     for (String stem : stems) {
-      String other = spellings.put(groupOf(stem), stem);
-      if (other != null) {
+      String group = groupOf(stem);
+      String other = spellings.put(group, stem);
+      if (other != null && (this == TEXT || !group.equals(GroupName.NULL))) {
         throw PermacodeException.invalid(
             ("The groups '%s' and '%s' spell the same %3$s. Make them one with --as %3$s, or keep"
                     + " them apart with --as bytes.")

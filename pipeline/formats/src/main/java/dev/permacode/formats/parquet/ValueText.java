@@ -176,10 +176,19 @@ record ValueText(ValueType type, int scale, boolean ids, @Nullable String refusa
       }
       into.add("about " + number);
     } else if (number != Math.rint(number)) {
-      into.add(Double.toString(number));
+      into.add(fractionText(number));
     } else {
       Integers.addSigned((long) number, into);
     }
+  }
+
+  /** In plain digits, as a decimal is, and no more of them than its type has. */
+  private String fractionText(double number) {
+    String digits =
+        type == ValueType.FLOAT ? Float.toString((float) number) : Double.toString(number);
+    return Double.isNaN(number)
+        ? digits
+        : new BigDecimal(digits).stripTrailingZeros().toPlainString();
   }
 
   private void checkHasText() {

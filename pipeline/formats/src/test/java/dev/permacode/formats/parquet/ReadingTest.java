@@ -162,6 +162,13 @@ class ReadingTest {
         .contains(options.contains("V2") ? "DELTA_LENGTH_BYTE_ARRAY" : "PLAIN");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"FLOAT", "DOUBLE", "DECIMAL(9, 6)"})
+  void aFractionHasOneNameInEveryType(String type) throws Exception {
+    duck(file, "COPY (SELECT unnest([0.0005, 0.1])::%s AS id) TO $".formatted(type));
+    assertThat(readValues(file, "id", "--as integer --by")).containsExactly("0.0005", "0.1");
+  }
+
   @Test
   void printsIntegersAtEveryChangeOfLength() throws IOException {
     List<Long> numbers = new ArrayList<>(List.of(0L, Long.MIN_VALUE, Long.MAX_VALUE));

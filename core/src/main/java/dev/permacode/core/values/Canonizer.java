@@ -3,7 +3,10 @@ package dev.permacode.core.values;
 import dev.permacode.core.Bytes;
 import dev.permacode.core.strings.Strings;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link Rule} to cells: first the canonical text, then the nulls. Thread-safe. */
@@ -18,7 +21,7 @@ public final class Canonizer {
   /** With hyphens, and nothing around them. */
   private final boolean plainUuids;
 
-  /** Each in canonical text, if it is of the kind. */
+  /** Each as it was given, and in canonical text if it is of the kind. */
   private final byte[][] nulls;
 
   public Canonizer(Rule rule) {
@@ -30,7 +33,9 @@ public final class Canonizer {
     this.nulls =
         rule.nulls().stream()
             .map(Cells::ofText)
-            .map(cell -> Cells.bytes(canonical(cell).orElse(cell)))
+            .flatMap(cell -> Stream.concat(canonical(cell).stream(), Stream.of(cell)))
+            .distinct()
+            .map(Cells::bytes)
             .toArray(byte[][]::new);
   }
 
@@ -39,14 +44,25 @@ public final class Canonizer {
    * of the kind is <em>invalid</em>: its row is told of, and becomes a null.
    */
   public Strings values(Strings cells, IntConsumer invalid) {
+    return values(cells, invalid, UnaryOperator.identity());
+  }
+
+  /**
+   * Like {@link #values(Strings, IntConsumer)}, for a dictionary that may settle a doubt.
+   *
+   * @param notHeld of cells that may be raw UUIDs or text, gives those whose UUID has no code
+   */
+  public Strings values(Strings cells, IntConsumer invalid, UnaryOperator<Set<String>> notHeld) {
     int row = kind == ValueKind.BYTES && nulls.length == 0 ? cells.count() : nextToChange(cells, 0);
     if (row == cells.count()) {
       return cells;
     }
     Strings values = new Strings(cells.count(), cells.totalBytes());
     values.addAll(cells, 0, row);
+    Set<String> doubted = kind == ValueKind.UUID ? RawCells.doubtedIn(cells) : Set.of();
+    Set<String> texts = doubted.isEmpty() ? doubted : notHeld.apply(doubted);
     while (row < cells.count()) {
-      byte[] text = canonical(cells, row);
+      byte[] text = canonical(cells, row, texts);
       if (text == null && !isNull(cells.bytes(), cells.start(row), cells.length(row))) {
         invalid.accept(row);
       }
@@ -62,7 +78,13 @@ public final class Canonizer {
     return values;
   }
 
-  private byte @Nullable [] canonical(Strings cells, int row) {
+  private byte @Nullable [] canonical(Strings cells, int row, Set<String> texts) {
+    if (kind == ValueKind.UUID && cells.length(row) == Uuids.BYTES) {
+      String cell = Cells.of(cells, row);
+      return texts.contains(cell) || isNull(cells.bytes(), cells.start(row), Uuids.BYTES)
+          ? null
+          : Cells.bytes(rule.write(Uuids.ofRaw(cell)));
+    }
     // All rows of a source may be in the other case.
     if (plainUuids && Uuids.isText(cells.bytes(), cells.start(row), cells.length(row), !capitals)) {
       return Uuids.inOtherCase(cells.bytes(), cells.start(row));

@@ -11,11 +11,11 @@ import java.util.regex.Pattern;
 public final class Integers {
   private static final Pattern NUMBER =
       Pattern.compile(
-          "[-+]?\\d{1,100}(?:\\.(?<fraction>\\d{0,100}))?(?<exponent>[eE]\\+?\\d{1,2})?");
+          "[-+]?\\d{1,100}(?:\\.(?<fraction>\\d{0,100}))?(?<exponent>[eE]\\+?0?\\d{1,2})?");
 
-  /** From a spreadsheet or C, and from Java. Hex such as 12e45 has no sign and no point. */
+  /** From a spreadsheet or C, and from Java or Rust. Hex such as 12e45 has no sign and no point. */
   private static final Pattern LARGE_FLOAT =
-      Pattern.compile("-?\\d(?:(?:[.,]\\d+)?[eE]\\+\\d\\d|\\.\\d+E(?:1[5-9]|[2-9]\\d))");
+      Pattern.compile("-?\\d(?:(?:[.,]\\d+)?[eE]\\+0?\\d\\d|\\.\\d+[eE]0?(?:1[5-9]|[2-9]\\d))");
 
   private static final Pattern PARTS =
       Pattern.compile(
@@ -90,6 +90,13 @@ public final class Integers {
   /** For a cell that is no integer for sure: whether it is a large one that a float has held. */
   static boolean looksRounded(String cell) {
     return LARGE_FLOAT.matcher(cell).matches();
+  }
+
+  /** For an integer with an exponent: what is between its digits, as in "E" or "e+0". */
+  static String notationOf(String cell) {
+    int letter = Math.max(cell.indexOf('e'), cell.indexOf('E'));
+    int digits = letter + (cell.charAt(letter + 1) == '+' ? 2 : 1);
+    return cell.substring(letter, cell.length() - digits > 2 ? digits + 1 : digits);
   }
 
   /** The form that an integer's cell has, if it has any. */

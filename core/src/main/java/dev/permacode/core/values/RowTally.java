@@ -59,6 +59,9 @@ public record RowTally(
                 each ->
                     each.spelling.family() != Spelling.Family.NUMBERED || isAmong(prefixes, each))
             .toList();
+    if (prefixes.size() > Spelling.MOST_PREFIXES) {
+      sightings = sightings.stream().filter(each -> !each.spelling.followsPrefix()).toList();
+    }
     readAs = readAs.stream().distinct().toList();
   }
 

@@ -3,7 +3,9 @@ package dev.permacode.core.values;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.wire.Tag;
 import java.io.Serializable;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -96,6 +98,23 @@ public record Rule(
     throw PermacodeException.invalid(
         "The dictionary holds its values as %s, so they can't be read as %s."
             .formatted(kind, own.kind()));
+  }
+
+  /** Whether the dictionary holds every id in its canonical text. */
+  public boolean hasOneSpelling() {
+    return forms.size() == 1 && strays.length == 0 && !hasRawForm();
+  }
+
+  public boolean hasRawForm() {
+    return kind == ValueKind.UUID && forms.stream().anyMatch(form -> form.digits() == Uuids.BYTES);
+  }
+
+  /** Whether every cell is the same value under both. */
+  public boolean readsLike(Rule other) {
+    return kind == other.kind
+        && forms.equals(other.forms)
+        && Arrays.equals(strays, other.strays)
+        && Set.copyOf(nulls).equals(Set.copyOf(other.nulls));
   }
 
   /** An id's canonical text, given its standard one. */

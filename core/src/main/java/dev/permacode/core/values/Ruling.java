@@ -45,12 +45,14 @@ public final class Ruling {
         .or(this::invalidRows)
         .or(this::nullMarkers)
         .or(this::rounded)
-        .or(() -> rivalsIn(all));
+        .or(() -> rivalsIn(all))
+        .or(this::rawIntegers)
+        .or(this::scientific);
   }
 
   /** Why the rows would miss ids that the dictionary holds, if they may. */
   public Optional<String> onEncode() {
-    return ownKind().or(this::rounded).or(() -> rivalsIn(held));
+    return ownKind().or(this::rounded).or(() -> rivalsIn(held)).or(this::rawIntegers);
   }
 
   /** Why a load can't add so many strings, if it can't. */
@@ -122,6 +124,37 @@ public final class Ruling {
                         + " not even --as integer can read it. Export the column again, as text or"
                         + " integers. If the value is right as it is, %s.",
                     theValue(found.example()), run("--as bytes")));
+  }
+
+  /**
+   * Parquet's integers of 128 bits were once read as their bytes, as other programs may send them.
+   */
+  private Optional<String> rawIntegers() {
+    return doubted(Style.WHOLE)
+        .findFirst()
+        .filter(found -> held.mayBeRawIntegers())
+        .flatMap(
+            found ->
+                say(
+                    "%s is an integer, and '%s' holds ids of 16 raw bytes. If those are integers of"
+                        + " 128 bits, one id could get two codes: give the column as the same 16"
+                        + " bytes. If they are other ids, %s.",
+                    theValue(found.example()), name, run("--as bytes")));
+  }
+
+  /** No {@link Form} writes any notation but Java's, so a kind could not be given afterwards. */
+  private Optional<String> scientific() {
+    return doubted(Style.EXPONENT)
+        .filter(each -> each.spelling().isDetail() && !each.spelling().text().equals("E"))
+        .findFirst()
+        .filter(found -> !held.has(each -> each.style() == Style.EXPONENT))
+        .flatMap(
+            found ->
+                say(
+                    "%s is an integer in scientific notation, and in plain digits it would get a"
+                        + " second code. To read every spelling as one id, %s. If each spelling is"
+                        + " an id of its own, %s.",
+                    theValue(found.example()), run("--as integer"), run("--as bytes")));
   }
 
   /** From the last, since a load's first rows are more likely to be the right ones. */

@@ -8,12 +8,19 @@ import java.util.Locale;
  * has few. Two are <em>rivals</em> if one id could be written in both.
  *
  * @param size a count of digits or characters where one matters, and otherwise 0
- * @param text a numbered id's prefix, or a null marker
+ * @param text a numbered id's prefix, a null marker, a level of {@link Variety}, or a detail of the
+ *     style, such as which quotes
  */
 public record Spelling(
     @Tag(1) Family family, @Tag(2) Style style, @Tag(3) int size, @Tag(4) String text) {
   /** Stands for more prefixes than are kept: the values are names, and not numbered ids. */
   static final Spelling MANY_PREFIXES = new Spelling(Family.NUMBERED, Style.MANY, 0, "");
+
+  /**
+   * Every value has it. Its size rises when the scan learns new spellings, and a dictionary that
+   * lacks it has its strings read again.
+   */
+  static final Spelling SCAN_EDITION = new Spelling(Family.TEXT, Style.MANY, 2, "");
 
   /** Below the 26 letters, so that a counter in base 62 has too many before it has two cases. */
   static final int MOST_PREFIXES = 16;
@@ -135,7 +142,7 @@ public record Spelling(
     /** Bytes that are no text, of which any may come first or last. */
     @Tag(25)
     BINARY,
-    /** An id in base 36 or 62, of which some spell hex, numbers and words of their length. */
+    /** An id in base 16, 36 or 62, of which some spell hex, numbers and words of their length. */
     @Tag(26)
     CODE,
     @Tag(27)
@@ -168,7 +175,29 @@ public record Spelling(
     return style.aspect;
   }
 
+  /** Whether it only says more of a spelling that the same value has without a text. */
+  boolean isDetail() {
+    return !text.isEmpty()
+        && switch (style) {
+          case QUOTED, PADDED, PREFIXED, HYPHENS, EXPONENT -> true;
+          default -> false;
+        };
+  }
+
+  /** Whether it tells of the zeros after a numbered id's prefix. */
+  boolean followsPrefix() {
+    return family == Family.TEXT && aspect() == Aspect.ZEROS;
+  }
+
   boolean isRivalOf(Spelling other) {
+    if (isDetail() || other.isDetail()) {
+      return isDetail()
+          && other.isDetail()
+          && family == other.family
+          && style == other.style
+          && size == other.size
+          && !text.equals(other.text);
+    }
     boolean alike =
         family == other.family
             && aspect() == other.aspect()
@@ -210,6 +239,10 @@ public record Spelling(
   @Override
   public String toString() {
     String how = style.how.isEmpty() ? style + " %d %s" : style.how;
-    return family.one + " " + String.format(Locale.ROOT, how, size, text);
+    String what = followsPrefix() ? "a number after " + text : family.one;
+    return what
+        + " "
+        + String.format(Locale.ROOT, how, size, text)
+        + (isDetail() ? " (" + text + ")" : "");
   }
 }

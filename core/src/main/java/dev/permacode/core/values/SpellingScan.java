@@ -1,16 +1,19 @@
 package dev.permacode.core.values;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.Bytes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Spelling.Family;
 import dev.permacode.core.values.Spelling.Style;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Pattern;
@@ -61,11 +64,29 @@ public final class SpellingScan {
   private static final Pattern ENCODED_ADDRESS =
       Pattern.compile("[\\w.+%-]+?%40[\\w-]++\\.[\\w.-]++");
 
+  /** As network addresses and keys are printed. */
+  private static final Pattern GROUPED_HEX =
+      Pattern.compile(
+          "\\p{XDigit}{2}([-:])(?:\\p{XDigit}{2}\\1){2,62}\\p{XDigit}{2}"
+              + "|\\p{XDigit}{4}([-:])(?:\\p{XDigit}{4}\\2){1,30}\\p{XDigit}{4}");
+
   private final BitSet seen = new BitSet();
-  private final Set<String> markers = new HashSet<>();
+  private final Set<Spelling> seenWithText = new HashSet<>();
+
+  /** For each variety and length, a bit for each level that has been seen. */
+  private final byte[][] levels = new byte[Variety.values().length][LONGEST + 1];
+
+  /** For each prefix, a bit for each length of its number, with zeros and without. */
+  private final BitSet seenAfterPrefix = new BitSet();
+
   private final List<byte[]> prefixes = new ArrayList<>();
   private final List<Spelling> news = new ArrayList<>();
   private byte[] bytes = new byte[0];
+
+  /** The value in hand, with whatever is around it. */
+  private int cellStart;
+
+  private int cellEnd;
 
   /** The cases in which a bare UUID with hyphens and letters has been seen. */
   private boolean knowsLowerUuids;
@@ -100,6 +121,9 @@ public final class SpellingScan {
   }
 
   private void spell(int start, int end) {
+    cellStart = start;
+    cellEnd = end;
+    note(Family.TEXT, Style.MANY, Spelling.SCAN_EDITION.size());
     int from = start;
     int to = end;
     while (from < to && (bytes[from] & 0xFF) <= ' ') {
@@ -160,7 +184,7 @@ public final class SpellingScan {
   }
 
   private void spellBinary(int length) {
-    note(Family.TEXT, Style.BINARY, 0);
+    noteVariety(Variety.BINARY, length);
     if (2 * length >= SHORTEST_HEX) {
       note(Family.HEX, Style.RAW, 2 * length);
     }
@@ -192,7 +216,10 @@ public final class SpellingScan {
     }
     Family family = isUuid ? Family.UUID : Family.HEX;
     int size = isUuid ? 0 : length;
-    note(family, wrapping, size);
+    noteWrapping(family, wrapping, size, from, to);
+    if (!isUuid) {
+      noteVariety(Variety.HEX, length);
+    }
     note(family, hyphens ? Style.HYPHENS : Style.DIGITS, size);
     if (has(classes, LOWER | UPPER)) {
       Style letters = caseOf(classes);
@@ -220,9 +247,10 @@ public final class SpellingScan {
       }
       return rounded;
     }
-    note(Family.INTEGER, wrapping, 0);
+    noteWrapping(Family.INTEGER, wrapping, 0, from, to);
     if (exponent) {
       note(Family.INTEGER, Style.EXPONENT, 0);
+      noteWithText(Family.INTEGER, Style.EXPONENT, 0, Integers.notationOf(cell(from, to)));
       return true;
     }
     note(Family.INTEGER, whole ? Style.WHOLE : Style.FRACTION, whole ? 0 : to - point - 1);
@@ -249,8 +277,14 @@ public final class SpellingScan {
   private void spellText(int from, int to, int classes, Style wrapping) {
     note(Family.TEXT, wrapping, 0);
     note(Family.TEXT, has(classes, DIGIT) ? Style.NOT_A_WORD : Style.WORD, 0);
-    if (has(classes, NOT_ASCII)) {
+    if (within(classes, LOWER | UPPER)) {
+      noteVariety(Variety.NAMES, 0);
+    } else if (has(classes, NOT_ASCII)) {
       spellEncoding(from, to);
+    } else if (within(classes, HEX | SEPARATOR)
+        && has(classes, DIGIT)
+        && has(classes, LOWER | UPPER)) {
+      spellGroupedHex(from, to, classes);
     }
     if (has(classes, AT) && has(classes, POINT_OR_PLUS) && has(classes, LOWER | UPPER)) {
       note(Family.EMAIL, caseOf(classes), 0);
@@ -268,6 +302,17 @@ public final class SpellingScan {
     }
   }
 
+  private void spellGroupedHex(int from, int to, int classes) {
+    if (to - from <= SHORTEST_HEX || !GROUPED_HEX.matcher(cell(from, to)).matches()) {
+      return;
+    }
+    int group = has(CLASSES[bytes[from + 2]], SEPARATOR) ? 2 : 4;
+    int digits = (to - from + 1) / (group + 1) * group;
+    note(Family.HEX, Style.HYPHENS, digits);
+    note(Family.HEX, caseOf(classes), digits);
+    noteWithText(Family.HEX, Style.HYPHENS, digits, "x".repeat(group) + (char) bytes[from + group]);
+  }
+
   /** The value must have a byte of the class OTHER. A URL's first is a slash. */
   private boolean isEncodedAddress(int from, int to) {
     int at = from;
@@ -279,19 +324,32 @@ public final class SpellingScan {
 
   private void spellEncoding(int from, int to) {
     Style encoding = Cells.isUtf8(bytes, from, to) ? Style.UTF_8 : Style.NOT_UTF_8;
+    boolean mayBeComposed = false;
+    boolean mayBeSeparate = false;
     for (int at = from; encoding == Style.UTF_8 && at < to; at++) {
-      // An "Ã" before a sign of Latin-1; U+00C0 to U+00FF; and a combining mark after a vowel.
+      // An "Ã" before a sign of Latin-1.
       if (at + 3 < to && (Bytes.getInt(bytes, at) & 0xFFFFFF) == 0xC283C3) {
         encoding = Style.ENCODED_TWICE;
-      } else if (bytes[at] == (byte) 0xC3) {
-        note(Family.TEXT, Style.COMPOSED, 0);
-      } else if (bytes[at] == (byte) 0xCC
-          && at > from
-          && "aeiou".indexOf(bytes[at - 1] | ' ') >= 0) {
-        note(Family.TEXT, Style.SEPARATE, 0);
       }
+      // The first bytes of Latin, Greek and Cyrillic letters, and of combining marks.
+      int first = bytes[at] & 0xFF;
+      mayBeComposed |= (first >= 0xC3 && first <= 0xD3) || first == 0xE1;
+      mayBeSeparate |= first == 0xCC;
+    }
+    if (encoding == Style.UTF_8 && mayBeComposed) {
+      noteUnlessNormal(Style.COMPOSED, Normalizer.Form.NFD, from, to);
+    }
+    if (encoding == Style.UTF_8 && mayBeSeparate) {
+      noteUnlessNormal(Style.SEPARATE, Normalizer.Form.NFC, from, to);
     }
     note(Family.TEXT, encoding, 0);
+  }
+
+  private void noteUnlessNormal(Style accents, Normalizer.Form form, int from, int to) {
+    if (!seen.get(indexOf(Family.TEXT, accents, 0))
+        && !Normalizer.isNormalized(new String(bytes, from, to - from, UTF_8), form)) {
+      note(Family.TEXT, accents, 0);
+    }
   }
 
   private void spellCodeOrNumbered(int from, int to, int classes) {
@@ -304,39 +362,86 @@ public final class SpellingScan {
     if (has(rest, LOWER_REST | UPPER_REST)) {
       // A damaged id of hex has a digit before a letter too, but has only one case.
       if (to - from < SHORTEST_HEX || (bothCases && to - from < BEYOND_CHANCE)) {
-        note(Family.TEXT, Style.CODE, to - from);
+        noteVariety(Variety.CODES, to - from);
       }
     } else if (rest == DIGIT
         && has(CLASSES[bytes[from]], LOWER | UPPER)
         && digit - from <= LONGEST
         && (digit - from > 2 || has(CLASSES[bytes[digit - 1]], SEPARATOR))) {
-      notePrefix(from, digit);
+      noteNumbered(from, digit, to);
     }
   }
 
-  private void notePrefix(int from, int to) {
+  private void noteNumbered(int from, int digit, int to) {
     if (prefixes.size() > Spelling.MOST_PREFIXES) {
       return;
     }
+    int digits = Math.min(to - digit, LONGEST);
+    boolean zeros = bytes[digit] == '0' && digits > 1;
+    int index = (2 * notePrefix(from, digit) + (zeros ? 1 : 0)) * (LONGEST + 1) + digits;
+    if (!seenAfterPrefix.get(index)) {
+      seenAfterPrefix.set(index);
+      String prefix = cell(from, digit).toLowerCase(Locale.ROOT);
+      noteWithText(Family.TEXT, zeros ? Style.ZEROS : Style.NO_ZEROS, digits, prefix);
+    }
+  }
+
+  /** Returns its place among the prefixes. */
+  private int notePrefix(int from, int to) {
     for (int i = 0; i < prefixes.size(); i++) {
       byte[] known = prefixes.get(i);
       if (known.length == to - from && Bytes.equal(bytes, from, known, 0, known.length)) {
-        return;
+        return i;
       }
     }
     prefixes.add(Arrays.copyOfRange(bytes, from, to));
     news.add(new Spelling(Family.NUMBERED, Style.PREFIX, 0, cell(from, to)));
+    return prefixes.size() - 1;
   }
 
   private void noteMarker(String marker) {
-    if (markers.add(marker)) {
-      news.add(new Spelling(Family.TEXT, Style.NULL_MARKER, 0, marker));
+    noteWithText(Family.TEXT, Style.NULL_MARKER, 0, marker);
+  }
+
+  /** For an id that lies between these places. Two prefixes are rivals too, as are two widths. */
+  private void noteWrapping(Family family, Style wrapping, int size, int from, int to) {
+    note(family, wrapping, size);
+    int width = cellEnd - cellStart;
+    if (wrapping == Style.PADDED && width <= LONGEST) {
+      String side = from > cellStart ? " from the left" : "";
+      noteWithText(family, wrapping, to - from, (to - from) + " characters to " + width + side);
+    } else if (wrapping == Style.QUOTED || wrapping == Style.PREFIXED) {
+      noteWithText(
+          family, wrapping, Math.min(size, LONGEST), Cells.unpadded(cell(cellStart, from)));
     }
+  }
+
+  private void noteVariety(Variety variety, int length) {
+    int bounded = Math.min(length, LONGEST);
+    byte[] known = levels[variety.ordinal()];
+    if (Integer.bitCount(known[bounded]) < variety.levels(bounded)) {
+      int level = variety.levelOf(bounded, bytes, cellStart, cellEnd);
+      if ((known[bounded] >> level & 1) == 0) {
+        known[bounded] |= (byte) (1 << level);
+        news.add(variety.spelling(bounded, level));
+      }
+    }
+  }
+
+  private void noteWithText(Family family, Style style, int size, String text) {
+    Spelling spelling = new Spelling(family, style, size, text);
+    if (seenWithText.add(spelling)) {
+      news.add(spelling);
+    }
+  }
+
+  private static int indexOf(Family family, Style style, int size) {
+    return (family.ordinal() * STYLES + style.ordinal()) * (LONGEST + 1) + size;
   }
 
   private void note(Family family, Style style, int size) {
     int bounded = Math.min(size, LONGEST);
-    int index = (family.ordinal() * STYLES + style.ordinal()) * (LONGEST + 1) + bounded;
+    int index = indexOf(family, style, bounded);
     if (!seen.get(index)) {
       seen.set(index);
       news.add(new Spelling(family, style, bounded, ""));

@@ -21,13 +21,19 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     if (all.contains(Spelling.MANY_PREFIXES)
         || all.stream().filter(each -> each.family() == Family.NUMBERED).count()
             > Spelling.MOST_PREFIXES) {
-      Stream<Spelling> rest = all.stream().filter(each -> each.family() != Family.NUMBERED);
+      Stream<Spelling> rest =
+          all.stream().filter(each -> each.family() != Family.NUMBERED && !each.followsPrefix());
       all = Stream.concat(rest, Stream.of(Spelling.MANY_PREFIXES)).toList();
     }
   }
 
   public Spellings plus(List<Spelling> more) {
     return new Spellings(Stream.concat(all.stream(), more.stream()).toList());
+  }
+
+  /** Whether they were found by this release's scan, which knows more than earlier ones. */
+  public boolean areCurrent() {
+    return all.contains(Spelling.SCAN_EDITION);
   }
 
   /** Those that the others lack. */
@@ -59,23 +65,36 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     if (one.style() == Style.NULL_MARKER) {
       String marker = one.text();
       return (marker.chars().allMatch(Character::isLetter) && hasCodes(marker.length()))
-          || (NullMarkers.WORDS.contains(marker) && areWords());
-    } else if (one.style() == Style.ZEROS) {
+          || (NullMarkers.WORDS.contains(marker) && areWords())
+          || (NullMarkers.mayBeName(marker) && (areWords() || hasNames()));
+    } else if (one.style() == Style.ZEROS && !one.followsPrefix()) {
       return hasCodes(one.size())
-          || has(other -> other.aspect() == Aspect.CASE && digitsOfHex(other) == one.size());
+          || Variety.HEX.isShownBy(all, one.size())
+          || (one.size() == 2 * Uuids.BYTES
+              && has(other -> other.family() == Family.UUID && other.aspect() == Aspect.CASE));
     } else if (one.family() == Family.HEX && one.aspect() == Aspect.CASE) {
       return hasCodes(one.size());
     }
     return (one.family() == Family.TEXT || one.family() == Family.EMAIL)
-        && has(other -> other.style() == Style.BINARY);
+        && has(
+            other -> other.style() == Style.BINARY && Variety.BINARY.isShownBy(all, other.size()));
   }
 
-  private static int digitsOfHex(Spelling spelling) {
-    return spelling.family() == Family.UUID ? 2 * Uuids.BYTES : spelling.size();
+  /**
+   * Whether the ids are of 16 raw bytes, which may be integers of 128 bits, and none is in digits.
+   */
+  boolean mayBeRawIntegers() {
+    return has(each -> each.family() == Family.UUID && each.style() == Style.RAW)
+        && !has(each -> each.family() == Family.INTEGER)
+        && !hasNames();
+  }
+
+  private boolean hasNames() {
+    return Variety.NAMES.isShownBy(all, 0);
   }
 
   private boolean hasCodes(int length) {
-    return has(other -> other.style() == Style.CODE && other.size() == length);
+    return Variety.CODES.isShownBy(all, length);
   }
 
   private boolean areWords() {
@@ -86,7 +105,7 @@ public record Spellings(@Tag(1) List<Spelling> all) {
                     || (other.family() != Family.TEXT && other.style() != Style.RAW));
   }
 
-  private boolean has(Predicate<Spelling> test) {
+  boolean has(Predicate<Spelling> test) {
     return all.stream().anyMatch(test);
   }
 }

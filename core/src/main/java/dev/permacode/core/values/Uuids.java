@@ -89,12 +89,31 @@ public final class Uuids {
 
   /** Whether 16 bytes have a UUID's version and variant, or else are no text. */
   static boolean isRaw(byte[] bytes, int start) {
-    int version = (bytes[start + 6] & 0xFF) >> 4;
-    boolean raw = version >= 1 && version <= 8 && (bytes[start + 8] & 0xC0) == 0x80;
+    boolean raw = hasVersion(bytes, start);
     for (int at = start; !raw && at < start + BYTES; at++) {
       raw = bytes[at] >= 0 && bytes[at] < ' ';
     }
     return raw || !Cells.isUtf8(bytes, start, start + BYTES);
+  }
+
+  /** Whether a cell of 16 bytes is read as a UUID with nothing else to go by. */
+  public static boolean looksRaw(String cell) {
+    return isRaw(Cells.bytes(cell), 0);
+  }
+
+  static boolean hasVersion(byte[] bytes, int start) {
+    int version = (bytes[start + 6] & 0xFF) >> 4;
+    return version >= 1 && version <= 8 && (bytes[start + 8] & 0xC0) == 0x80;
+  }
+
+  /** The standard text of a cell of 16 bytes, whatever they are. */
+  public static String ofRaw(String cell) {
+    return hyphenated(HexFormat.of().formatHex(Cells.bytes(cell)));
+  }
+
+  /** The 16 bytes of an id, given its standard text. */
+  public static String rawOf(String id) {
+    return Cells.of(HexFormat.of().parseHex(id.replace("-", "")));
   }
 
   /** The length of the prefix, or of the first of two braces, that these bytes start with; or 0. */
@@ -114,10 +133,7 @@ public final class Uuids {
 
   static Optional<String> standard(String cell) {
     if (cell.length() == BYTES) {
-      byte[] raw = Cells.bytes(cell);
-      return isRaw(raw, 0)
-          ? Optional.of(hyphenated(HexFormat.of().formatHex(raw)))
-          : Optional.empty();
+      return looksRaw(cell) ? Optional.of(ofRaw(cell)) : Optional.empty();
     }
     String text = bare(cell).toLowerCase(Locale.ROOT);
     byte[] bytes = Cells.bytes(text.length() == 2 * BYTES ? hyphenated(text) : text);
@@ -151,11 +167,11 @@ public final class Uuids {
   }
 
   static String write(String id, Form form) {
-    String text = form.digits() == 0 ? id : id.replace("-", "");
     if (form.digits() == BYTES) {
-      byte[] raw = HexFormat.of().parseHex(text);
-      return isRaw(raw, 0) ? Cells.of(raw) : id;
+      String raw = rawOf(id);
+      return looksRaw(raw) ? raw : id;
     }
+    String text = form.digits() == 0 ? id : id.replace("-", "");
     return form.before() + (form.capitals() ? text.toUpperCase(Locale.ROOT) : text) + form.after();
   }
 }

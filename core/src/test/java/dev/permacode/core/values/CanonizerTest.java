@@ -71,6 +71,23 @@ final class CanonizerTest {
   }
 
   @Test
+  void sixteenBytesThatCouldBeTextAreReadAsTheirColumnIs() {
+    for (String cell : List.of("nicht verf\u00fcgbar.", "Total rows:\t1000", "not-a-valid-uuid")) {
+      assertThat(read(UUIDS, UUID, cell)).containsExactly(UUID, INVALID);
+      assertThat(read(UUIDS, cell)).containsExactly(INVALID);
+      assertThat(read(UUIDS, RulingTest.raw(UUID), cell))
+          .doesNotContain(INVALID)
+          .doesNotContainNull();
+      assertThat(
+              read(
+                  UUIDS.withNulls(List.of("not-a-valid-uuid")),
+                  RulingTest.raw(UUID),
+                  "not-a-valid-uuid"))
+          .containsExactly(UUID, null);
+    }
+  }
+
+  @Test
   void rawBytesKeepWhatWouldBePaddingInText() {
     assertThat(read(UUIDS, RulingTest.raw(UUID))).containsExactly(UUID);
     assertThat(read(UUIDS, Cells.ofText("Jos\u00e9.Meier@x.or"))).containsExactly(INVALID);

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -132,9 +133,32 @@ final class RulingTest {
         respelled("a float", number, id -> id + ".0", "--as integer"),
         respelled("scale 10", n -> n + ".0", id -> id + "000000000", "--as integer"),
         respelled("scientific", number, id -> "" + Double.parseDouble(id), "--as integer"),
-        respelled("scientific", n -> "100000", id -> "1e+05", "--as integer"),
         respelled("a needless sign", number, id -> "+" + id, "--as integer"),
         respelled("quotes", number, id -> "=\"" + id + '"', "--as integer"),
+        respelled("a prefix", n -> "0x" + hex(n), id -> id.replace("0x", "\\x"), "--as uuid"),
+        respelled("quotes", n -> '"' + uuid(n) + '"', id -> id.replace('"', '\''), "--as uuid"),
+        respelled("padding", n -> "%-8d".formatted(n), id -> id + "    ", "--as integer"),
+        respelled("zeros", n -> "user_" + n, id -> id.replace("_", "_00"), "Correct"),
+        respelled(
+            "hyphens",
+            n -> "a1" + hex(n).substring(0, 10),
+            id -> id.replaceAll("(..)\\B", "$1-"),
+            "Correct"),
+        respelled(
+            "upper case",
+            n -> "a1" + hex(n).substring(0, 10).replaceAll("..", ":$0"),
+            RulingTest::upper,
+            "Correct"),
+        respelled(
+            "accents",
+            n -> Cells.ofText("mu\u00f1oz" + n),
+            id -> Cells.ofText("mun\u0303oz7"),
+            "Correct"),
+        respelled(
+            "accents",
+            n -> Cells.ofText("\u010dech" + n),
+            id -> Cells.ofText("c\u030cech7"),
+            "Correct"),
         respelled("a comma", number, id -> id + ",0", "Correct"),
         respelled("an apostrophe", number, id -> "'" + id, "Correct"),
         respelled(
@@ -183,6 +207,60 @@ final class RulingTest {
     assertThat(judge(both)).as("once it holds both").isEmpty();
   }
 
+  static Stream<Arguments> oddRows() {
+    IntFunction<String> mail = n -> "ann" + n + "@example.com";
+    IntFunction<String> counter = n -> "" + n;
+    return Stream.of(
+        arguments("x\1y", mail, "ANN7@EXAMPLE.COM"),
+        arguments("x\1y", mail, "ann7@example.com "),
+        arguments("1x2y", counter, "NULL"),
+        arguments("1x2y", counter, "0042"),
+        arguments("a1b2c3d4", counter, "00000042"),
+        arguments("guest", counter, "nil"),
+        arguments("1xY2zW3vU4tS", (IntFunction<String>) "abcdef%06x"::formatted, "ABCDEF000007"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("oddRows")
+  void oneOddIdEndsNoGuard(String odd, IntFunction<String> id, String respelled) {
+    hold(ids(0, 1_000, id));
+    hold(Collections.nCopies(100, odd));
+    assertThat(judge(List.of(respelled, odd))).contains("row 1: the value");
+  }
+
+  @Test
+  void aNotationThatNoFormWritesIsRefusedBeforeItIsHeld() {
+    assertThat(judge(List.of("1.000000000000000000e+07"))).contains("alter d --as integer");
+    assertThat(judge(List.of("1.0E7"))).isEmpty();
+    hold(List.of("1.2345678E7"));
+    assertThat(judge(List.of("1.2345678e+07"))).contains("(e+)", "(E)");
+    held = Spellings.NONE;
+    hold(List.of("100001"));
+    assertThat(judge(List.of("1e+05"))).contains("scientific", "'d' holds", "--as integer");
+  }
+
+  @Test
+  void integersAreDoubtedWhereIdsAreHeldAsSixteenBytes() {
+    hold(ids(0, 300, n -> digest(n, 8) + "\0".repeat(8)));
+    assertThat(judge(List.of("4611686018427387904"))).contains("128 bits");
+    hold(List.of("7"));
+    assertThat(judge(List.of("4611686018427387904"))).isEmpty();
+  }
+
+  /** Each pair is one id in some columns and two in others, with the very same bytes. */
+  @ParameterizedTest
+  @CsvSource({
+    "a b, a%20b",
+    "ann, Ann",
+    "a1b2c3, A1B2C3",
+    "u17, U17",
+    "Ann@x.com, aNN@x.com",
+    "00112233-4455-4677-8899-aabbccddeeff, 33221100-5544-7746-8899-aabbccddeeff"
+  })
+  void whatMayWellBeTwoIdsIsTakenForTwo(String one, String other) {
+    assertThat(judge(List.of(one, other))).isEmpty();
+  }
+
   @Test
   void zerosAreOnlyMissingFromAShorterNumber() {
     hold(List.of("02134", "10001"));
@@ -192,7 +270,10 @@ final class RulingTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"\\N", "NULL", "null", "", "   ", "\"\"", "nan", "None", "NA", "#VALUE!", "n/a"})
+      strings = {
+        "\\N", "NULL", "null", "", "   ", "\"\"", "nan", "None", "NA", "#VALUE!", "n/a", "nil",
+        "none", "NaT", "Null", "(NULL)"
+      })
   void aNullMarkerIsRefusedUnlessItIsHeld(String marker) {
     List<String> column = new ArrayList<>(ids(0, 30_000, n -> "u" + n));
     column.set(28_765, marker);
@@ -218,6 +299,8 @@ final class RulingTest {
         "1,23457E+11",
         "1.5000021990232556e+18",
         "1.5000021990232556E18",
+        "1.5000021990232556e18",
+        "1.23457e+011",
         "9007199254740992.0"
       })
   void aNumberThatMayHaveLostDigitsIsRefusedByItself(String value) {
@@ -236,6 +319,10 @@ final class RulingTest {
         column(
             "UUIDs and names",
             n -> n % 2 == 0 ? uuid(n) : Cells.ofText("\u7528\u6237-\u00e9-" + n)),
+        column("names, some with digits", n -> n % 9 == 0 ? "Nat" : atRandom(n, "annbo12", 5)),
+        column("padded to one width", n -> "%-8d".formatted(n)),
+        column("after a space", n -> " " + n),
+        column("numbered to one width", n -> "user_%04d".formatted(n)),
         column("cookies", n -> number(n) + "." + (1_700_000_000 + 1000 * n)),
         column("hex like numbers", n -> n % 2 == 0 ? n + "e" + n % 90 : hex(n).substring(0, 6)),
         column("hex beside counters", n -> n % 2 == 0 ? "" + n : hex(n).substring(0, 8)),

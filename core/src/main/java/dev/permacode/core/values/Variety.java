@@ -1,0 +1,56 @@
+package dev.permacode.core.values;
+
+import dev.permacode.core.values.Spelling.Family;
+import dev.permacode.core.values.Spelling.Style;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Tells many distinct values of a sort from a few odd ones. Each value has a level by its hash, and
+ * each level is half as likely as the one before. So the same junk in any number of rows or loads
+ * adds nothing, and the levels of a union are the union of the levels.
+ */
+enum Variety {
+  /** Of one length. About 6 values show it, since few such ids pass before one looks padded. */
+  BINARY(Family.TEXT, Style.BINARY, 3),
+  /** Of one length, in base 36 or 62. About 25 values show it, or fewer if they are short. */
+  CODES(Family.TEXT, Style.CODE, 5),
+  HEX(Family.HEX, Style.CODE, 5),
+  /** Of letters alone, and of any length. */
+  NAMES(Family.TEXT, Style.WORD, 3);
+
+  private final Family family;
+  private final Style style;
+  private final int mostLevels;
+
+  Variety(Family family, Style style, int mostLevels) {
+    this.family = family;
+    this.style = style;
+    this.mostLevels = mostLevels;
+  }
+
+  int levels(int length) {
+    return length == 0 ? mostLevels : Math.min(length + 1, mostLevels);
+  }
+
+  int levelOf(int length, byte[] bytes, int from, int to) {
+    CRC32C hash = new CRC32C();
+    hash.update(bytes, from, to - from);
+    // A CRC is linear, so like ids would have like levels.
+    int level = Long.numberOfLeadingZeros(hash.getValue() * 0x9E3779B97F4A7C15L);
+    return Math.min(level, levels(length) - 1);
+  }
+
+  Spelling spelling(int length, int level) {
+    return new Spelling(family, style, length, Integer.toString(level));
+  }
+
+  boolean isShownBy(List<Spelling> spellings, int length) {
+    for (int level = 0; level < levels(length); level++) {
+      if (!spellings.contains(spelling(length, level))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

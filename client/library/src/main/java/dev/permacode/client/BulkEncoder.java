@@ -17,6 +17,7 @@ public final class BulkEncoder implements AutoCloseable {
   private final Head version;
   private final Intake intake;
   private final Waves waves;
+  private volatile boolean missed;
 
   BulkEncoder(ShardMap shardMap, Snapshot snapshot, Head version, Intake intake) {
     this.snapshot = snapshot;
@@ -29,6 +30,9 @@ public final class BulkEncoder implements AutoCloseable {
 
   private void send(List<Piece> frame) {
     waves.encode(frame, version);
+    if (frame.stream().anyMatch(piece -> piece.misses() > 0)) {
+      missed = true;
+    }
     frame.forEach(Piece::release);
   }
 
@@ -45,6 +49,9 @@ public final class BulkEncoder implements AutoCloseable {
     waves.seal();
     snapshot.check(intake.tally());
     waves.sendLastWave(false);
+    if (missed) {
+      snapshot.checkAfterMiss(intake.tally());
+    }
     waves.handOutCodes();
   }
 

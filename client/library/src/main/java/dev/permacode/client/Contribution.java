@@ -28,6 +28,7 @@ public final class Contribution implements AutoCloseable {
   private final Intake intake;
   private final long rule;
   private volatile long attempt;
+  private volatile boolean sealed;
 
   /** It is there once the last wave is sent. */
   private volatile Optional<RowTally> tally = Optional.empty();
@@ -64,8 +65,7 @@ public final class Contribution implements AutoCloseable {
 
   /** A receipt that only names this contribution. The writer will ask it to deliver. */
   public Receipt promise() {
-    return Receipt.of(
-        new Receipt.Facts(run.id, Receipt.NOT_DELIVERED, 0, Strikes.NONE, 0, rule, tally));
+    return receipt(Receipt.NOT_DELIVERED);
   }
 
   /** Frees the memory of the strings that wait to be sent, by sending them now. */
@@ -73,17 +73,21 @@ public final class Contribution implements AutoCloseable {
     run.waves.sendEarly();
   }
 
-  /** Sends whatever is not yet where the ticket wants it. Every stream must have ended. */
+  private Receipt receipt(long standing) {
+    return Receipt.of(new Receipt.Facts(run.id, standing, 0, Strikes.NONE, 0, rule, tally));
+  }
+
+  /**
+   * Sends whatever is not yet where the ticket wants it, or after the commit checks that it is all
+   * in the version. Every stream must have ended.
+   */
   public Receipt deliver(Ticket ticket) {
-    if (!(ticket.state(shardMap.spec) instanceof LoadState.Open open)) {
-      return promise();
+    LoadState state = ticket.state(shardMap.spec);
+    if (!(state instanceof LoadState.Open open)) {
+      return state instanceof LoadState.Committed load ? check(load) : promise();
     }
     follow(open);
-    if (tally.isEmpty()) {
-      run.waves.seal();
-      run.waves.sendLastWave(true);
-      tally = Optional.of(intake.tally());
-    }
+    finish();
     Deadline deadline = shardMap.context.newDeadline();
     while (true) {
       long revision = shardMap.topology().revision();
@@ -98,6 +102,27 @@ public final class Contribution implements AutoCloseable {
         return promise();
       }
     }
+  }
+
+  private Receipt check(LoadState.Committed load) {
+    run.onlyLookUpIn(load.version().head());
+    finish();
+    boolean allIn =
+        load.includes(run.id) || (load.values().rule().id() == rule && run.isAllIn(load));
+    return receipt(allIn ? Receipt.ALL_IN_VERSION : Receipt.NOT_ALL_IN_VERSION);
+  }
+
+  private void finish() {
+    if (tally.isPresent()) {
+      return;
+    } else if (sealed) {
+      throw PermacodeException.unavailable(
+          "This contribution lost its strings when a delivery failed. Make a new one for the same input.");
+    }
+    run.waves.seal();
+    sealed = true;
+    run.waves.sendLastWave(true);
+    tally = Optional.of(intake.tally());
   }
 
   /**

@@ -27,7 +27,16 @@ public interface Crew {
   /**
    * Has these receipts' contributions {@linkplain Contribution#deliver deliver}, and replaces any
    * that is lost with new ones for the same input. It must give up in the end if they keep getting
-   * lost.
+   * lost. If another run has committed the load's id, the ticket {@linkplain Ticket#isCommitted is
+   * committed}, and to deliver is to check that a contribution's strings are in that version.
    */
   void deliver(List<Receipt> astray, Ticket ticket);
+
+  /**
+   * Whether the caller makes that check in its own way, whenever {@link
+   * Load#wasCommittedByAnother}, so that the crew is not asked to.
+   */
+  default boolean checksItsOwnStrings() {
+    return false;
+  }
 }

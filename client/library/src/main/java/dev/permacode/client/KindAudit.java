@@ -6,6 +6,7 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.Form;
 import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.Uuids;
 import dev.permacode.core.values.ValueKind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +19,9 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * Fits a rule with a new kind to the strings that a dictionary holds, so that every id keeps its
@@ -48,7 +51,7 @@ final class KindAudit {
 
   /** The rule for this version. Of one that follows the last, it mostly reads only what is new. */
   Rule fit(Snapshot version) {
-    boolean fits = misfits(version, checked, List.of(rule.forms().get(0))).count == 0;
+    boolean fits = misfits(version, checked, rule.forms()).count == 0;
     if (!fits) {
       forms.clear();
       Misfits rest = misfits(version, 0, forms);
@@ -56,7 +59,13 @@ final class KindAudit {
         Optional<Form> next = rest.bestForm();
         if (next.isEmpty() && rest.count <= MOST_STRAYS) {
           break;
-        } else if (next.isEmpty() || forms.size() == MOST_FORMS) {
+        } else if (next.isEmpty()) {
+          throw refusal(
+              ("%s holds more than %d ids in spellings that can't be worked out from the id, such as"
+                      + " mixed case or e+07. Correct the input, or load it into a new dictionary"
+                      + " made with --as %s.")
+                  .formatted(version, MOST_STRAYS, kind));
+        } else if (forms.size() == MOST_FORMS) {
           throw refusal(
               "%s holds ids in more than %d forms, and more than %d others."
                   .formatted(version, MOST_FORMS, MOST_STRAYS));
@@ -66,8 +75,9 @@ final class KindAudit {
       }
       rule = rule.withForms(forms, rest.codes.stream().mapToLong(code -> code).toArray());
     }
-    if (rule.forms().size() > 1 || rule.strays().length > 0) {
-      refuseTwins(version.under(rule.withNulls(List.of())), fits ? checked : 0);
+    if (!rule.hasOneSpelling()) {
+      boolean newOnesTell = fits && !isAnyHeldOtherwise(version, checked);
+      refuseTwins(version.under(rule.withNulls(List.of())), newOnesTell ? checked : 0);
     }
     checked = version.count();
     return rule;
@@ -142,6 +152,34 @@ final class KindAudit {
       }
       return ids;
     }
+  }
+
+  /** Of twins only one fails to read as itself, and that may be the older. */
+  private boolean isAnyHeldOtherwise(Snapshot version, long from) {
+    Snapshot exact = version.under(Rule.DEFAULT);
+    AtomicBoolean found = new AtomicBoolean();
+    version.readFrom(
+        from,
+        (codes, values) -> {
+          Strings others = new Strings();
+          for (int row = 0; row < values.count(); row++) {
+            String cell = Cells.of(values, row);
+            kind.canonical(cell).stream()
+                .flatMap(this::spellingsOf)
+                .filter(text -> !text.equals(cell))
+                .forEach(text -> Cells.add(text, others));
+          }
+          if (exact.find(others).gaps() < others.count()) {
+            found.set(true);
+          }
+        });
+    return found.get();
+  }
+
+  private Stream<String> spellingsOf(String id) {
+    return Stream.concat(
+        rule.forms().stream().map(form -> form.write(kind, id)),
+        kind == ValueKind.UUID ? Stream.of(Uuids.rawOf(id)) : Stream.empty());
   }
 
   /** Under the new rule a string reads as itself, unless another stands for the same id. */

@@ -143,10 +143,7 @@ public final class Load implements AutoCloseable {
     return participation.committed().filter(load -> !load.includes(run.id)).isPresent();
   }
 
-  /**
-   * Like {@link #commit()}, with the strings of the crew's contributions too. If {@link
-   * #wasCommittedByAnother}, nothing has checked that those are in the version.
-   */
+  /** Like {@link #commit()}, with the strings of the crew's contributions too. */
   public LoadResult commit(Crew crew) {
     waves.seal();
     RowTally tally = intake.tally();
@@ -172,7 +169,7 @@ public final class Load implements AutoCloseable {
     boolean complete;
     try {
       requireOwnRule(committed.values().rule().id());
-      complete = run.fetchCodes(committed);
+      complete = run.fetchCodes(committed) && (!wasCommittedByAnother() || isAllIn(crew));
     } catch (RuntimeException | Error failure) {
       throw unfinished(failure);
     }
@@ -216,6 +213,21 @@ public final class Load implements AutoCloseable {
                   + " rule allows %s. Give it that load's input and options, or use another id.")
               .formatted(id(), invalid, rows, share));
     }
+  }
+
+  private boolean isAllIn(Crew crew) {
+    if (crew.checksItsOwnStrings() || crew.receipts().isEmpty()) {
+      return true;
+    }
+    crew.deliver(crew.receipts(), ticket());
+    List<Long> standings = crew.receipts().stream().map(each -> each.facts().attempt()).toList();
+    if (standings.contains(Receipt.NOT_ALL_IN_VERSION)) {
+      return false;
+    } else if (standings.stream().allMatch(each -> each == Receipt.ALL_IN_VERSION)) {
+      return true;
+    }
+    throw PermacodeException.unavailable(
+        "Another run has committed this id, and the crew has not shown that its strings are in that version.");
   }
 
   private void awaitCommit(Crew crew, RowTally tally) {

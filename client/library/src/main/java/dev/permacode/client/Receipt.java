@@ -11,6 +11,10 @@ import java.util.Optional;
 public record Receipt(@Tag(1) byte[] bytes) implements Serializable {
   static final long NOT_DELIVERED = -1;
 
+  // In place of an attempt, once the load has committed.
+  static final long ALL_IN_VERSION = -2;
+  static final long NOT_ALL_IN_VERSION = -3;
+
   /**
    * Every piece of the run is in this attempt, at the node that this routing names. The tally is
    * there once the run has all of its rows.

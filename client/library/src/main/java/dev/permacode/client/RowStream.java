@@ -32,6 +32,7 @@ public final class RowStream {
   private int rowsRead;
   private long rows;
   private long nulls;
+  private boolean keepsBuilder;
   private boolean ended;
 
   RowStream(Waves waves, Intake intake, Origin origin) {
@@ -60,6 +61,22 @@ public final class RowStream {
   }
 
   private void build(Strings batch) {
+    if (batch.count() == 0) {
+      return;
+    }
+    keepsBuilder = keepsBuilder || waves.reserveBuilder();
+    if (keepsBuilder) {
+      fillChunks(batch);
+    } else {
+      waves.buildInTurn(
+          () -> {
+            fillChunks(batch);
+            returnBuilder();
+          });
+    }
+  }
+
+  private void fillChunks(Strings batch) {
     for (int row = 0; row < batch.count(); ) {
       ChunkBuilder building = builder != null ? builder : waves.borrowBuilder(batch);
       builder = building;
@@ -70,10 +87,7 @@ public final class RowStream {
     }
   }
 
-  /** Says that there are no more rows. */
-  public void end() {
-    build(gathered);
-    gathered = new Strings();
+  private void returnBuilder() {
     ChunkBuilder building = builder;
     if (building != null) {
       if (!building.isEmpty()) {
@@ -81,6 +95,17 @@ public final class RowStream {
       }
       waves.returnBuilder(building);
       builder = null;
+    }
+  }
+
+  /** Says that there are no more rows. */
+  public void end() {
+    build(gathered);
+    gathered = new Strings();
+    returnBuilder();
+    if (keepsBuilder) {
+      keepsBuilder = false;
+      waves.releaseBuilder();
     }
     if (!ended) {
       ended = true;

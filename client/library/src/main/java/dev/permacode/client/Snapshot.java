@@ -90,6 +90,14 @@ public final class Snapshot {
     }
   }
 
+  /** Only a miss can be wrong for want of the held spellings, so they are not read before one. */
+  void checkAfterMiss(RowTally encoded) {
+    if (!encoded.sightings().stream().allMatch(RowTally.Sighting::excused)) {
+      survey().ifPresent(this::shareIfAble);
+      check(encoded);
+    }
+  }
+
   private void shareIfAble(CatalogRequest.Survey survey) {
     try {
       shardMap.context.catalog().call(survey, TO_SHARE_A_SURVEY);
@@ -101,21 +109,21 @@ public final class Snapshot {
   /** Finds the spellings of the strings that the catalog knows nothing about, if there are any. */
   Optional<CatalogRequest.Survey> survey() {
     RuleState before = state;
-    if (before.surveyed() >= count()) {
+    long known = before.spellings().areCurrent() ? before.surveyed() : 0;
+    if (known >= count()) {
       return Optional.empty();
     }
     AtomicReference<Spellings> all = new AtomicReference<>(Spellings.NONE);
     readFrom(
-        before.surveyed(),
+        known,
         (codes, values) -> {
           List<Spelling> found = new ArrayList<>();
           new SpellingScan().scan(values, (spelling, row) -> found.add(spelling));
-          all.updateAndGet(known -> known.plus(found));
+          all.updateAndGet(soFar -> soFar.plus(found));
         });
     Spellings held = before.spellings().plus(all.get().all());
     state = new RuleState(before.rule(), before.revision(), held, count());
-    return Optional.of(
-        new CatalogRequest.Survey(shardMap.spec.id(), head, before.surveyed(), all.get()));
+    return Optional.of(new CatalogRequest.Survey(shardMap.spec.id(), head, known, all.get()));
   }
 
   /** Hands over its strings from an index on, with their codes, many batches at once. */

@@ -45,6 +45,12 @@ final class SparkCrew implements Crew {
     this.passes = passes;
   }
 
+  /** By {@link #requireAllIn}, which can read the rows again where a pool is gone. */
+  @Override
+  public boolean checksItsOwnStrings() {
+    return true;
+  }
+
   void gather(Ticket ticket) {
     enlist(passes.readAll(gathering(ticket), this::refuseCodes));
   }

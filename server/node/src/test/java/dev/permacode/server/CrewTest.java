@@ -190,11 +190,15 @@ class CrewTest {
       Members ones = new Members(member(one, ids(0, 1)), member(one, ids(10, 12)));
       Members others = new Members(member(other, ids(20, 24)), member(other, ids(30, 38)));
 
-      CompletableFuture<LoadResult> racing =
-          CompletableFuture.supplyAsync(() -> other.commit(others));
-      long size = one.commit(ones).size();
+      CompletableFuture<Throwable> racing =
+          CompletableFuture.supplyAsync(() -> catchThrowable(() -> other.commit(others)));
+      Throwable first = catchThrowable(() -> one.commit(ones));
 
-      assertThat(racing.join().size()).isEqualTo(size);
+      assertThat(Stream.of(first, racing.join()).filter(Objects::nonNull))
+          .singleElement()
+          .hasFieldOrPropertyWithValue("kind", PermacodeException.Kind.MISSING);
+      assertThat(first != null).isEqualTo(one.wasCommittedByAnother());
+      long size = users.latest().size();
       assertThat(one.wasCommittedByAnother()).isNotEqualTo(other.wasCommittedByAnother());
       assertThat(size).isEqualTo(one.wasCommittedByAnother() ? 12 : 3);
     }

@@ -28,6 +28,7 @@ import dev.permacode.core.values.ValueKind;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -260,8 +261,74 @@ class RuleTest {
     numbers.load("second", of("007"));
     assertThat(numbers.load("first", of("007")).codes().get(0)).isOne();
     assertThat(numbers.at(1).encode(of("007")).get(0)).isOne();
-    assertThat(numbers.at(2).encode(of("007")).get(0)).isEqualTo(2);
+    assertThat(numbers.at(3).encode(of("007")).get(0)).isEqualTo(2);
     assertRefused(() -> numbers.alter(ValueKind.INTEGER), "\"7\" (code 1) and \"007\" (code 2)");
+  }
+
+  @Test
+  void oneVersionIsReadUnderOneRule() {
+    Dictionary numbers = create(BYTES);
+    numbers.load(of("7"));
+    for (ValueKind kind : List.of(ValueKind.INTEGER, ValueKind.BYTES)) {
+      numbers.alter(kind);
+      Snapshot latest = numbers.latest();
+      assertThat(numbers.at(latest.version()).find(of("007")).array())
+          .isEqualTo(latest.find(of("007")).array());
+    }
+    numbers.alter(rule -> rule.withMaxNew(5));
+    assertThat(numbers.latest().version()).isEqualTo(3);
+  }
+
+  @Test
+  void rawUuidsThatLookLikeTextKeepTheirCodes() {
+    String likeText = "41424344-4546-4748-494a-4b4c4d4e4f50";
+    Strings raw = new Strings();
+    for (String id : List.of(lower(1), likeText, lower(2))) {
+      raw.add(HexFormat.of().parseHex(id.replace("-", "")), 0, 16);
+    }
+    Dictionary users = create(Rule.DEFAULT);
+    long[] codes = users.load(raw).codes().array();
+    users.alter(ValueKind.UUID);
+    assertThat(users.load(of(lower(1), likeText, lower(2))).codes().array()).isEqualTo(codes);
+    assertThat(users.load(raw).codes().array()).isEqualTo(codes);
+    assertThat(users.latest().encode(of("ABCDEFGHIJKLMNOP")).get(0)).isEqualTo(codes[1]);
+
+    users.alter(ValueKind.BYTES);
+    users.load(of(likeText));
+    assertRefused(() -> users.alter(ValueKind.UUID), "ABCDEFGHIJKLMNOP", likeText);
+  }
+
+  @Test
+  void anEncodeThatMissesLearnsTheSpellingsThatAreHeld() {
+    Dictionary users = create(BYTES);
+    users.load(of(upper(1)));
+    // As after an upgrade: no kind, and strings that no load has looked at.
+    users.alter(_ -> Rule.DEFAULT);
+    try (BulkEncoder encoder = users.latest().reading(Reading.DEFAULT).bulkEncoder()) {
+      fill(encoder.newStream(), of(lower(1)));
+      assertRefused(encoder::finish, "holds a UUID in upper case");
+    }
+  }
+
+  @Test
+  void aCrewIsNotConfirmedWithoutItsStrings() {
+    Dictionary users = create(Rule.DEFAULT);
+    for (String crews : List.of("ann", "late")) {
+      try (Load load = users.begin(LoadOptions.defaults().withId("with " + crews));
+          Contribution member = users.contribute(load.ticket(), true)) {
+        RowStream stream = member.newStream();
+        fill(stream, of(crews));
+        long ann = users.load("with " + crews, of("ann")).codes().get(0);
+        if (crews.equals("late")) {
+          assertThatThrownBy(() -> load.commit(crewOf(member)))
+              .hasFieldOrPropertyWithValue("kind", PermacodeException.Kind.MISSING);
+        } else {
+          load.commit(crewOf(member));
+          assertThat(member.fetchCodes(load.ticket())).isTrue();
+          assertThat(stream.nextCodes(1).get(0)).isEqualTo(ann);
+        }
+      }
+    }
   }
 
   @Test

@@ -61,7 +61,7 @@ record Plant(String name, String command, Edit... edits) {
                   "held.total < 0")),
           new Plant(
               "R5 a run that lost doesn't look for its strings",
-              new Edit("client.load.Run", "!withMisses().isEmpty()", "false")),
+              new Edit("client.load.Run", "!withMisses(pieces).isEmpty()", "false")),
           new Plant(
               "R6 the rebase starts from the highest base",
               new Edit(

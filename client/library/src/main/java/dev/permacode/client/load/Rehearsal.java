@@ -49,7 +49,7 @@ public final class Rehearsal {
       pieces.forEach(piece -> answer(piece, spool));
       Chunk chunk = new Chunk(ROWS);
       chunk.keepPositions(contents, spool);
-      new Wave(List.of(chunk), pieces, cutter.distinct())
+      new Wave(List.of(chunk), pieces, List.of(), cutter.distinct())
           .handOutCodes(scheduler, spool, List.of(), true);
       chunk.takeCodes().read(0, new long[ROWS]);
     }

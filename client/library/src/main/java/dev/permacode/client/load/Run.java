@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Strikes;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -26,6 +27,7 @@ public final class Run {
   private final LongSupplier openAttempt;
   private final boolean wantCodes;
   private final boolean committedBefore;
+  private volatile Optional<Head> committedMeanwhile = Optional.empty();
 
   /**
    * The start of a run.
@@ -56,9 +58,15 @@ public final class Run {
       waves.encode(frame, base);
       frame.forEach(Piece::release);
     } else {
-      offer(frame);
+      committedMeanwhile.ifPresentOrElse(
+          version -> waves.encode(frame, version), () -> offer(frame));
       frame.forEach(piece -> piece.retain(waves.spool));
     }
+  }
+
+  /** The load has committed as this version, so what has yet to be sent can't be offered. */
+  public void onlyLookUpIn(Head version) {
+    committedMeanwhile = Optional.of(version);
   }
 
   private void offer(List<Piece> frame) {
@@ -86,8 +94,12 @@ public final class Run {
 
   /** Sends the pieces that are not where this routing wants them. Returns whether any were. */
   public boolean resendAstray(long attempt, Strikes strikes, Layout layout) {
+    return waves.visitPieces(pieces -> resendAstray(pieces, attempt, strikes, layout));
+  }
+
+  private boolean resendAstray(List<Piece> pieces, long attempt, Strikes strikes, Layout layout) {
     List<Piece> astray =
-        waves.pieces().stream().filter(p -> !isDelivered(p, attempt, strikes, layout)).toList();
+        pieces.stream().filter(p -> !isDelivered(p, attempt, strikes, layout)).toList();
     if (!astray.isEmpty()) {
       waves.resend(astray, this::offer);
     }
@@ -104,30 +116,36 @@ public final class Run {
    * false, and gives no row a code, if a string is not in the version.
    */
   public boolean fetchCodes(LoadState.Committed load) {
-    // Its hits are from the base, which the cluster may have lost before another run committed.
-    if (!load.lineage().contains(base)) {
-      throw base.notInThisHistory();
-    }
-    Head version = load.version().head();
-    boolean ours = load.includes(id);
-    if (ours && !wantCodes) {
-      return true;
-    }
-    if (ours) {
-      waves.resend(withMisses(), frame -> resolve(frame, load.attempt(), version));
-    }
-    if (!committedBefore) {
-      waves.resend(withMisses(), frame -> waves.encode(frame, version));
-    }
-    if (!withMisses().isEmpty()) {
+    if (!isAllIn(load)) {
       return false;
     }
     waves.handOutCodes();
     return true;
   }
 
-  private List<Piece> withMisses() {
-    return waves.pieces().stream().filter(piece -> piece.misses() > 0).toList();
+  /** Whether the version has every string. It gets their codes, and hands none out. */
+  public boolean isAllIn(LoadState.Committed load) {
+    // Its hits are from the base, which the cluster may have lost before another run committed.
+    if (!load.lineage().contains(base)) {
+      throw base.notInThisHistory();
+    }
+    return (load.includes(id) && !wantCodes)
+        || !waves.visitPieces(pieces -> lacksCodes(pieces, load));
+  }
+
+  private boolean lacksCodes(List<Piece> pieces, LoadState.Committed load) {
+    Head version = load.version().head();
+    if (load.includes(id)) {
+      waves.resend(withMisses(pieces), frame -> resolve(frame, load.attempt(), version));
+    }
+    if (!committedBefore) {
+      waves.resend(withMisses(pieces), frame -> waves.encode(frame, version));
+    }
+    return !withMisses(pieces).isEmpty();
+  }
+
+  private static List<Piece> withMisses(List<Piece> pieces) {
+    return pieces.stream().filter(piece -> piece.misses() > 0).toList();
   }
 
   private void resolve(List<Piece> frame, long attempt, Head version) {

@@ -3,9 +3,13 @@ package dev.permacode.client.load;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
-/** As many rows as fit in memory at once, deduplicated together. */
-record Wave(List<Chunk> chunks, List<Piece> pieces, int distinct) {
+/**
+ * As many rows as fit in memory at once, deduplicated together. Its pieces are at hand, or shelved.
+ */
+record Wave(List<Chunk> chunks, List<Piece> pieces, List<Shelf> shelves, int distinct) {
 
   /**
    * Gives the rows their codes. Only one wave's codes stay in memory whole (R12).
@@ -15,8 +19,15 @@ record Wave(List<Chunk> chunks, List<Piece> pieces, int distinct) {
   void handOutCodes(Scheduler scheduler, Spool spool, List<byte[]> spare, boolean keepInMemory) {
     WaveCodes codes = new WaveCodes(scheduler, distinct, spare);
     int threads = Math.min(scheduler.parallelism(), 1 + (distinct >> 16));
-    scheduler.parallel(pieces.size(), threads, i -> pieces.get(i).writeCodes(codes));
-    if (pieces.stream().anyMatch(piece -> piece.misses() > 0)) {
+    AtomicBoolean missed = new AtomicBoolean();
+    Consumer<List<Piece>> write =
+        some -> {
+          scheduler.parallel(some.size(), threads, i -> some.get(i).writeCodes(codes));
+          missed.compareAndSet(false, some.stream().anyMatch(piece -> piece.misses() > 0));
+        };
+    write.accept(pieces);
+    shelves.forEach(shelf -> shelf.lend(write));
+    if (missed.get()) {
       scheduler.parallel(chunks.size(), threads, i -> chunks.get(i).findMiss(codes));
     }
     chunks.forEach(chunk -> chunk.useCodes(codes));

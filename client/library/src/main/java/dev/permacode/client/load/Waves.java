@@ -16,7 +16,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ public final class Waves implements AutoCloseable {
   /** A nominal size, for cutting frames of pieces whose strings may be on disk. */
   private static final int BYTES_PER_STRING = 48;
 
+  /** What a piece takes on the heap besides its strings and codes. */
+  private static final int BYTES_PER_PIECE = 256;
+
   final Spool spool;
   volatile Runnable beforeLargeFirstWave = () -> {};
   private final ShardMap shardMap;
@@ -47,6 +52,7 @@ public final class Waves implements AutoCloseable {
   private final long waveBytes;
   private final int[] nextNumbers;
   private final Permits filling;
+  private final Permits building;
   private final Queue<ChunkBuilder> idleBuilders = new ConcurrentLinkedQueue<>();
   private final List<Wave> waves = new ArrayList<>();
   private final List<Chunk> chunks = new ArrayList<>();
@@ -57,7 +63,9 @@ public final class Waves implements AutoCloseable {
 
   private @Nullable Shapes shapes;
   private long bytes;
+  private long roomForPieces;
   private int openStreams;
+  private int buildersKept;
   private long rows;
   private long nulls;
   private boolean finished;
@@ -83,8 +91,10 @@ public final class Waves implements AutoCloseable {
         (int) Math.max(1, Math.min(MAX_CHUNK_BYTES, memory / 32 / scheduler.parallelism()));
     int wanted = (int) Math.max(1, Math.min(MIN_PARTITIONS, waveBytes >> 18));
     this.partitions = (wanted + shards - 1) / shards * shards;
+    this.roomForPieces = memory / 16 / BYTES_PER_PIECE;
     this.nextNumbers = new int[shards];
     this.filling = new Permits(scheduler, 1);
+    this.building = new Permits(scheduler, scheduler.parallelism());
   }
 
   public synchronized void streamOpened() {
@@ -116,6 +126,24 @@ public final class Waves implements AutoCloseable {
       shapes = Shapes.learn(firstRows, SHAPE_SAMPLES);
     }
     return shapes;
+  }
+
+  /** Whether a stream may keep a builder between its batches. The budget has one for each core. */
+  public synchronized boolean reserveBuilder() {
+    if (buildersKept >= Math.max(2, scheduler.parallelism())) {
+      return false;
+    }
+    buildersKept++;
+    return true;
+  }
+
+  public synchronized void releaseBuilder() {
+    buildersKept--;
+  }
+
+  /** For the other streams, which take turns with as many builders again. */
+  public void buildInTurn(Runnable work) {
+    building.run(work);
   }
 
   public ChunkBuilder borrowBuilder(Strings firstRows) {
@@ -233,7 +261,12 @@ public final class Waves implements AutoCloseable {
         scheduler.parallel(chunks.size(), i -> chunks.get(i).keepPositions(contents.get(i), spool));
         keepSpareKeys(cutter.distinct());
       }
-      waves.add(new Wave(List.copyOf(chunks), pieces, cutter.distinct()));
+      roomForPieces -= pieces.size();
+      waves.add(
+          roomForPieces >= 0 || isFinished()
+              ? new Wave(List.copyOf(chunks), pieces, List.of(), cutter.distinct())
+              : new Wave(
+                  List.copyOf(chunks), List.of(), Shelf.of(pieces, spool), cutter.distinct()));
     } catch (RuntimeException e) {
       // Half a wave can't be sent again, so nothing more may be.
       failure = e;
@@ -259,8 +292,16 @@ public final class Waves implements AutoCloseable {
     return finished;
   }
 
-  List<Piece> pieces() {
-    return waves.stream().flatMap(wave -> wave.pieces().stream()).toList();
+  /** Hands over every piece, as many at a time as fit. Returns whether the work said so of any. */
+  boolean visitPieces(Predicate<List<Piece>> work) {
+    AtomicBoolean any =
+        new AtomicBoolean(
+            work.test(waves.stream().flatMap(wave -> wave.pieces().stream()).toList()));
+    for (Wave wave : waves) {
+      wave.shelves()
+          .forEach(shelf -> shelf.lend(some -> any.compareAndSet(false, work.test(some))));
+    }
+    return any.get();
   }
 
   /** Sends pieces that were made before, in frames. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Head;
 import java.lang.System.Logger.Level;
@@ -22,11 +23,14 @@ import java.util.stream.LongStream;
 /**
  * One dictionary's file in the state folder. It has a line for each address: the newest version
  * seen there, as its number, size, digest and era, then the second at which it was seen, and the
- * address. Many programs share the folder without locks, so the file is only ever replaced whole.
+ * address. Many programs share the folder without locks, so the file is only ever replaced whole. A
+ * writer makes its draft, deletes the others' drafts, and only then reads the file: if its own is
+ * still there to be renamed, nobody has replaced the file in between.
  */
 final class StateFile {
   private static final Duration KEPT_FOR = Duration.ofDays(400);
   private static final int MAX_BYTES = 1 << 20;
+  private static final int MOST_TRIES = 100;
   private static final String SUFFIX = ".seen";
 
   /** Every dictionary's file, and the drafts of programs that were killed. */
@@ -37,11 +41,13 @@ final class StateFile {
   private final Scheduler scheduler;
   private final Disk folder;
   private final String dictionary;
+  private final Permits writing;
 
   StateFile(Scheduler scheduler, Disk folder, String dictionary) {
     this.scheduler = scheduler;
     this.folder = folder;
     this.dictionary = dictionary;
+    this.writing = new Permits(scheduler, 1);
   }
 
   /** By address. What can't be read counts as never seen. */
@@ -51,19 +57,50 @@ final class StateFile {
 
   /** The first time for a dictionary, it also clears the folder of what has lapsed. */
   void update(UnaryOperator<Map<String, Sighting>> change) {
-    Optional<Map<String, Sighting>> stored = text(dictionary + SUFFIX).map(this::parse);
-    Map<String, Sighting> next = change.apply(stored.orElseGet(this::readFormat2));
     try {
-      if (!stored.equals(Optional.of(next))) {
-        write(next);
-      }
-      if (stored.isEmpty()) {
-        folder.list().stream().filter(this::isNeedless).forEach(folder::delete);
-      }
+      writing.run(() -> updateInTurn(change));
     } catch (PermacodeException e) {
       // The codes are right all the same, and their marks still tell histories apart.
       System.getLogger(StateFile.class.getName())
           .log(Level.WARNING, "The newest version was not remembered. {0}", e.getMessage());
+    }
+  }
+
+  private void updateInTurn(UnaryOperator<Map<String, Sighting>> change) {
+    for (int tries = 1; tries <= MOST_TRIES; tries++) {
+      Optional<Map<String, Sighting>> stored = text(dictionary + SUFFIX).map(this::parse);
+      if (stored.isPresent() && stored.get().equals(change.apply(stored.get()))) {
+        return;
+      } else if (replace(change)) {
+        if (stored.isEmpty()) {
+          folder.list().stream().filter(this::isNeedless).forEach(folder::delete);
+        }
+        return;
+      }
+      scheduler.sleep(Duration.ofMillis(Math.floorMod(scheduler.randomLong(), 2 * tries)));
+    }
+    throw PermacodeException.unavailable("Other programs keep replacing its file.");
+  }
+
+  /** Returns false if another writer came between. */
+  private boolean replace(UnaryOperator<Map<String, Sighting>> change) {
+    String drafts = dictionary + SUFFIX + ".";
+    String draft = drafts + Long.toHexString(scheduler.randomLong());
+    Disk.File file = folder.create(draft);
+    try (file) {
+      folder.list().stream()
+          .filter(name -> name.startsWith(drafts) && !name.equals(draft))
+          .forEach(folder::delete);
+      byte[] bytes = format(change.apply(read()));
+      file.write(0, bytes, 0, bytes.length);
+      folder.rename(draft, dictionary + SUFFIX);
+      return true;
+    } catch (PermacodeException e) {
+      if (!folder.list().contains(draft)) {
+        return false;
+      }
+      folder.delete(draft);
+      throw e;
     }
   }
 
@@ -122,7 +159,7 @@ final class StateFile {
     return sightings;
   }
 
-  private void write(Map<String, Sighting> sightings) {
+  private static byte[] format(Map<String, Sighting> sightings) {
     StringBuilder lines = new StringBuilder();
     sightings.forEach(
         (address, seen) -> {
@@ -136,14 +173,6 @@ final class StateFile {
               .forEach(number -> lines.append(number).append(' '));
           lines.append(address).append('\n');
         });
-    byte[] bytes = lines.toString().getBytes(UTF_8);
-    String draft = dictionary + SUFFIX + "." + Long.toHexString(scheduler.randomLong());
-    try (Disk.File file = folder.create(draft)) {
-      file.write(0, bytes, 0, bytes.length);
-      folder.rename(draft, dictionary + SUFFIX);
-    } catch (PermacodeException e) {
-      folder.delete(draft);
-      throw e;
-    }
+    return lines.toString().getBytes(UTF_8);
   }
 }

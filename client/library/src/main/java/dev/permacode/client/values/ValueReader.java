@@ -8,9 +8,16 @@ import dev.permacode.core.values.Canonizer;
 import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.Form;
 import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.Uuids;
+import dev.permacode.core.values.ValueKind;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +35,8 @@ public final class ValueReader {
   /** By their standard text. They are fetched when first needed. */
   private volatile @Nullable Map<String, String> strays;
 
+  private volatile boolean hasRawStrays;
+
   public ValueReader(Rule rule, Lookups lookups, Lineage version) {
     this.rule = rule;
     this.canonizer = new Canonizer(rule);
@@ -41,8 +50,19 @@ public final class ValueReader {
 
   /** See {@link Canonizer#values}. */
   public Strings values(Strings cells, IntConsumer invalid) {
-    Strings canonical = canonizer.values(cells, invalid);
-    return rule.forms().size() == 1 && rule.strays().length == 0 ? canonical : asHeld(canonical);
+    Strings canonical = canonizer.values(cells, invalid, this::notHeld);
+    return rule.hasOneSpelling() ? canonical : asHeld(canonical);
+  }
+
+  private Set<String> notHeld(Set<String> rawCells) {
+    Strings canonical = new Strings();
+    rawCells.forEach(cell -> Cells.add(rule.write(Uuids.ofRaw(cell)), canonical));
+    Codes codes = lookups.encode(version.head(), asHeld(canonical));
+    List<String> cells = List.copyOf(rawCells);
+    return IntStream.range(0, cells.size())
+        .filter(row -> !codes.has(row))
+        .mapToObj(cells::get)
+        .collect(Collectors.toSet());
   }
 
   private Strings asHeld(Strings canonical) {
@@ -63,11 +83,37 @@ public final class ValueReader {
         held[row] = held[row] == null && codes.has(row) ? Cells.of(texts, row) : held[row];
       }
     }
+    if (rule.hasRawForm() || hasRawStrays) {
+      findRawLikeText(ids, held);
+    }
     Strings values = new Strings(ids.length, canonical.totalBytes());
     for (int row = 0; row < ids.length; row++) {
       add(held[row] != null || ids[row] == null ? held[row] : Cells.of(canonical, row), values);
     }
     return values;
+  }
+
+  /** No form writes 16 bytes that look like text, but a dictionary of raw UUIDs may hold a few. */
+  private void findRawLikeText(@Nullable String[] ids, @Nullable String[] held) {
+    List<Integer> rows = new ArrayList<>();
+    Strings pairs = new Strings();
+    for (int row = 0; row < ids.length; row++) {
+      String id = ids[row];
+      if (id != null && held[row] == null && !Uuids.looksRaw(Uuids.rawOf(id))) {
+        rows.add(row);
+        Cells.add(rule.write(id), pairs);
+        Cells.add(Uuids.rawOf(id), pairs);
+      }
+    }
+    if (rows.isEmpty()) {
+      return;
+    }
+    Codes codes = lookups.encode(version.head(), pairs);
+    for (int i = 0; i < rows.size(); i++) {
+      if (!codes.has(2 * i) && codes.has(2 * i + 1)) {
+        held[rows.get(i)] = Cells.of(pairs, 2 * i + 1);
+      }
+    }
   }
 
   private Map<String, String> strays() {
@@ -78,6 +124,9 @@ public final class ValueReader {
       Strings texts = lookups.decode(version, codes, Long.MAX_VALUE).orElseThrow();
       for (int row = 0; row < texts.count(); row++) {
         known.put(idOf(texts, row), Cells.of(texts, row));
+        if (rule.kind() == ValueKind.UUID && texts.length(row) == Uuids.BYTES) {
+          hasRawStrays = true;
+        }
       }
       strays = known;
     }

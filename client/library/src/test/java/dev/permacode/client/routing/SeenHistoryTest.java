@@ -17,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +32,7 @@ class SeenHistoryTest {
 
   @TempDir Path folder;
   private int reads;
+  private final Queue<Runnable> beforeRenames = new ArrayDeque<>();
 
   /** A new program's memory. */
   private SeenHistory open(String dictionary, String addresses) {
@@ -41,6 +44,12 @@ class SeenHistoryTest {
           public File open(String name) {
             reads++;
             return super.open(name);
+          }
+
+          @Override
+          public void rename(String from, String to) {
+            Optional.ofNullable(beforeRenames.poll()).ifPresent(Runnable::run);
+            super.rename(from, to);
           }
         };
     List<Address> all = Address.parseList(addresses);
@@ -84,14 +93,24 @@ class SeenHistoryTest {
   }
 
   @Test
-  void aLoadReadsOneFileAtItsBeginningAndOneAtItsCommit() {
+  void aLoadReadsItsFileOnceAtItsBeginningAndTwiceAtItsCommit() {
     open(USERS, FIVE).note(through(1));
     reads = 0;
     SeenHistory load = open(USERS, FIVE);
     assertThat(load.heads()).containsExactly(head(1));
     load.note(through(1));
     load.note(through(2));
-    assertThat(reads).isEqualTo(2);
+    assertThat(reads).isEqualTo(3);
+    assertThat(new LocalDisk(folder).list()).hasSize(1);
+  }
+
+  @Test
+  void aSlowWriterNeverTakesTheFileBack() {
+    beforeRenames.add(() -> open(USERS, "a:1").note(through(3)));
+    open(USERS, "a:1,b:1").note(through(2));
+
+    assertThat(open(USERS, "a:1").heads()).containsExactly(head(3));
+    assertThat(open(USERS, "b:1").heads()).containsExactly(head(2));
     assertThat(new LocalDisk(folder).list()).hasSize(1);
   }
 

@@ -83,7 +83,10 @@ final class LoadRules {
   }
 
   private void checkContents(Version version, List<Load> runs) {
-    if (runs.isEmpty()) {
+    if (runs.isEmpty() && version.loadId().startsWith("alter-") && version.added() == 0) {
+      // An alter commits the first version under its rule.
+      return;
+    } else if (runs.isEmpty()) {
       findings.add(Rule.WHOLE, "nobody sent", version);
       return;
     }

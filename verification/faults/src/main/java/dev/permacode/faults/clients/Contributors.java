@@ -91,6 +91,11 @@ final class Contributors implements Crew, AutoCloseable {
   }
 
   @Override
+  public boolean checksItsOwnStrings() {
+    return true;
+  }
+
+  @Override
   public List<Receipt> receipts() {
     return List.copyOf(receipts);
   }

@@ -59,6 +59,7 @@ public final class AlterDrill {
   private final Set<Integer> taken = new HashSet<>();
 
   private boolean holdsAlters;
+  private boolean dropsLoads;
   private int numbers;
   private int loads;
 
@@ -75,7 +76,8 @@ public final class AlterDrill {
           if (isAlter) {
             lateAlters.add(delivery);
           }
-          return isAlter && holdsAlters;
+          return (isAlter && holdsAlters)
+              || (dropsLoads && !isReply && Wiretap.kindOf(request).endsWith("Begin"));
         });
   }
 
@@ -111,7 +113,10 @@ public final class AlterDrill {
     Map<Address, Drive.Image> backup = disks(cluster);
     boolean restores = alters && chance.oneIn(3);
     if (restores) {
+      // The restore is to lose a rule and no version, so this alter never commits its own.
+      dropsLoads = true;
       alter();
+      dropsLoads = false;
     }
     CompletableFuture<Boolean> go = new CompletableFuture<>();
     List<SimProcess> writers =
@@ -150,7 +155,7 @@ public final class AlterDrill {
         List.of(
             start(
                 "admin",
-                holdsAlters ? Duration.ofSeconds(2) : LIMIT,
+                holdsAlters || dropsLoads ? Duration.ofSeconds(2) : LIMIT,
                 (_, dictionary) ->
                     confirmed = Optional.of(dictionary.alter(rule -> rule.withKind(kind))))));
     holdsAlters = false;

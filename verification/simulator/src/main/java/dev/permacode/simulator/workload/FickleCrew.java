@@ -47,6 +47,11 @@ final class FickleCrew implements Crew {
   }
 
   @Override
+  public boolean checksItsOwnStrings() {
+    return true;
+  }
+
+  @Override
   public List<Receipt> receipts() {
     return List.of(receipt);
   }

@@ -1,0 +1,253 @@
+package dev.permacode.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Contribution;
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.RowStream;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.LocalDisk;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.env.Transport;
+import dev.permacode.core.protocol.CatalogClient;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Request;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.Spelling;
+import dev.permacode.core.values.Spellings;
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.net.NettyTransport;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.management.JMException;
+import javax.management.ObjectName;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a client sends and keeps, with something done just before one of its requests. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class WatchedClientTest {
+  private final NettyTransport network = new NettyTransport(1, null);
+  private final AtomicLong bytesReceived = new AtomicLong();
+  private LocalNodes nodes;
+  private Permacode client;
+  private Path spill;
+
+  @BeforeAll
+  void start(@TempDir Path folder, @TempDir Path spillFolder) {
+    nodes = new LocalNodes(folder, 1);
+    client = nodes.client();
+    spill = spillFolder;
+  }
+
+  @AfterAll
+  void stop() {
+    network.close();
+    nodes.close();
+  }
+
+  private Dictionary create(int shards) {
+    Rule bytes = Rule.DEFAULT.withKind(ValueKind.BYTES);
+    return client.create(
+        LoadOptions.defaults().id(),
+        DictionaryOptions.defaults().withReplicas(1).withShards(shards).withRule(bytes));
+  }
+
+  private Dictionary watched(
+      Dictionary dictionary, ClientOptions options, Consumer<Request<?>> before) {
+    Transport tapped =
+        (to, request) -> {
+          before.accept(Envelope.decode(request).request());
+          return network
+              .call(to, request)
+              .thenApply(
+                  reply -> {
+                    bytesReceived.addAndGet(reply.length);
+                    return reply;
+                  });
+        };
+    return Permacode.over(
+            new SystemScheduler(2),
+            tapped,
+            new LocalDisk(spill),
+            List.of(nodes.address(0)),
+            options)
+        .dictionary(dictionary.name());
+  }
+
+  private static String lower(int number) {
+    return "%08x-aaaa-4bbb-8ccc-dddddddddddd".formatted(number * 0x9E3779B1);
+  }
+
+  private static String upper(int number) {
+    return lower(number).toUpperCase(Locale.ROOT);
+  }
+
+  private static Strings ids(int from, int to, IntFunction<String> id) {
+    return Strings.of(IntStream.range(from, to).mapToObj(id).toList());
+  }
+
+  @Test
+  void anAlterEndsThoughALoadComesBeforeEachOfItsTries() {
+    Dictionary users = create(2);
+    AtomicInteger tries = new AtomicInteger();
+    Consumer<Request<?>> loadFirst =
+        request -> {
+          if (request instanceof CatalogRequest.Alter) {
+            int next = tries.incrementAndGet();
+            assertThat(next).as("tries").isLessThan(30);
+            CompletableFuture.runAsync(
+                    () -> users.load(ids(next, next + 1, WatchedClientTest::lower)),
+                    Thread::startVirtualThread)
+                .completeOnTimeout(null, 500, TimeUnit.MILLISECONDS)
+                .join();
+          }
+        };
+    watched(users, ClientOptions.defaults(), loadFirst).alter(ValueKind.UUID);
+    assertThat(users.kind()).isEqualTo(ValueKind.UUID);
+  }
+
+  /** Two spellings, and then a load of this id between the check and the alter. */
+  private void alterOvertakenBy(String id, AtomicLong bytesOfFirstCheck) {
+    Dictionary users = create(2);
+    users.load(ids(0, 6_000, n -> n % 3 == 0 ? upper(n) : lower(n)));
+    bytesReceived.set(0);
+    watched(
+            users,
+            ClientOptions.defaults(),
+            request -> {
+              if (request instanceof CatalogRequest.Alter && bytesOfFirstCheck.get() == 0) {
+                bytesOfFirstCheck.set(bytesReceived.getAndSet(0));
+                users.load(Strings.of(List.of(id)));
+              }
+            })
+        .alter(ValueKind.UUID);
+  }
+
+  @Test
+  void anOvertakenAlterReadsOnlyWhatIsNewAndStillFindsTwins() {
+    AtomicLong first = new AtomicLong();
+    alterOvertakenBy(upper(6_000), first);
+    assertThat(bytesReceived.get()).isLessThan(first.get() / 10);
+
+    for (String twin : List.of(upper(1), lower(3))) {
+      assertThatThrownBy(() -> alterOvertakenBy(twin, new AtomicLong()))
+          .hasMessageContainingAll(twin, "unchanged");
+    }
+  }
+
+  @Test
+  void stringsThatAnEarlierReleaseSurveyedAreReadAgain() {
+    Dictionary users = create(2);
+    users.load(Strings.of(List.of("user_17")));
+    CatalogClient catalog =
+        new CatalogClient(new SystemScheduler(), network, List.of(nodes.address(0)));
+    Duration timeout = Duration.ofMinutes(1);
+    long id =
+        catalog
+            .call(new CatalogRequest.Describe(users.name(), 0), timeout)
+            .layouts()
+            .getFirst()
+            .spec()
+            .id();
+    Head head = catalog.call(new CatalogRequest.Latest(id), timeout).lineage().head();
+    Spelling prefix = new Spelling(Spelling.Family.NUMBERED, Spelling.Style.PREFIX, 0, "user_");
+    catalog.call(new CatalogRequest.Survey(id, head, 0, new Spellings(List.of(prefix))), timeout);
+    users.alter(_ -> Rule.DEFAULT);
+
+    assertThatThrownBy(() -> users.load(Strings.of(List.of("user_0017"))))
+        .hasMessageContaining("leading zeros");
+  }
+
+  @Test
+  void aDeliveryAfterAFailedOneSaysWhatToDo() {
+    Dictionary users = create(2);
+    Dictionary cutOff =
+        watched(
+            users,
+            ClientOptions.defaults(),
+            request -> {
+              if (request instanceof NodeRequest.Offer) {
+                throw new PermacodeException(PermacodeException.Kind.DENIED, "Not now.");
+              }
+            });
+    try (Load load = users.begin(LoadOptions.defaults());
+        Contribution task = cutOff.contribute(load.ticket(), true)) {
+      RowStream stream = task.newStream();
+      stream.add(Strings.of(List.of("ann")));
+      stream.end();
+      assertThatThrownBy(() -> task.deliver(load.ticket())).hasMessageContaining("Not now");
+      assertThatThrownBy(() -> task.deliver(load.ticket()))
+          .isInstanceOf(PermacodeException.class)
+          .hasMessageContaining("Make a new one");
+    }
+  }
+
+  private static long instancesOf(String name) throws JMException {
+    Object histogram =
+        ManagementFactory.getPlatformMBeanServer()
+            .invoke(
+                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                "gcClassHistogram",
+                new Object[] {new String[0]},
+                new String[] {String[].class.getName()});
+    return histogram
+        .toString()
+        .lines()
+        .map(line -> List.of(line.strip().split(" +", -1)))
+        .filter(cells -> cells.contains("dev.permacode.client.load." + name))
+        .mapToLong(cells -> Long.parseLong(cells.get(1)))
+        .sum();
+  }
+
+  @Test
+  void manyStreamsAndWavesKeepFewBuildersAndPiecesInMemory() throws JMException {
+    int rows = 1_500;
+    Dictionary users =
+        watched(create(512), ClientOptions.defaults().withMemoryBytes(1 << 20), _ -> {});
+    try (Load load = users.begin(LoadOptions.defaults())) {
+      List<RowStream> streams = Stream.generate(load::newStream).limit(200).toList();
+      for (int i = 0; i < streams.size(); i++) {
+        streams.get(i).add(ids(i * rows, (i + 1) * rows, WatchedClientTest::lower));
+      }
+      long builders = instancesOf("ChunkBuilder");
+      streams.forEach(RowStream::end);
+      assertThat(List.of(builders, instancesOf("Piece")))
+          .satisfiesExactly(
+              few -> assertThat(few).isBetween(1L, 100L), few -> assertThat(few).isLessThan(2_000));
+      assertThat(load.commit().added()).isEqualTo(200L * rows);
+      for (int i = 0; i < streams.size(); i += 19) {
+        assertThat(streams.get(i).nextCodes(rows).array())
+            .isEqualTo(
+                users
+                    .latest()
+                    .encode(ids(i * rows, (i + 1) * rows, WatchedClientTest::lower))
+                    .array());
+      }
+    }
+  }
+}

@@ -71,6 +71,7 @@ class Values(GatewayTest):
         columns = [
             (pa.array([one.bytes], pa.uuid()), str(one).encode()),
             (pa.array([one.bytes], pa.binary(16)), one.bytes),
+            (pa.array([b"8 bytes!"], pa.binary(8)), b"8 bytes!"),
             (pa.array([Decimal(-(10**37))], pa.decimal128(38, 0)), b"%d" % -(10**37)),
             (pa.array([2**64 - 1], pa.uint64()), b"%d" % (2**64 - 1)),
         ]
@@ -110,6 +111,9 @@ class Values(GatewayTest):
             (pa.array([True]), "type Bool"),
             (pa.array([1], pa.timestamp("s")), "type Timestamp"),
             (pa.array([["a"]]), "type List"),
+            (pa.array(['"ann"'], pa.json_()), "extension type .arrow.json"),
+            (pa.array([bytes(16)], pa.opaque(pa.binary(16), "hugeint", "DuckDB")), "arrow.opaque"),
+            (pa.array([None, (0x7F7236AE20C0).to_bytes(8, "little")], pa.binary(8)), "addresses"),
             (pa.array(["a", "x" * 65536]), "Index 1: A value has 65536 bytes"),
         ]:
             with self.subTest(phrase), self.assertRaisesRegex(pa.ArrowInvalid, phrase):

@@ -30,6 +30,28 @@ final class RemadeClusterTest {
   }
 
   @Test
+  void aGatewayFindsADictionaryThatIsMadeAgainAfterARestore() throws Exception {
+    try (TestCluster cluster = TestCluster.of(1)) {
+      Cli cli = cluster.cli(folder);
+      cluster.stop().succeeded();
+      cli.launchedBy("cp", "-a").run(cluster.folder(), "copy").succeeded();
+      cluster.start().succeeded();
+      cli.run("create", "users", "--replicas", 1).succeeded();
+      try (TestGateway gateway = TestGateway.start(cli)) {
+        assertThat(call(gateway, "load", "\"values\": [\"ann\"]")).endsWith("200");
+        cluster.stop().succeeded();
+        cli.launchedBy("rm", "-r").run(cluster.folder()).succeeded();
+        cli.launchedBy("mv").run("copy", cluster.folder()).succeeded();
+        cluster.start().succeeded();
+        cli.run("create", "users", "--replicas", 1).succeeded();
+
+        assertThat(call(gateway, "load", "\"values\": [\"bob\"]")).endsWith("200");
+        assertThat(call(gateway, "decode", "\"codes\": [1]")).contains("[\"bob\"]");
+      }
+    }
+  }
+
+  @Test
   void aGatewayRefusesEveryCallUntilItIsRestarted() throws Exception {
     String code = "\"codes\": [1]";
     try (TestCluster old = new TestCluster();

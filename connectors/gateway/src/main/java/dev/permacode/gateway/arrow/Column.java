@@ -12,6 +12,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.RecordBatch;
 
 /**
@@ -20,6 +21,8 @@ import org.apache.arrow.flatbuf.RecordBatch;
  */
 final class Column {
   private static final int MOST_BYTES_IN_VIEW = 12;
+  private static final long LOWEST_ADDRESS = 1 << 22;
+  private static final long END_OF_ADDRESSES = 1L << 48;
 
   private final ColumnType type;
   private final int rows;
@@ -53,6 +56,15 @@ final class Column {
   boolean isNull(int row) {
     return type.form() == Form.NULLS
         || (hasNulls && (buffers[0].get(row >>> 3) >> (row & 7) & 1) == 0);
+  }
+
+  /** Whether it has values of 8 bytes, and each could be the address of an object in memory. */
+  boolean looksLikePointers() {
+    return type.equals(new ColumnType(Form.FIXED_BYTES, Long.BYTES))
+        && IntStream.range(0, rows)
+            .filter(row -> !isNull(row))
+            .mapToLong(this::integer)
+            .allMatch(at -> at % Long.BYTES == 0 && at >= LOWEST_ADDRESS && at < END_OF_ADDRESSES);
   }
 
   /** An unsigned number of 2^63 or more comes out negative. */

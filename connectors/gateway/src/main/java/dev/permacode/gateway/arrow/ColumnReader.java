@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.DictionaryBatch;
 import org.apache.arrow.flatbuf.Endianness;
 import org.apache.arrow.flatbuf.Field;
@@ -38,6 +39,7 @@ public final class ColumnReader {
   private Optional<Mark> latestMark = Optional.empty();
   private int row;
   private long rowsBefore;
+  private boolean sawValue;
 
   /**
    * Reads nothing yet.
@@ -69,6 +71,13 @@ public final class ColumnReader {
   }
 
   private void addValues(Column from, Strings run) {
+    if (row == 0 && !sawValue) {
+      sawValue = IntStream.range(0, from.rows()).anyMatch(at -> !from.isNull(at));
+      if (sawValue && from.looksLikePointers()) {
+        throw PermacodeException.invalid(
+            "The column's values look like addresses in memory, which is what Polars sends for a column of the type Object. Turn its objects into strings. If these 8 bytes are the ids, cast the column to binary.");
+      }
+    }
     int at = row;
     try {
       while (at < from.rows() && hasRoom(run)) {

@@ -31,9 +31,18 @@ record ColumnType(Form form, int width) {
   }
 
   private static final int VIEW_BYTES = 16;
+  private static final String EXTENSION = "ARROW:extension:name";
+  private static final String UUID_EXTENSION = "arrow.uuid";
 
   /** For a dictionary-encoded field, this is the type of its entries. */
   static ColumnType of(Field field) {
+    String extension = metadata(field, EXTENSION).orElse("");
+    if (!extension.isEmpty() && !extension.equals(UUID_EXTENSION)) {
+      throw refuse(
+          field,
+          "has the extension type %s, whose stored bytes may not be its values"
+              .formatted(Columns.show(extension)));
+    }
     return switch (field.typeType()) {
       case Type.Null -> new ColumnType(Form.NULLS, 0);
       case Type.Utf8, Type.Binary -> new ColumnType(Form.OFFSETS, Integer.BYTES);
@@ -58,8 +67,7 @@ record ColumnType(Form form, int width) {
 
   private static ColumnType fixed(Field field, int width) {
     boolean uuid =
-        width == Uuids.BYTES
-            && metadata(field, "ARROW:extension:name").equals(Optional.of("arrow.uuid"));
+        width == Uuids.BYTES && metadata(field, EXTENSION).equals(Optional.of(UUID_EXTENSION));
     return new ColumnType(uuid ? Form.UUID : Form.FIXED_BYTES, width);
   }
 

@@ -2,7 +2,6 @@ package dev.permacode.gateway.flight;
 
 import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.ClientOptions;
-import dev.permacode.client.Dictionary;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
@@ -68,8 +67,7 @@ public final class BulkCalls {
   }
 
   private void load(Request.Load request, Exchange exchange) {
-    Dictionary dictionary = dictionaries.named(request.dictionary());
-    try (Load load = dictionary.begin(request.options())) {
+    try (Load load = dictionaries.in(request.dictionary(), it -> it.begin(request.options()))) {
       ValueRows rows = new ValueRows(scheduler, lanes);
       try {
         rows.read(column(exchange, BulkCalls::refuseCodes), load::newStream);

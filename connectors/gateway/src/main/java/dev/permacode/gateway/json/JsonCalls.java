@@ -62,7 +62,7 @@ public final class JsonCalls {
   private Map<String, Object> load(Fields fields) {
     Strings values = JsonRows.values(fields.requiredArray("values"), fields.binary());
     Request.Load request = fields.whole(Request.Load::of);
-    Loaded loaded = dictionaries.named(request.dictionary()).load(request.options(), values);
+    Loaded loaded = dictionaries.in(request.dictionary(), it -> it.load(request.options(), values));
     Map<String, Object> answer = dictionaries.report(request, loaded.result());
     answer.put("codes", JsonRows.of(loaded.codes()));
     return answer;

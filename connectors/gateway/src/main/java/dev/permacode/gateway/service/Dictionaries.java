@@ -5,9 +5,11 @@ import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** The cluster's dictionaries, kept open because they cache where their shards are. */
 public final class Dictionaries {
@@ -18,7 +20,25 @@ public final class Dictionaries {
     this.cluster = cluster;
   }
 
-  public Dictionary named(String name) {
+  /** After a restore a name may stand for a new dictionary, and then the call is made on that. */
+  public <T> T in(String name, Function<Dictionary, T> call) {
+    Dictionary known = named(name);
+    try {
+      return call.apply(known);
+    } catch (PermacodeException failure) {
+      if (failure.kind() != PermacodeException.Kind.NOT_FOUND) {
+        throw failure;
+      }
+      Dictionary current = cluster.dictionary(name);
+      if (current.identity().equals(known.identity())) {
+        throw failure;
+      }
+      opened.put(name, current);
+      return call.apply(current);
+    }
+  }
+
+  private Dictionary named(String name) {
     // Not computeIfAbsent, which would hold a lock while the cluster is asked.
     Dictionary dictionary = opened.get(name);
     if (dictionary == null) {
@@ -29,7 +49,7 @@ public final class Dictionaries {
   }
 
   public Snapshot at(Request.Pin pin) {
-    return pin.in(named(pin.dictionary()));
+    return in(pin.dictionary(), pin::in);
   }
 
   /** What an answer says beside its rows, under the names that the command line's JSON has. */

@@ -1,5 +1,6 @@
 package dev.permacode.spark;
 
+import dev.permacode.client.Decoder;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
@@ -9,13 +10,18 @@ import dev.permacode.spark.plan.Addition;
 import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Window;
 import java.nio.LongBuffer;
+import java.util.Iterator;
 import java.util.Map;
+import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 
-/** The values of a column of codes. */
-record Decoding(Target target, Mark mark) implements Addition {
-  /** Few enough that the longest values still fit in one batch. */
+/**
+ * The values of a column of codes.
+ *
+ * @param assumeSame whether codes beyond the size of their file's mark are this dictionary's
+ */
+record Decoding(Target target, Mark mark, boolean assumeSame) implements Addition {
   private static final int WINDOW_ROWS = 1 << 13;
 
   @Override
@@ -25,7 +31,7 @@ record Decoding(Target target, Mark mark) implements Addition {
 
   @Override
   public void inspect(Provenance column) {
-    Map<Mark, String> holders = Marks.along(column);
+    Map<Mark, String> holders = Marks.along(column, !assumeSame);
     holders.put(mark, "version %d of '%s'".formatted(mark.version(), target.name()));
     Mark.mergeAll(
         holders,
@@ -37,16 +43,33 @@ record Decoding(Target target, Mark mark) implements Addition {
   @Override
   public Worker start(int partition) {
     Snapshot snapshot = target.snapshotForTask(mark);
+    Decoder decoder = snapshot.decoder();
     return window -> {
       window.advance(WINDOW_ROWS);
-      Strings values = snapshot.decode(codes(window), row -> Encoding.place(partition));
-      return (row, into) -> {
-        if (values.isNull(row)) {
+      Codes codes = codes(window);
+      snapshot.checkCodes(codes, row -> Encoding.place(partition));
+      return cellsOf(decoder.decode(codes));
+    };
+  }
+
+  private static Cells cellsOf(Iterator<Decoder.Part> parts) {
+    return new Cells() {
+      private Strings values = parts.next().values();
+      private int rowsBefore;
+
+      @Override
+      public void write(int row, UnsafeRowWriter into) {
+        if (row - rowsBefore == values.count()) {
+          rowsBefore = row;
+          values = parts.next().values();
+        }
+        int index = row - rowsBefore;
+        if (values.isNull(index)) {
           into.setNullAt(0);
         } else {
-          into.write(0, values.bytes(), values.start(row), values.length(row));
+          into.write(0, values.bytes(), values.start(index), values.length(index));
         }
-      };
+      }
     };
   }
 

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** What the tasks of a {@link SparkCrew} do on executors. None of them waits for another. */
 record Duties(Target target, Reading reading, String crew, boolean wantCodes)
     implements Serializable {
+  private static final int FEW_PARTITIONS = 16;
+  private static final int SHARED_REPEATS = 3;
+
   /** A partition has been read, by this task attempt, into that pool. */
   record Share(String place, String pool, long attempt, Receipt receipt, Tally tally)
       implements Passes.Result {}
@@ -36,23 +39,39 @@ record Duties(Target target, Reading reading, String crew, boolean wantCodes)
     static final Deliveries NONE = new Deliveries(List.of(), List.of());
   }
 
-  /** First attempts share their executor's pool. Any other has its own, and sends it at once. */
+  /**
+   * A pool of a task's own is sent at once, so no other task can spoil it and no executor need be
+   * found again. But nodes keep a record of every pool for every shard. So many partitions that are
+   * read again share pools too, unless those keep getting lost.
+   */
+  private static boolean sharesPool(Passes.Turn turn) {
+    return TaskContext.get().attemptNumber() == 0
+        && (turn.repeat() == 0
+            || (turn.partitions() > FEW_PARTITIONS && turn.repeat() <= SHARED_REPEATS));
+  }
+
   Share gather(Passes.Turn turn, Window rows, Ticket ticket) {
     long attempt = TaskContext.get().taskAttemptId();
-    boolean shared = !turn.isRepeat() && TaskContext.get().attemptNumber() == 0;
-    String key = shared ? Pools.sharedKey(crew, turn.pass()) : Pools.privateKey(crew, attempt);
+    boolean shared = sharesPool(turn);
+    boolean keepsCodes = wantCodes && shared && turn.repeat() == 0;
+    String key =
+        shared
+            ? Pools.sharedKey(crew, turn.pass(), turn.repeat())
+            : Pools.privateKey(crew, attempt);
     Dictionary dictionary = shared ? target.dictionary() : target.dictionaryForTask();
     Pools.dropPassesBefore(crew, turn.pass());
-    Pool pool = Pools.open(key, shared, () -> dictionary.contribute(ticket, shared && wantCodes));
+    Pool pool =
+        Pools.open(
+            key,
+            shared,
+            () -> new Pool(key, dictionary.contribute(ticket, keepsCodes), shared, keepsCodes));
     try {
       Tally tally = pool.gather(turn.partition(), rows);
       Receipt receipt =
           shared ? pool.promise() : pool.deliver(Set.of(attempt), ticket).orElseThrow();
       return new Share(PlacedRdd.here(), key, attempt, receipt, tally);
     } catch (RuntimeException failure) {
-      if (!shared) {
-        pool.close();
-      }
+      pool.spoil();
       throw failure;
     }
   }
@@ -77,10 +96,7 @@ record Duties(Target target, Reading reading, String crew, boolean wantCodes)
   /** Fetches the codes of the wanted pools, if there is a commit, and closes the others. */
   Deliveries disband(Set<String> wanted, @Nullable Ticket committed) {
     for (Pool pool : Pools.ofCrew(crew)) {
-      if (committed == null
-          || !wantCodes
-          || !wanted.contains(pool.key)
-          || !fetchCodes(pool, committed)) {
+      if (committed == null || !wanted.contains(pool.key) || !fetchCodes(pool, committed)) {
         pool.close();
       }
     }
@@ -102,7 +118,7 @@ record Duties(Target target, Reading reading, String crew, boolean wantCodes)
     while (rows.canAdvance()) {
       rows.advance(Encoding.WINDOW_ROWS);
       Strings cells = rows.values();
-      tally = tally.plus(Tally.of(cells, snapshot));
+      tally = tally.plus(Tally.of(cells, rows.rowHashes(), snapshot));
       withoutCode += snapshot.find(cells).gaps();
     }
     return new Check(withoutCode - tally.nulls() - tally.invalid(), tally);

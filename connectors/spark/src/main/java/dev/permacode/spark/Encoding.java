@@ -2,6 +2,7 @@ package dev.permacode.spark;
 
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
@@ -9,6 +10,7 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.spark.plan.Addition;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.Metadata;
 
 /** Codes, found by asking the shards about each window's strings. */
 record Encoding(Target target, Mark mark, Rule rule, Reading reading, OnMiss onMiss)
@@ -36,6 +38,11 @@ record Encoding(Target target, Mark mark, Rule rule, Reading reading, OnMiss onM
   }
 
   @Override
+  public Metadata metadata() {
+    return Marks.asMetadata(mark);
+  }
+
+  @Override
   public Worker start(int partition) {
     Snapshot snapshot = snapshot();
     return window -> {
@@ -52,9 +59,18 @@ record Encoding(Target target, Mark mark, Rule rule, Reading reading, OnMiss onM
     if (onMiss == OnMiss.NULL) {
       return cells(snapshot.find(cells));
     }
-    // The load has counted its invalid rows, and they stay null.
-    Strings values = onMiss == OnMiss.INPUT_CHANGED ? snapshot.values(cells, row -> {}) : cells;
+    Strings values = snapshot.values(cells, row -> refuseInvalid(partition));
     return cells(snapshot.encode(values, row -> place(partition), onMiss.advice));
+  }
+
+  /** It quotes no value, since Spark writes a task's failure to its logs. */
+  private void refuseInvalid(int partition) {
+    // The load has counted its invalid rows, and they stay null.
+    if (onMiss != OnMiss.INPUT_CHANGED) {
+      throw PermacodeException.invalid(
+          "The value at %s %s. To see it, use find, which gives it a null code."
+              .formatted(place(partition), rule.kind().whyNot()));
+    }
   }
 
   static String place(int partition) {

@@ -10,6 +10,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.channels.Channels;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -25,16 +26,23 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.ParquetReadOptions;
-import org.apache.parquet.format.converter.ParquetMetadataConverter;
+import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
+import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
+import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.FileSourceOptions;
+import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
+import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetScan;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
@@ -46,46 +54,89 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
   private static final String ARROW_SCHEMA_KEY = "ARROW:schema";
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** Each mark, with a file that has it. Runs a job, if the column could hold codes. */
-  static Map<Mark, String> marks(Provenance.Scan scan) {
-    HadoopFsRelation table = scan.operator().relation();
-    if (!(table.fileFormat() instanceof ParquetFileFormat)
-        || !(scan.column().dataType() instanceof IntegralType)) {
-      return Map.of();
+  /**
+   * A mark, and a file that has it.
+   *
+   * @param highestCode of those that the mark must vouch for, or 0 if the file does not tell
+   */
+  record Finding(Mark mark, String file, long highestCode) implements Serializable {
+    Finding orHigher(Finding other) {
+      return other.highestCode > highestCode ? other : this;
     }
-    SparkSession spark = table.sparkSession();
-    Configuration hadoop = spark.sessionState().newHadoopConfWithOptions(table.options());
-    Footers footers =
-        new Footers(
-            new SerializableConfiguration(hadoop),
-            scan.column().name(),
-            new FileSourceOptions(table.options()).ignoreCorruptFiles());
-    List<Path> files =
-        Stream.of(scan.operator().inputRDD().partitions())
-            .flatMap(partition -> Stream.of(((FilePartition) partition).files()))
-            .map(file -> file.toPath())
-            .distinct()
-            .toList();
-    JavaSparkContext context = JavaSparkContext.fromSparkContext(spark.sparkContext());
-    int tasks = Math.max(1, Math.min(files.size(), context.defaultParallelism()));
-    JavaRDD<HashMap<Mark, String>> found =
-        context
-            .parallelize(files.stream().map(Path::toString).toList(), tasks)
-            .mapPartitions(some -> List.of(footers.marksOf(some)).iterator());
-    Map<Mark, String> marks = new LinkedHashMap<>();
-    Jobs.collect(found, IntStream.range(0, tasks).toArray())
-        .forEach(some -> some.forEach(marks::putIfAbsent));
-    return marks;
   }
 
+  /** Runs a job, if the column could hold codes. */
+  static List<Finding> marks(Provenance.Scan scan) {
+    String column = scan.column().name();
+    if (!(scan.column().dataType() instanceof IntegralType)) {
+      return List.of();
+    } else if (scan.operator() instanceof FileSourceScanExec files
+        && files.relation().fileFormat() instanceof ParquetFileFormat) {
+      HadoopFsRelation table = files.relation();
+      Configuration hadoop =
+          table.sparkSession().sessionState().newHadoopConfWithOptions(table.options());
+      boolean lenient = new FileSourceOptions(table.options()).ignoreCorruptFiles();
+      return new Footers(new SerializableConfiguration(hadoop), column, lenient)
+          .read(files.inputRDD().partitions());
+    } else if (scan.operator() instanceof BatchScanExec batches
+        && batches.scan() instanceof ParquetScan parquet) {
+      boolean lenient =
+          parquet.options().getBoolean("ignoreCorruptFiles", SQLConf.get().ignoreCorruptFiles());
+      return new Footers(new SerializableConfiguration(parquet.hadoopConf()), column, lenient)
+          .read(parquet.planInputPartitions());
+    }
+    return List.of();
+  }
+
+  private List<Finding> read(Object[] filePartitions) {
+    List<String> files =
+        Stream.of(filePartitions)
+            .flatMap(partition -> Stream.of(((FilePartition) partition).files()))
+            .map(file -> file.toPath().toString())
+            .distinct()
+            .toList();
+    JavaSparkContext context = JavaSparkContext.fromSparkContext(SparkContext.getOrCreate());
+    int tasks = Math.max(1, Math.min(files.size(), context.defaultParallelism()));
+    JavaRDD<ArrayList<Finding>> found =
+        context.parallelize(files, tasks).mapPartitions(some -> List.of(findIn(some)).iterator());
+    return Jobs.collect(found, IntStream.range(0, tasks).toArray()).stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** One finding for each mark. */
   @SuppressWarnings("NonApiType") // It must be Serializable.
-  private HashMap<Mark, String> marksOf(Iterator<String> files) throws IOException {
-    HashMap<Mark, String> marks = new HashMap<>();
+  private ArrayList<Finding> findIn(Iterator<String> files) throws IOException {
+    Map<Mark, Finding> findings = new LinkedHashMap<>();
     while (files.hasNext()) {
       String file = files.next();
-      marksIn(footer(new Path(file))).forEach(mark -> marks.putIfAbsent(mark, file));
+      ParquetMetadata footer = footer(new Path(file));
+      if (footer == null) {
+        continue;
+      }
+      List<Mark> marks = marksIn(keysOf(footer));
+      for (Mark mark : marks) {
+        boolean vouches = Mark.latest(marks).orElseThrow().equals(mark);
+        Finding finding = new Finding(mark, file, vouches ? highestIn(footer) : 0);
+        findings.merge(mark, finding, Finding::orHigher);
+      }
     }
-    return marks;
+    return new ArrayList<>(findings.values());
+  }
+
+  private long highestIn(ParquetMetadata footer) {
+    long highest = 0;
+    for (BlockMetaData rowGroup : footer.getBlocks()) {
+      for (ColumnChunkMetaData chunk : rowGroup.getColumns()) {
+        if (chunk.getPath().toDotString().equalsIgnoreCase(column)) {
+          Statistics<?> statistics = chunk.getStatistics();
+          if (statistics.hasNonNullValue() && statistics.genericGetMax() instanceof Number most) {
+            highest = Math.max(highest, most.longValue());
+          }
+        }
+      }
+    }
+    return highest;
   }
 
   private List<Mark> marksIn(Map<String, String> footer) throws IOException {
@@ -127,16 +178,18 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
     return own;
   }
 
-  /** Its keys are in any letter case, as Spark's columns are. */
-  private Map<String, String> footer(Path file) throws IOException {
-    Map<String, String> footer = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    ParquetReadOptions options =
-        HadoopReadOptions.builder(hadoop.value(), file)
-            .withMetadataFilter(ParquetMetadataConverter.SKIP_ROW_GROUPS)
-            .build();
+  /** In any letter case, as Spark's columns are. */
+  private static Map<String, String> keysOf(ParquetMetadata footer) {
+    Map<String, String> keys = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    keys.putAll(footer.getFileMetaData().getKeyValueMetaData());
+    return keys;
+  }
+
+  private @Nullable ParquetMetadata footer(Path file) throws IOException {
+    ParquetReadOptions options = HadoopReadOptions.builder(hadoop.value(), file).build();
     try (ParquetFileReader reader =
         ParquetFileReader.open(HadoopInputFile.fromPath(file, hadoop.value()), options)) {
-      footer.putAll(reader.getFileMetaData().getKeyValueMetaData());
+      return reader.getFooter();
     } catch (FileNotFoundException gone) {
       // Its rows may be cached. If they are not, the scan fails or skips it, as it is set to.
     } catch (IOException | RuntimeException unreadable) {
@@ -144,6 +197,6 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
         throw unreadable;
       }
     }
-    return footer;
+    return null;
   }
 }

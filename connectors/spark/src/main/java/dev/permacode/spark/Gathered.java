@@ -2,11 +2,13 @@ package dev.permacode.spark;
 
 import dev.permacode.client.Origin;
 import dev.permacode.client.RowStream;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.spark.plan.Window;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -30,6 +32,7 @@ final class Gathered {
               }
             });
     long hashes = 0;
+    long rowHashes = 0;
     for (String file = null; window.canAdvance(); ) {
       window.advance(1);
       origin = window.origin();
@@ -39,10 +42,11 @@ final class Gathered {
       }
       Strings cells = window.values();
       hashes += Tally.hashesOf(cells);
+      rowHashes += window.rowHashes();
       stream.add(cells);
     }
     stream.end();
-    tally = new Tally(stream.rows(), stream.nulls(), stream.invalid(), hashes);
+    tally = new Tally(stream.rows(), stream.nulls(), stream.invalid(), hashes, rowHashes);
   }
 
   Tally tally() {
@@ -54,7 +58,12 @@ final class Gathered {
     return window.origin() == origin;
   }
 
-  Codes nextCodes(int rows) {
-    return stream.nextCodes(rows);
+  /** Empty if they are lost: a task that is killed while it reads their file closes it for all. */
+  Optional<Codes> nextCodes(int rows) {
+    try {
+      return Optional.of(stream.nextCodes(rows));
+    } catch (PermacodeException theyAreFoundByString) {
+      return Optional.empty();
+    }
   }
 }

@@ -2,10 +2,11 @@ package dev.permacode.spark;
 
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.strings.Strings;
+import dev.permacode.core.strings.Codes;
 import dev.permacode.spark.plan.Addition;
 import dev.permacode.spark.plan.Window;
 import java.util.List;
+import java.util.Optional;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.util.LongAccumulator;
 import org.jspecify.annotations.Nullable;
@@ -28,34 +29,41 @@ record KeptCodes(
   public Worker start(int partition) {
     return new Worker() {
       private @Nullable Gathered kept =
-          Pools.find(Pools.sharedKey(crew, pass))
+          Pools.find(Pools.sharedKey(crew, pass, 0))
               .flatMap(pool -> pool.take(partition))
               .orElse(null);
       private @Nullable Snapshot snapshot;
-      private Tally seen = Tally.ZERO;
+      private boolean isAsLoaded;
+      private long rowHashes;
 
       @Override
       public Cells advance(Window window) {
         window.advance(kept == null ? Encoding.WINDOW_ROWS : 1);
         if (kept != null && kept.covers(window)) {
-          seen = kept.tally();
-          return Encoding.cells(kept.nextCodes(window.count()));
+          isAsLoaded = true;
+          Optional<Codes> codes = kept.nextCodes(window.count());
+          if (codes.isPresent()) {
+            return Encoding.cells(codes.get());
+          }
         }
         kept = null;
         snapshot = snapshot == null ? byString.snapshot() : snapshot;
         lookedUp.add(window.count());
-        Strings values = window.values();
-        seen = seen.plus(Tally.of(values, snapshot));
-        return byString.lookUp(snapshot, partition, values);
+        rowHashes += window.rowHashes();
+        return byString.lookUp(snapshot, partition, window.values());
       }
 
       // Beside partitions that are still cached, other rows would be doubled or missing.
       @Override
-      public void finish() {
-        if (!seen.equals(tallies.get(partition))) {
+      public void finish(Window window) {
+        while (!isAsLoaded && window.canAdvance()) {
+          window.advance(1);
+          rowHashes += window.rowHashes();
+        }
+        if (!isAsLoaded && rowHashes != tallies.get(partition).rowHashes()) {
           throw new PermacodeException(
               PermacodeException.Kind.UNAVAILABLE,
-              "Spark lost the rows that were loaded in partition %d, and reading it again gave others: the input has changed, or has a shuffle that is not deterministic. Load it again, with the same id if it has not changed."
+              "Spark lost the rows that were loaded in partition %d, and reading it again gave others: the input has changed, or has a shuffle or a column that is not deterministic. Load it again, with the same id if it has not changed."
                   .formatted(partition));
         }
       }

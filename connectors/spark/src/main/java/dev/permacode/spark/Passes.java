@@ -26,13 +26,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A shuffle that Spark runs again may deal its rows out differently, and Spark can't always
  * tell. So partitions go together only if they are of one <i>pass</i>: one job over all of them,
- * whose stage ran once. One that is read again alone counts only if it has the values that it had.
+ * whose stage ran once. One that is read again alone counts only if it has the rows that it had.
  */
 final class Passes {
   private static final int MAX_JOBS = 8;
 
-  /** What a task is to read. {@code isRepeat} if this pass has had the partition before. */
-  record Turn(int pass, int partition, boolean isRepeat) {}
+  /**
+   * What a task is to read.
+   *
+   * @param repeat 0, or which of this pass's jobs reads the partition again, counting from 1
+   * @param partitions how many that job reads
+   */
+  record Turn(int pass, int partition, int repeat, int partitions) {}
 
   interface Task<R extends Result> extends Serializable {
     R run(Turn turn, Window rows);
@@ -53,6 +58,7 @@ final class Passes {
   private @Nullable Rows rows;
   private List<Tally> tallies = List.of();
   private int pass = -1;
+  private int repeats;
   private int jobs;
 
   private Passes(Source source, @Nullable String cacheName) {
@@ -104,9 +110,10 @@ final class Passes {
     inspection.accept(source.provenance());
     while (true) {
       free();
+      repeats = 0;
       query = ++pass == 0 ? query : query.anew();
       List<Outcome<R>> outcomes =
-          unlessRedealt(() -> read(openAnew(inspection), task, false)).orElse(null);
+          unlessRedealt(() -> read(openAnew(inspection), task, 0)).orElse(null);
       if (outcomes == null) {
         continue;
       }
@@ -122,7 +129,7 @@ final class Passes {
   /** Gives new results for these partitions, or for all if these are not what they were. */
   <R extends Result> Map<Integer, R> readAgain(int[] partitions, Task<R> task) {
     Optional<Map<Integer, R>> same =
-        unlessRedealt(() -> byPartition(partitions, read(partitions, task, true)))
+        unlessRedealt(() -> byPartition(partitions, read(partitions, task, ++repeats)))
             .filter(
                 results ->
                     results.entrySet().stream()
@@ -131,9 +138,9 @@ final class Passes {
     if (same.isPresent()) {
       return same.get();
     }
-    Tally before = total();
+    Tally before = total().ofCellsAlone();
     Map<Integer, R> all = readAll(task);
-    if (!total().equals(before)) {
+    if (!total().ofCellsAlone().equals(before)) {
       // A new pass can't renew what is beneath the plan: a cached frame, or an RDD's shuffles.
       throw PermacodeException.unavailable(
           "The frame had to be read again, and gave other values. Its source is changing, or Spark has lost part of a result that is not deterministic. Make the frame anew, and load it again.");
@@ -151,20 +158,20 @@ final class Passes {
     return IntStream.range(0, rows.batches().getNumPartitions()).toArray();
   }
 
-  private <R extends Result> List<Outcome<R>> read(
-      int[] partitions, Task<R> task, boolean isRepeat) {
+  private <R extends Result> List<Outcome<R>> read(int[] partitions, Task<R> task, int repeat) {
     if (++jobs > MAX_JOBS) {
       throw PermacodeException.unavailable(
           "Executors lost their rows %d times. See whether they keep dying, or are short of memory."
               .formatted(MAX_JOBS));
     }
     int number = pass;
+    int count = partitions.length;
     JavaRDD<Outcome<R>> tasks =
         rows()
             .map(
                 (partition, window) ->
                     new Outcome<>(
-                        task.run(new Turn(number, partition, isRepeat), window),
+                        task.run(new Turn(number, partition, repeat, count), window),
                         TaskContext.get().stageAttemptNumber() > 0));
     return Jobs.collect(tasks, partitions);
   }

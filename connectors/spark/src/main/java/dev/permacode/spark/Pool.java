@@ -5,6 +5,7 @@ import dev.permacode.client.Origin;
 import dev.permacode.client.Receipt;
 import dev.permacode.client.RowStream;
 import dev.permacode.client.Ticket;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.plan.Window;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,16 +28,19 @@ final class Pool {
 
   final long openedNanos = System.nanoTime();
   private final Contribution contribution;
+  private final boolean keepsCodes;
 
   /** Every task attempt that may have added a string, however it ended. */
   private final Set<Long> entered = new HashSet<>();
 
   private final Map<Integer, Gathered> partitions = new HashMap<>();
   private boolean hasCodes;
+  private boolean isSpoilt;
   private final AtomicInteger users = new AtomicInteger();
   private long lastUsedNanos = openedNanos;
 
-  Pool(String key, Contribution contribution, boolean shared) {
+  Pool(String key, Contribution contribution, boolean shared, boolean keepsCodes) {
+    this.keepsCodes = keepsCodes;
     this.key = key;
     this.contribution = contribution;
     this.shared = shared;
@@ -67,13 +71,39 @@ final class Pool {
    */
   synchronized Optional<Receipt> deliver(Set<Long> winners, Ticket ticket) {
     useUntilTaskEnds();
-    return entered.equals(winners) ? Optional.of(contribution.deliver(ticket)) : Optional.empty();
+    if (!entered.equals(winners)) {
+      spoil();
+    }
+    return isSpoilt ? Optional.empty() : Optional.of(contribution.deliver(ticket));
   }
 
-  /** Returns whether there are codes to keep. A pool that is one task's own keeps none. */
+  /**
+   * It will never be sent, and may be broken, so later tasks get a new one. It goes when those that
+   * are filling it have ended.
+   */
+  synchronized void spoil() {
+    isSpoilt = true;
+    Pools.forget(this);
+    closeIfIdleFor(Duration.ZERO);
+  }
+
+  /** If it is idle, frees its memory: at the cost of its codes, but not of a load under way. */
+  synchronized void giveWay() {
+    if (hasCodes) {
+      closeIfIdleFor(Duration.ZERO);
+    } else if (isIdle()) {
+      try {
+        contribution.sendEarly();
+      } catch (PermacodeException itsPartitionsAreReadAgain) {
+        spoil();
+      }
+    }
+  }
+
+  /** Returns whether there are codes to keep. */
   synchronized boolean fetchCodes(Ticket committed) {
     useUntilTaskEnds();
-    hasCodes = hasCodes || (shared && contribution.fetchCodes(committed));
+    hasCodes = hasCodes || (keepsCodes && contribution.fetchCodes(committed));
     return hasCodes;
   }
 
@@ -90,7 +120,7 @@ final class Pool {
 
   private synchronized void leave() {
     lastUsedNanos = System.nanoTime();
-    if (users.decrementAndGet() == 0 && hasCodes && partitions.isEmpty()) {
+    if (users.decrementAndGet() == 0 && (isSpoilt || (hasCodes && partitions.isEmpty()))) {
       close();
     }
   }
@@ -100,7 +130,7 @@ final class Pool {
   }
 
   synchronized void closeIfIdleFor(Duration limit) {
-    if (isIdle() && System.nanoTime() - lastUsedNanos > limit.toNanos()) {
+    if (isIdle() && System.nanoTime() - lastUsedNanos >= limit.toNanos()) {
       close();
     }
   }

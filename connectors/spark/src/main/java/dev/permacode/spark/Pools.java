@@ -1,6 +1,5 @@
 package dev.permacode.spark;
 
-import dev.permacode.client.Contribution;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.function.Supplier;
 
 /**
  * This executor's pools. Losing one costs only time, and a driver may never come back for it, so
- * they go when they are long idle or newer loads need the memory.
+ * they go when they are long idle, and give up their memory when newer loads need it.
  */
 final class Pools {
   private static final int IDLE_SHARED_POOLS = 2;
@@ -34,8 +33,12 @@ final class Pools {
 
   private Pools() {}
 
-  static String sharedKey(String crew, int pass) {
-    return crew + "/" + pass + "/" + PlacedRdd.here();
+  static String sharedKey(String crew, int pass, int repeat) {
+    return startOfKeys(crew, pass) + repeat + "/" + PlacedRdd.here();
+  }
+
+  private static String startOfKeys(String crew, int pass) {
+    return crew + "/" + pass + "/";
   }
 
   static String privateKey(String crew, long taskAttempt) {
@@ -46,11 +49,11 @@ final class Pools {
     return Optional.ofNullable(POOLS.get(key));
   }
 
-  static Pool open(String key, boolean shared, Supplier<Contribution> start) {
+  static Pool open(String key, boolean shared, Supplier<Pool> start) {
     if (shared && !POOLS.containsKey(key)) {
       makeRoom(key);
     }
-    return POOLS.computeIfAbsent(key, absent -> new Pool(key, start.get(), shared));
+    return POOLS.computeIfAbsent(key, absent -> start.get());
   }
 
   /** Only shared pools hold memory beyond the budget that all contributions share. */
@@ -59,18 +62,22 @@ final class Pools {
         .filter(pool -> pool.shared && !pool.key.equals(newKey) && pool.isIdle())
         .sorted(Comparator.comparingLong((Pool pool) -> pool.openedNanos).reversed())
         .skip(IDLE_SHARED_POOLS)
-        .forEach(pool -> pool.closeIfIdleFor(Duration.ZERO));
+        .forEach(Pool::giveWay);
   }
 
   /** Frees the shared pools of passes that the driver has given up. */
   static void dropPassesBefore(String crew, int pass) {
     for (int earlier = 0; earlier < pass; earlier++) {
-      find(sharedKey(crew, earlier)).ifPresent(pool -> pool.closeIfIdleFor(Duration.ZERO));
+      startingWith(startOfKeys(crew, earlier)).forEach(pool -> pool.closeIfIdleFor(Duration.ZERO));
     }
   }
 
   static List<Pool> ofCrew(String crew) {
-    return POOLS.values().stream().filter(pool -> pool.key.startsWith(crew)).toList();
+    return startingWith(crew);
+  }
+
+  private static List<Pool> startingWith(String start) {
+    return POOLS.values().stream().filter(pool -> pool.key.startsWith(start)).toList();
   }
 
   static void forget(Pool pool) {

@@ -17,7 +17,6 @@ import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.DoubleType;
 import org.apache.spark.sql.types.IntegralType;
-import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
@@ -110,13 +109,9 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
   }
 
   /** The frame with the new column, which is worked out when Spark comes to it. */
-  Dataset<Row> add(Addition addition, Metadata metadata) {
+  Dataset<Row> add(Addition addition) {
     addition.inspect(provenance());
-    return DataFrames.add(frame, cells(), addition, column + suffix, metadata);
-  }
-
-  Dataset<Row> addCodes(Encoding encoding) {
-    return add(encoding, Marks.asMetadata(encoding.mark()));
+    return DataFrames.add(frame, cells(), addition, column + suffix);
   }
 
   private Expression cells() {

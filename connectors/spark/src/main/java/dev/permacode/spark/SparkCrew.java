@@ -58,7 +58,7 @@ final class SparkCrew implements Crew {
   /** Their digits would get codes of their own for ever. */
   private void refuseCodes(Provenance column) {
     if (!duties.reading().exact()) {
-      for (String holder : Marks.along(column).values()) {
+      for (String holder : Marks.along(column, false).values()) {
         throw PermacodeException.invalid(
             "These are codes already, as the mark on %s shows. Load the column of their values, or use the option exact."
                 .formatted(holder));
@@ -71,8 +71,11 @@ final class SparkCrew implements Crew {
     return (turn, rows) -> tasks.gather(turn, rows, ticket);
   }
 
-  /** The shares take the place of those of the same partitions. */
+  /** The shares take the place of those of the same partitions, and of any earlier pass. */
   private void enlist(Map<Integer, Share> read) {
+    if (read.size() == passes.tallies().size()) {
+      shares.clear();
+    }
     shares.putAll(read);
     for (Share share : read.values()) {
       receiptOfPool.put(share.pool(), share.receipt());

@@ -9,6 +9,7 @@ import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.spark.plan.DataFrames;
 import dev.permacode.spark.plan.Planner;
+import dev.permacode.spark.plan.WrittenColumns;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.spark.sql.Dataset;
@@ -30,6 +31,7 @@ public final class SparkDictionary {
   public static SparkDictionary open(SparkSession spark, String name) {
     Target target = Target.of(spark, name);
     Planner.join(spark);
+    Planner.join(spark, new WrittenColumns(Marks::toWrite));
     return new SparkDictionary(target, Target.reading(spark));
   }
 
@@ -84,7 +86,8 @@ public final class SparkDictionary {
     Encoding byString =
         new Encoding(target, result.mark(), load.rule(), reading, Encoding.OnMiss.INPUT_CHANGED);
     KeptCodes kept = new KeptCodes(crew, passes.pass(), passes.tallies(), byString, lookedUp);
-    Dataset<Row> withCodes = DataFrames.stashed(source.addCodes(byString), passes.rows(), kept);
+    Dataset<Row> withCodes =
+        DataFrames.stashed(source.add(byString), passes.rows(), kept, passes.total().rowHashes());
     return new LoadedFrame(withCodes, result, passes.rows().batches(), lookedUp);
   }
 

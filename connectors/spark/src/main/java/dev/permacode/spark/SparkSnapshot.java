@@ -6,7 +6,6 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.types.Metadata;
 
 /** One version of a dictionary, for DataFrames. The frames that it returns are lazy. */
 public final class SparkSnapshot {
@@ -51,7 +50,7 @@ public final class SparkSnapshot {
     // Tasks get the rule with the reading in it, so that only the driver checks the spellings.
     Rule rule = snapshot.reading(reading).rule();
     return Source.ofValues(frame, column, rule.kind())
-        .addCodes(new Encoding(target, snapshot.mark(), rule, reading, onMiss));
+        .add(new Encoding(target, snapshot.mark(), rule, reading, onMiss));
   }
 
   /**
@@ -59,7 +58,7 @@ public final class SparkSnapshot {
    * whose mark is of another dictionary or history is refused.
    */
   public Dataset<Row> decode(Dataset<Row> frame, String column) {
-    return Source.ofCodes(frame, column)
-        .add(new Decoding(target, snapshot.mark()), Metadata.empty());
+    boolean assumeSame = Target.isOn(frame.sparkSession(), "assumeSame");
+    return Source.ofCodes(frame, column).add(new Decoding(target, snapshot.mark(), assumeSame));
   }
 }

@@ -7,17 +7,19 @@ import org.apache.spark.sql.catalyst.expressions.XXH64;
 import org.apache.spark.unsafe.Platform;
 
 /**
- * How many rows there were, how many were null and how many invalid, and the sum of their cells'
- * hashes. Two that are equal are of the same cells, in whatever order.
+ * How many rows there were, how many were null and how many invalid, and the sums of their cells'
+ * and of the whole rows' hashes. Two that are equal are of the same rows, in whatever order.
  */
-record Tally(long rows, long nulls, long invalid, long hashes) implements Serializable {
-  static final Tally ZERO = new Tally(0, 0, 0, 0);
+record Tally(long rows, long nulls, long invalid, long hashes, long rowHashes)
+    implements Serializable {
+  static final Tally ZERO = new Tally(0, 0, 0, 0, 0);
 
   /** As the version's rule sees them. */
-  static Tally of(Strings cells, Snapshot version) {
+  static Tally of(Strings cells, long rowHashes, Snapshot version) {
     int[] invalid = {0};
     int withoutValue = version.values(cells, row -> invalid[0]++).nullCount();
-    return new Tally(cells.count(), withoutValue - invalid[0], invalid[0], hashesOf(cells));
+    return new Tally(
+        cells.count(), withoutValue - invalid[0], invalid[0], hashesOf(cells), rowHashes);
   }
 
   static long hashesOf(Strings cells) {
@@ -31,6 +33,15 @@ record Tally(long rows, long nulls, long invalid, long hashes) implements Serial
 
   Tally plus(Tally other) {
     return new Tally(
-        rows + other.rows, nulls + other.nulls, invalid + other.invalid, hashes + other.hashes);
+        rows + other.rows,
+        nulls + other.nulls,
+        invalid + other.invalid,
+        hashes + other.hashes,
+        rowHashes + other.rowHashes);
+  }
+
+  /** Whatever the other columns hold. */
+  Tally ofCellsAlone() {
+    return new Tally(rows, nulls, invalid, hashes, 0);
   }
 }

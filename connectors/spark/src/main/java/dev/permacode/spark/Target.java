@@ -9,6 +9,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.values.Reading;
+import dev.permacode.spark.plan.Catalyst;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.apache.spark.SparkConf;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.network.util.JavaUtils;
 import org.apache.spark.sql.SparkSession;
@@ -57,8 +60,10 @@ record Target(
     }
     String file = setting(spark, "credential", environment("PERMACODE_CREDENTIAL"));
     byte[] credential = file.isEmpty() ? new byte[0] : Credential.read(Path.of(file)).toBytes();
-    Duration timeout =
-        Duration.ofSeconds(JavaUtils.timeStringAsSec(setting(spark, "timeout", "60s")));
+    if (credential.length > 0 && !isOn(spark, "sendKeyUnencrypted")) {
+      requireEncryption(SparkEnv.get().conf());
+    }
+    Duration timeout = timeout(setting(spark, "timeout", "60s"));
     long memory = JavaUtils.byteStringAsBytes(setting(spark, "memory", "0"));
     if (memory != 0 && memory < LEAST_MEMORY_BYTES) {
       throw PermacodeException.invalid(
@@ -77,12 +82,40 @@ record Target(
 
   /** How values are read unless a call says otherwise. */
   static Reading reading(SparkSession spark) {
-    String exact = setting(spark, "exact", "false");
-    if (!exact.matches("(?i)true|false")) {
+    return Reading.DEFAULT.withExact(isOn(spark, "exact"));
+  }
+
+  static boolean isOn(SparkSession spark, String name) {
+    String value = setting(spark, name, "false");
+    if (!value.matches("(?i)true|false")) {
       throw PermacodeException.invalid(
-          "spark.permacode.exact is true or false, not '" + exact + "'.");
+          "spark.permacode." + name + " is true or false, not '" + value + "'.");
     }
-    return Reading.DEFAULT.withExact(Boolean.parseBoolean(exact));
+    return Boolean.parseBoolean(value);
+  }
+
+  /** Refuses an application whose tasks, and so the key in them, cross a network in the clear. */
+  static void requireEncryption(SparkConf spark) {
+    Predicate<String> on = name -> spark.getBoolean("spark." + name, false);
+    boolean byOwnCipher =
+        on.test("authenticate")
+            && (on.test("network.crypto.enabled") || on.test("authenticate.enableSaslEncryption"));
+    boolean byTls = !Catalyst.SPARK_3 && on.test("ssl.rpc.enabled");
+    if (!byOwnCipher && !byTls && !spark.get("spark.master").matches("local(\\[.*])?")) {
+      throw PermacodeException.invalid(
+          "Spark would send the credential's key to its executors unencrypted. Turn on"
+              + " spark.authenticate and spark.network.crypto.enabled. If nobody else can read"
+              + " that network, set spark.permacode.sendKeyUnencrypted to true.");
+    }
+  }
+
+  /** A bare number is of seconds. */
+  static Duration timeout(String text) {
+    long millis = JavaUtils.timeStringAsMs(text.matches("\\d+") ? text + "s" : text);
+    if (millis <= 0) {
+      throw PermacodeException.invalid("spark.permacode.timeout must be 1ms or more.");
+    }
+    return Duration.ofMillis(millis);
   }
 
   private static String environment(String name) {

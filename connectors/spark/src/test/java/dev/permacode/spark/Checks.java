@@ -13,7 +13,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -28,6 +30,8 @@ import org.junit.platform.launcher.listeners.TestExecutionSummary;
  * Tests that run inside a Spark driver, each on a new dictionary. {@link SparkTest} submits them.
  */
 public abstract class Checks {
+  static final String SPECULATE_AFTER = "spark.speculation.quantile";
+
   final SparkSession spark = SparkSession.active().newSession();
   final Permacode client = connect();
 
@@ -41,8 +45,11 @@ public abstract class Checks {
             .config("spark.sql.shuffle.partitions", 5)
             // So that every executor has a share of each stage.
             .config("spark.shuffle.reduceLocality.enabled", false)
+            // However slow the machine, a task waits for the executor that it asks for, and has no
+            // speculative twin unless a test lowers the quantile.
+            .config("spark.locality.wait.process", "1h")
             .config("spark.speculation", true)
-            .config("spark.speculation.minTaskRuntime", "5s")
+            .config(SPECULATE_AFTER, 1)
             .getOrCreate();
     spark.sparkContext().setLogLevel("WARN");
     SummaryGeneratingListener listener = new SummaryGeneratingListener();
@@ -74,6 +81,18 @@ public abstract class Checks {
   @AfterEach
   void disconnect() {
     client.close();
+  }
+
+  /** An earlier test may have killed one. The driver is on the list too. */
+  void awaitBothExecutors() throws InterruptedException {
+    SparkContext context = spark.sparkContext();
+    waitUntil(() -> context.isLocal() || context.statusTracker().getExecutorInfos().length > 2);
+  }
+
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(20);
+    }
   }
 
   SparkDictionary users() {

@@ -19,11 +19,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.MapOutputTrackerMaster;
-import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -54,6 +52,7 @@ class FaultChecks extends Checks {
   private static final int DISTINCT = (PARTITIONS + 1) * ROWS / 2;
 
   private static final int LAST = PARTITIONS - 1;
+  private static final String LOST = "Spark lost the rows that were loaded in partition 0";
 
   /** What a task has for one of its rows. */
   private interface Ids extends Serializable {
@@ -167,10 +166,16 @@ class FaultChecks extends Checks {
   }
 
   @Test
-  void anAttemptThatLosesToASpeculativeOneAddsNothing() {
+  void anAttemptThatLosesToASpeculativeOneAddsNothing() throws Exception {
     assumeExecutorsAreProcesses();
-    // It never ends by itself, so only a speculative attempt lets the load finish.
-    assertLoadsExactlyTheUsers(withGhostAttempt(() -> Thread.sleep(Long.MAX_VALUE)));
+    awaitBothExecutors();
+    SparkEnv.get().conf().set(SPECULATE_AFTER, "0.9");
+    try {
+      // It never ends by itself, so only a speculative attempt lets the load finish.
+      assertLoadsExactlyTheUsers(withGhostAttempt(() -> Thread.sleep(Long.MAX_VALUE)));
+    } finally {
+      SparkEnv.get().conf().set(SPECULATE_AFTER, "1");
+    }
   }
 
   @Test
@@ -228,18 +233,6 @@ class FaultChecks extends Checks {
     ProcessHandle.of(pid).orElseThrow().destroyForcibly();
   }
 
-  /** An earlier test may have killed one. The driver is on the list too. */
-  private void awaitBothExecutors() throws InterruptedException {
-    SparkContext context = spark.sparkContext();
-    waitUntil(() -> context.isLocal() || context.statusTracker().getExecutorInfos().length > 2);
-  }
-
-  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
-      Thread.sleep(20);
-    }
-  }
-
   @Test
   void anIdleExecutorDiesBehindAShuffleThatIsNotDeterministic() throws Exception {
     assumeExecutorsAreProcesses();
@@ -295,6 +288,29 @@ class FaultChecks extends Checks {
   @Test
   void cachedRowsAreLostBehindAShuffleThatIsNotDeterministic() throws Exception {
     LoadedFrame loaded = users().load(dealtAtRandom(source(FaultChecks::user)), "id");
+
+    loseTheFirstCachedPartition();
+
+    assertThatThrownBy(loaded.frame()::count).hasMessageContaining(LOST);
+    loaded.unpersist();
+    assertCodes(loaded.frame(), (long) PARTITIONS * ROWS);
+  }
+
+  @Test
+  void cachedRowsAreLostAndComeBackWithTheSameIdsInOtherRows() throws Exception {
+    Dataset<Row> events =
+        spark
+            .range(0, 2L * Encoding.WINDOW_ROWS, 1, 1)
+            .selectExpr("id AS event", "'ann' AS id", "reflect('java.lang.Math', 'random')");
+    LoadedFrame loaded = users().load(events, "id");
+
+    loseTheFirstCachedPartition();
+
+    assertThatThrownBy(loaded.frame()::count).hasStackTraceContaining(LOST);
+    assertThatThrownBy(loaded.frame()::head).hasStackTraceContaining(LOST);
+  }
+
+  private void loseTheFirstCachedPartition() throws InterruptedException {
     int cache =
         Collections.max(
             JavaSparkContext.fromSparkContext(spark.sparkContext()).getPersistentRDDs().keySet());
@@ -303,11 +319,6 @@ class FaultChecks extends Checks {
     BlockManagerMaster blocks = SparkEnv.get().blockManager().master();
     blocks.removeBlock(new RDDBlockId(cache, 0));
     waitUntil(() -> !blocks.contains(new RDDBlockId(cache, 0)));
-
-    assertThatThrownBy(loaded.frame()::count)
-        .hasMessageContaining("Spark lost the rows that were loaded in partition 0");
-    loaded.unpersist();
-    assertCodes(loaded.frame(), (long) PARTITIONS * ROWS);
   }
 
   @Test

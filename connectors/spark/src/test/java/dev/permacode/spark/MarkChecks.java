@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.Mark;
+import dev.permacode.core.MarkKeys;
 import dev.permacode.core.strings.Strings;
 import java.io.ByteArrayOutputStream;
 import java.nio.channels.Channels;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.ipc.WriteChannel;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
@@ -30,6 +32,7 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -169,7 +172,7 @@ class MarkChecks extends Checks {
     assertThatThrownBy(() -> decoded(foreign)).hasMessageContaining("different dictionaries");
   }
 
-  /** As pyarrow saves an answer of the gateway's. */
+  /** As pyarrow saves an answer of the gateway's, in the place of a table's own codes. */
   @Test
   void aMarkOnAFieldOfArrowsCounts() throws Exception {
     FieldType marked =
@@ -184,7 +187,11 @@ class MarkChecks extends Checks {
         ExampleParquetWriter.builder(new org.apache.hadoop.fs.Path(file))
             .withType(type)
             .withExtraMetaData(
-                Map.of("ARROW:schema", Base64.getEncoder().encodeToString(arrow.toByteArray())))
+                Map.of(
+                    MarkKeys.inTable("id_code"),
+                    markOf(ours),
+                    "ARROW:schema",
+                    Base64.getEncoder().encodeToString(arrow.toByteArray())))
             .build()) {
       writer.write(new SimpleGroup(type).append("id_code", 1L));
     }
@@ -234,6 +241,63 @@ class MarkChecks extends Checks {
     spark.catalog().clearCache();
     assertThat(decoded(days.where("hour < 2"))).containsExactly("ann", "ann");
     assertThat(snapshot.decode(days, "id_code").where("hour = 1").count()).isEqualTo(1);
+  }
+
+  @Test
+  void marksAreFollowedThroughWhatPicksCells() {
+    stored("days", List.of(ours, theirs));
+    Supplier<Dataset<Row>> read =
+        () -> spark.read().schema("id_code long").parquet(folder.resolve("days").toString());
+    Dataset<Row> days = read.get();
+    List<Dataset<Row>> mixed =
+        new ArrayList<>(
+            List.of(
+                days.dropDuplicates("hour"),
+                days.rollup("id_code").count(),
+                days.selectExpr("max(id_code) AS id_code", "count(DISTINCT hour)"),
+                days.selectExpr("nvl(nullif(id_code, 7), 1) AS id_code"),
+                days.selectExpr("lag(id_code) OVER (ORDER BY hour) AS id_code"),
+                days.selectExpr("collect_set(id_code) AS all")
+                    .selectExpr("explode(all) AS id_code")));
+    spark.conf().set("spark.sql.sources.useV1SourceList", "");
+    mixed.add(read.get());
+
+    for (Dataset<Row> codes : mixed) {
+      assertThatThrownBy(() -> decoded(codes)).hasStackTraceContaining(FORKED);
+    }
+    assertThatThrownBy(() -> users().load(mixed.get(0), "id_code"))
+        .hasMessageContaining("codes already");
+    assertThat(decoded(days.selectExpr("count(DISTINCT id_code) AS id_code")))
+        .containsExactly("ann");
+  }
+
+  @Test
+  void codesThatAreAddedToATableOrAUnionKeepTheirOwnMark() {
+    String table = plain.name().replace('-', '_');
+    Dataset<Row> bob = users().load(spark.sql("SELECT 'bob' AS id"), "id").frame().drop("id");
+    snapshot = users().latest();
+
+    ours.write().saveAsTable(table);
+    bob.write().mode("append").saveAsTable(table);
+    bob.write().insertInto(table);
+
+    assertThat(decoded(spark.table(table))).containsExactlyInAnyOrder("ann", "bob", "bob");
+    assertThat(markOf(stored("union", List.of(ours.union(bob))))).isEqualTo(markOf(bob));
+    stored("theirs", List.of(theirs)).drop("hour").write().insertInto(table);
+    assertThatThrownBy(() -> decoded(spark.table(table))).hasMessageContaining(FORKED);
+  }
+
+  @Test
+  void aFilesMarkVouchesForNoLaterCode() {
+    plain.load(Strings.of(List.of("bob")));
+    snapshot = users().latest();
+    Metadata first = ours.schema().apply("id_code").metadata();
+    Dataset<Row> merged =
+        stored("merged", List.of(spark.range(1, 3).select(col("id").as("id_code", first))));
+
+    assertThatThrownBy(() -> decoded(merged)).hasMessageContainingAll("up to 1", "assumeSame");
+    spark.conf().set("spark.permacode.assumeSame", true);
+    assertThat(decoded(merged)).containsExactlyInAnyOrder("ann", "bob");
   }
 
   @Test

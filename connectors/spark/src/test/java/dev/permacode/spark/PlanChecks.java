@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.Column;
@@ -152,6 +153,22 @@ class PlanChecks extends Checks {
     assertAsInPlainSpark(coder -> rows(coder.add(files).selectExpr("*", file)));
     assertAsInPlainSpark(coder -> rows(coder.add(files).select("id_code", "_metadata.file_name")));
     assertAsInPlainSpark(coder -> List.of(coder.add(files).inputFiles()).size());
+  }
+
+  @Test
+  void aHiddenColumnComesWithTheRowsThatWereLoadedOrNotAtAll() {
+    String table = newTable();
+    Dataset<Row> loaded = byLoad.add(spark.table(table).select("id"));
+    List<Supplier<Dataset<Row>>> uses =
+        List.of(() -> loaded.sort("n"), () -> loaded.select("_metadata.file_name"));
+    uses.forEach(use -> assertThat(rows(use.get())).hasSize(10));
+
+    events(10, 15).write().mode("append").saveAsTable(table);
+
+    for (Supplier<Dataset<Row>> use : uses) {
+      assertThatThrownBy(() -> rows(use.get())).hasStackTraceContaining("gave other rows");
+    }
+    assertThat(rows(loaded)).hasSize(10);
   }
 
   @Test

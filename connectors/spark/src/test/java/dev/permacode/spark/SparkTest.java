@@ -46,7 +46,13 @@ class SparkTest {
   @Test
   void framesOfSpark4() throws Exception {
     checkInTheDriver(
-        "4.3.0", "2.13", List.of(), PlanChecks.class, MarkChecks.class, SpellingChecks.class);
+        "4.3.0",
+        "2.13",
+        List.of(),
+        PlanChecks.class,
+        MarkChecks.class,
+        SpellingChecks.class,
+        PoolChecks.class);
   }
 
   @Test
@@ -130,9 +136,12 @@ class SparkTest {
                 spark,
                 cluster,
                 List.of(
+                    "--conf", "spark.permacode.sendKeyUnencrypted=true",
                     "--conf", "spark.eventLog.enabled=true",
                     "--conf", "spark.eventLog.compress=false",
                     "--conf", "spark.eventLog.dir=" + folder),
+                SettingChecks.class,
+                OrderChecks.class,
                 ValueChecks.class,
                 FaultChecks.class);
       }

@@ -78,6 +78,19 @@ class SpellingChecks extends Checks {
   }
 
   @Test
+  void aLargeDecimalIsExactAtAnyScale() {
+    String integer = "if(id < 200, id * 10, 1234567890123456789 + id)";
+    List<Row> expected = codes(users().load(ids(integer), "id").frame());
+
+    for (int scale : List.of(1, 6)) {
+      Dataset<Row> decimals = ids("cast(%s AS decimal(28,%d))".formatted(integer, scale));
+      assertThat(codes(users().latest().as("integer").find(decimals, "id"))).isEqualTo(expected);
+      assertThat(codes(users().as("integer").load(decimals, "id").frame())).isEqualTo(expected);
+    }
+    assertRefused(users().as("integer"), ids("cast(id + 0.5 AS decimal(9,2))"), "0.5");
+  }
+
+  @Test
   void aDictionarysOwnKindNeedsNoOption() {
     SparkDictionary users = users();
     List<Row> expected = codes(users.load(ids(UUID), "id").frame());
@@ -119,7 +132,9 @@ class SpellingChecks extends Checks {
     assertThat(expected).hasSize(400).filteredOn(row -> row.isNullAt(0)).hasSize(5);
     assertThat(codes(users().latest().find(dirty, "id"))).isEqualTo(expected);
     assertThatThrownBy(() -> codes(users().latest().encode(dirty, "id")))
-        .hasMessageContaining("not a UUID");
+        .hasMessageContaining("not a UUID")
+        // Spark logs it.
+        .hasMessageNotContaining("guest");
 
     // Rows that are read again, and a rerun, go by the version's own rule.
     plain.alter(rule -> rule.withKind(ValueKind.BYTES).withNulls(List.of()));

@@ -56,6 +56,23 @@ class ValueChecks extends Checks {
   }
 
   @Test
+  void longValuesAreDecodedInLittleMemory() {
+    List<String> urls = List.of("a".repeat(65_000), "b".repeat(64_000));
+    long[] codes = plain.load(Strings.of(urls)).codes().array();
+    // A window's values come to half a gigabyte.
+    Dataset<Row> rows =
+        spark
+            .range(0, 9000, 1, 1)
+            .selectExpr(
+                "id", "array(%d, %d, null)[int(id %% 3)] AS code".formatted(codes[0], codes[1]));
+
+    Dataset<Row> decoded = users().latest().decode(rows, "code");
+
+    String right = "octet_length(code_value) <=> array(65000, 64000, null)[int(id % 3)]";
+    assertThat(decoded.where(right).count()).isEqualTo(9000);
+  }
+
+  @Test
   void aShuffledFrameIsLoadedInLittleMemory() {
     spark.conf().set("spark.permacode.memory", "1m");
 

@@ -3,6 +3,7 @@ package dev.permacode.spark.plan;
 import java.io.Serializable;
 import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.Metadata;
 
 /**
  * How executors work out a new column from another, a window of rows at a time. Spark takes two
@@ -10,6 +11,10 @@ import org.apache.spark.sql.types.DataType;
  */
 public interface Addition extends Serializable {
   DataType type();
+
+  default Metadata metadata() {
+    return Metadata.empty();
+  }
 
   /** On the driver, before any task starts. It may refuse the column. */
   default void inspect(Provenance column) {}
@@ -21,12 +26,12 @@ public interface Addition extends Serializable {
     /** Moves the window on, by as many rows as suit it, and gives their cells. */
     Cells advance(Window window);
 
-    /** Called once every row of the partition has had its cell. */
-    default void finish() {}
+    /** Called once, after the last row that is wanted. A limit may have left some in the window. */
+    default void finish(Window window) {}
   }
 
   interface Cells {
-    /** Writes one row's cell, as the only field of {@code into}. */
+    /** Writes one row's cell, as the only field of {@code into}. Rows come in order. */
     void write(int row, UnsafeRowWriter into);
   }
 }

@@ -3,10 +3,12 @@ package dev.permacode.spark.plan;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.JoinedRow;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
+import org.apache.spark.util.TaskCompletionListener;
 
 /** A partition's rows, each with one more cell. As everywhere in Spark, the row is reused. */
 final class Appender implements Iterator<InternalRow> {
@@ -20,12 +22,28 @@ final class Appender implements Iterator<InternalRow> {
   private Batch batch = new Batch(new byte[0], 0);
   private int leftInBatch;
   private int next;
+  private boolean finished;
 
   /** {@code output} chooses among a row's columns and its new cell, which comes last. */
   Appender(Window window, Addition.Worker worker, UnsafeProjection output) {
     this.window = window;
     this.worker = worker;
     this.output = output;
+    TaskContext.get()
+        .addTaskCompletionListener(
+            (TaskCompletionListener)
+                task -> {
+                  if (!task.isFailed() && !task.isInterrupted()) {
+                    finish();
+                  }
+                });
+  }
+
+  private void finish() {
+    if (!finished) {
+      finished = true;
+      worker.finish(window);
+    }
   }
 
   @Override
@@ -33,7 +51,7 @@ final class Appender implements Iterator<InternalRow> {
     if (next < window.count() || window.canAdvance()) {
       return true;
     }
-    worker.finish();
+    finish();
     return false;
   }
 

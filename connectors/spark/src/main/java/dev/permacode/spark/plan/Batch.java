@@ -2,6 +2,7 @@ package dev.permacode.spark.plan;
 
 import java.nio.ByteBuffer;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.catalyst.expressions.XXH64;
 import org.apache.spark.unsafe.Platform;
 
 /**
@@ -18,6 +19,11 @@ final class Batch {
   Batch(byte[] bytes, int columns) {
     this.bytes = bytes;
     this.row = new UnsafeRow(columns);
+  }
+
+  /** Sums of these are equal for the same rows, in whatever order. */
+  static long hashOf(UnsafeRow row) {
+    return XXH64.hashUnsafeBytes(row.getBaseObject(), row.getBaseOffset(), row.getSizeInBytes(), 0);
   }
 
   static int headerBytes(SourceFile file) {

@@ -1,9 +1,13 @@
 package dev.permacode.spark.plan;
 
 import dev.permacode.core.PermacodeException;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.spark.package$;
 import org.apache.spark.sql.Column;
@@ -11,16 +15,26 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Ascending$;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression$;
+import org.apache.spark.sql.catalyst.expressions.NullsFirst$;
+import org.apache.spark.sql.catalyst.expressions.SortOrder;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.plans.QueryPlan;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.Sort;
 import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.execution.ProjectExec$;
 import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.types.Metadata;
 import org.jspecify.annotations.Nullable;
+import scala.Option;
 import scala.collection.JavaConverters;
 import scala.collection.immutable.Seq;
 
@@ -32,7 +46,7 @@ import scala.collection.immutable.Seq;
  * javac's bridge to it serves 2.12.
  */
 public final class Catalyst {
-  private static final boolean SPARK_3 = package$.MODULE$.SPARK_VERSION().startsWith("3.");
+  public static final boolean SPARK_3 = package$.MODULE$.SPARK_VERSION().startsWith("3.");
   private static final Class<?> SEQ = method(TreeNode.class, "children").getReturnType();
 
   private Catalyst() {}
@@ -71,6 +85,37 @@ public final class Catalyst {
         ProjectExec$.MODULE$,
         seq(columns),
         child);
+  }
+
+  static LogicalPlan select(List<? extends NamedExpression> columns, LogicalPlan child) {
+    return make(Project.class, seq(columns), child);
+  }
+
+  static Alias alias(Expression cells, String name, Metadata metadata) {
+    Seq<String> none = seq(List.of());
+    ExprId id = NamedExpression$.MODULE$.newExprId();
+    return make(Alias.class, cells, name, id, none, Option.apply(metadata), none);
+  }
+
+  static LogicalPlan sort(Attribute by, LogicalPlan child) {
+    SortOrder rising =
+        make(SortOrder.class, by, Ascending$.MODULE$, NullsFirst$.MODULE$, seq(List.of()));
+    return make(Sort.class, seq(List.of(rising)), true, child);
+  }
+
+  /** By its full constructor. The options that a later Spark has added to that are left empty. */
+  private static <T> T make(Class<T> type, Object... arguments) {
+    Constructor<?> full =
+        Collections.max(
+            List.of(type.getConstructors()),
+            Comparator.comparingInt(Constructor::getParameterCount));
+    Object[] all = Arrays.copyOf(arguments, full.getParameterCount());
+    Arrays.fill(all, arguments.length, all.length, Option.empty());
+    try {
+      return type.cast(full.newInstance(all));
+    } catch (ReflectiveOperationException e) {
+      throw unsupported(e);
+    }
   }
 
   static Column column(Expression expression) {

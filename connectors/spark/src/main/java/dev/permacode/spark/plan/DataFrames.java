@@ -11,9 +11,11 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.EvalMode;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.StringTrimRight;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.Metadata;
+import org.apache.spark.sql.types.DecimalType;
 import scala.Option;
 
 /** Makes frames that have a column from an {@link Addition}, and are otherwise like any other. */
@@ -28,22 +30,25 @@ public final class DataFrames {
    * a generator in a node of its own, and moves filters and choices of columns past that.
    */
   public static Dataset<Row> add(
-      Dataset<Row> frame, Expression from, Addition addition, String name, Metadata metadata) {
+      Dataset<Row> frame, Expression from, Addition addition, String name) {
     Planner.join(frame.sparkSession());
     String generated = "permacode_" + UUID.randomUUID().toString().replace("-", "");
     Column lookup = Catalyst.column(new Lookup(from, addition));
     return frame
         .select(col("*"), stack(lit(1), lookup).as(generated))
-        .select(col("*"), col(generated).as(name, metadata))
+        .select(col("*"), col(generated).as(name, addition.metadata()))
         .drop(generated);
   }
 
   /**
    * The same frame, but for as long as the rows are cached it is made from them: they have all of
    * its columns but the last, which the addition gives.
+   *
+   * @param rowHashes the sum of all of their {@link Window#rowHashes}
    */
-  public static Dataset<Row> stashed(Dataset<Row> frame, Rows rows, Addition addition) {
-    Stash stash = new Stash(rows, addition, frame.schema().size());
+  public static Dataset<Row> stashed(
+      Dataset<Row> frame, Rows rows, Addition addition, long rowHashes) {
+    Stash stash = new Stash(rows, addition, frame.schema().size(), rowHashes);
     return Catalyst.frame(frame, new Stashed(stash, plan(frame)));
   }
 
@@ -64,9 +69,18 @@ public final class DataFrames {
 
   /** For numbers, whose text depends on no time zone. In this mode a decimal's has no exponent. */
   public static Expression cast(Expression number, DataType type) {
-    return number.dataType().equals(type)
-        ? number
-        : new Cast(number, type, Option.apply("UTC"), EvalMode.ANSI());
+    if (number.dataType().equals(type)) {
+      return number;
+    }
+    Expression cast = new Cast(number, type, Option.apply("UTC"), EvalMode.ANSI());
+    // With zeros after a point, a large one would look like a float that may have lost digits.
+    return number.dataType() instanceof DecimalType decimal && decimal.scale() > 0
+        ? withoutTrailing(".", withoutTrailing("0", cast))
+        : cast;
+  }
+
+  private static Expression withoutTrailing(String character, Expression text) {
+    return new StringTrimRight(text, Option.apply(Literal.create(character, text.dataType())));
   }
 
   static LogicalPlan plan(Dataset<Row> frame) {

@@ -2,10 +2,14 @@ package dev.permacode.spark.plan;
 
 import dev.permacode.core.PermacodeException;
 import java.util.List;
+import java.util.Optional;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Stack;
 import org.apache.spark.sql.catalyst.expressions.codegen.CodegenContext;
 import org.apache.spark.sql.catalyst.expressions.codegen.ExprCode;
+import org.apache.spark.sql.catalyst.plans.QueryPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.types.DataType;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +25,15 @@ public final class Lookup extends Expression implements CaseClass {
   public Lookup(Expression child, Addition addition) {
     this.child = child;
     this.addition = addition;
+  }
+
+  /** The one whose cells are a logical node's last column, if there is one. */
+  static Optional<Lookup> in(QueryPlan<?> plan) {
+    return plan instanceof Generate generate
+            && generate.generator() instanceof Stack stack
+            && Catalyst.list(stack, "children").get(1) instanceof Lookup lookup
+        ? Optional.of(lookup)
+        : Optional.empty();
   }
 
   Addition addition() {

@@ -1,7 +1,9 @@
 package dev.permacode.spark.plan;
 
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.IntStream;
@@ -10,27 +12,37 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.AttributeSet;
-import org.apache.spark.sql.catalyst.expressions.Stack;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
 import scala.collection.immutable.Seq;
 
 /** Turns what {@link DataFrames} puts in a logical plan into operators. */
 public final class Planner extends SparkStrategy {
-  private static final Set<SparkSessionExtensions> JOINED =
-      Collections.newSetFromMap(new WeakHashMap<>());
+  private static final Map<SparkSessionExtensions, Set<Class<?>>> JOINED = new WeakHashMap<>();
 
   private Planner() {}
 
   /** Holds for the sessions that this one was made from or makes, since they share extensions. */
   public static synchronized void join(SparkSession spark) {
-    SparkSessionExtensions extensions = Catalyst.extensions(spark);
-    if (JOINED.add(extensions)) {
-      extensions.injectPlannerStrategy(session -> new Planner());
+    if (isNew(spark, Planner.class)) {
+      Catalyst.extensions(spark).injectPlannerStrategy(session -> new Planner());
     }
+    join(spark, new TopRows());
+  }
+
+  /** Has one rule of this class run once on each plan, when filters have found their places. */
+  public static synchronized void join(SparkSession spark, Rule<LogicalPlan> rule) {
+    if (isNew(spark, rule.getClass())) {
+      Catalyst.extensions(spark).injectPreCBORule(session -> rule);
+    }
+  }
+
+  private static boolean isNew(SparkSession spark, Class<?> part) {
+    return JOINED.computeIfAbsent(Catalyst.extensions(spark), absent -> new HashSet<>()).add(part);
   }
 
   @Override
@@ -40,8 +52,7 @@ public final class Planner extends SparkStrategy {
 
   private List<SparkPlan> candidates(LogicalPlan plan) {
     if (plan instanceof Stashed stashed) {
-      return List.of(
-          stashed.isAtHand() ? scan(stashed, stashed.outputSet()) : planLater(stashed.child()));
+      return List.of(rowsOf(stashed));
     }
     if (plan instanceof Project project
         && project.child() instanceof Stashed stashed
@@ -50,13 +61,22 @@ public final class Planner extends SparkStrategy {
           Catalyst.project(
               Catalyst.list(project, "projectList"), scan(stashed, project.references())));
     }
-    if (plan instanceof Generate generate
-        && generate.generator() instanceof Stack stack
-        && Catalyst.list(stack, "children").get(1) instanceof Lookup lookup) {
+    Optional<Lookup> lookup = Lookup.in(plan);
+    if (plan instanceof Generate generate && lookup.isPresent()) {
       Seq<Attribute> output = Catalyst.seq(Catalyst.output(generate));
-      return List.of(new LookupExec(output, lookup, planLater(generate.child())));
+      return List.of(new LookupExec(output, lookup.get(), planLater(generate.child())));
     }
     return List.of();
+  }
+
+  private SparkPlan rowsOf(Stashed stashed) {
+    if (stashed.isAtHand()) {
+      return scan(stashed, stashed.outputSet());
+    }
+    SparkPlan again = planLater(stashed.child());
+    return stashed.stash().isFreed()
+        ? again
+        : new RereadExec(Catalyst.seq(Catalyst.output(stashed)), stashed.stash(), again);
   }
 
   /** Copies only the columns that are wanted out of the cache, and always adds the last. */

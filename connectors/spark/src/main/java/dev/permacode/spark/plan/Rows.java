@@ -25,6 +25,7 @@ public final class Rows {
   }
 
   final SparkPlan plan;
+  final Expression[] bound;
   private final Provenance provenance;
   private final JavaRDD<byte[]> batches;
   private final List<DataType> types;
@@ -42,6 +43,7 @@ public final class Rows {
     }
     Expression[] bound = columns.stream().map(each -> bind(each, input)).toArray(Expression[]::new);
     this.plan = plan;
+    this.bound = bound;
     this.batches = plan.execute().toJavaRDD().mapPartitions(rows -> pack(rows, bound, computed));
     // Only now has Spark settled the plan, and chosen its files.
     this.provenance = new Provenance(plan, input, matters);

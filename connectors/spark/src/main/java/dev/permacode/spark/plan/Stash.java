@@ -4,6 +4,7 @@ import java.io.Serializable;
 import java.util.List;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.storage.StorageLevel;
 
@@ -18,8 +19,10 @@ public final class Stash implements Serializable {
 
   private final transient Addition addition;
   private final int width;
+  private final long rowHashes;
 
-  Stash(Rows rows, Addition addition, int width) {
+  Stash(Rows rows, Addition addition, int width, long rowHashes) {
+    this.rowHashes = rowHashes;
     this.rows = rows;
     this.addition = addition;
     this.width = width;
@@ -27,7 +30,21 @@ public final class Stash implements Serializable {
 
   /** It can't once it has been freed, or if the frame has gained a column such as a hidden one. */
   boolean canGive(int columns) {
-    return columns == width && !rows.batches().getStorageLevel().equals(StorageLevel.NONE());
+    return columns == width && !isFreed();
+  }
+
+  boolean isFreed() {
+    return rows.batches().getStorageLevel().equals(StorageLevel.NONE());
+  }
+
+  /** The sum of the rows' {@linkplain Batch#hashOf hashes}. */
+  long rowHashes() {
+    return rowHashes;
+  }
+
+  /** Makes a row like the cached ones from one that begins with the same columns. */
+  Expression[] columns() {
+    return rows.bound;
   }
 
   /** The plan that gave the rows. */

@@ -70,6 +70,13 @@ public final class Window {
     }
   }
 
+  /** The sum of a hash of each whole row. */
+  public long rowHashes() {
+    long[] sum = {0};
+    forEachRow(row -> sum[0] += Batch.hashOf(row));
+    return sum[0];
+  }
+
   /** Passes on each number of a column of longs, and says where it has a null. */
   public void forEachLong(LongConsumer number, Runnable none) {
     forEachRow(

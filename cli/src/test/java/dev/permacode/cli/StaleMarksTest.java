@@ -56,6 +56,14 @@ final class StaleMarksTest extends Workbench {
   }
 
   @Test
+  void soDoGroupsThatAreSuchCodes() throws Exception {
+    run("encode", MERGED, "--column", "value", "--out", "coded").succeeded();
+
+    cli.run("bitmap", "coded", "--column", "value_code", "--by", "code", "--out", "bitmaps")
+        .failed(1, LATER);
+  }
+
+  @Test
   void markFindsTheColumnInAnotherCase() throws Exception {
     run("mark", MERGED, "--column", "value", "--code-column", "CODE", "--out", "out").succeeded();
 

@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ public final class Decoding implements Batches<Strings> {
   private final LongAdder rowsDecoded;
   private final Batches<Codes> batches;
   private final Decoder decoder;
-  private final Consumer<Codes> vouching;
+  private final Vouching vouching;
   private Iterator<Decoder.Part> parts = Collections.emptyIterator();
   private long rowsBefore;
 
@@ -35,7 +34,7 @@ public final class Decoding implements Batches<Strings> {
     this.snapshot = snapshot;
     this.rowsDecoded = rowsDecoded;
     decoder = snapshot.decoder();
-    vouching = Provenance.vouchingFor(column, assumeSame);
+    vouching = new Vouching(column, assumeSame);
     batches = column.input().readCodes(section);
   }
 
@@ -47,7 +46,7 @@ public final class Decoding implements Batches<Strings> {
         return null;
       }
       snapshot.checkCodes(codes, row -> placeOf(rowsBefore + row));
-      vouching.accept(codes);
+      vouching.check(codes);
       parts = decoder.decode(codes);
     }
     Decoder.Part part = parts.next();

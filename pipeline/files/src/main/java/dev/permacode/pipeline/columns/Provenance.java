@@ -2,7 +2,6 @@ package dev.permacode.pipeline.columns;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.strings.Codes;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
@@ -24,10 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Whose codes files hold, by their manifests and by the marks inside them. */
 public final class Provenance {
-  private static final String TO_VOUCH =
-      "If their values are beside them, `permacode mark` checks them and marks a copy. If you know"
-          + " that they are the same, use --assume-same.";
-
   private Provenance() {}
 
   /** Refuses a column that is known not to be codes. */
@@ -57,14 +52,6 @@ public final class Provenance {
       }
     }
     return origins;
-  }
-
-  /** Refuses codes that came into the column after its marks, unless the user vouches for them. */
-  public static Consumer<Codes> vouchingFor(Column column, boolean assumeSame) {
-    Origin origin = assumeSame ? null : originOf(column);
-    return origin == null
-        ? _ -> {}
-        : codes -> origin.mark().checkVouchesFor(codes, column.source().name(), TO_VOUCH);
   }
 
   private static boolean mayHaveCells(Column column) {
@@ -122,7 +109,7 @@ public final class Provenance {
     return columns;
   }
 
-  private static @Nullable Origin originOf(Column column) {
+  static @Nullable Origin originOf(Column column) {
     Map<String, Origin> columns = codeColumnsOf(column);
     String name = column.input().columnName();
     Listed listed = column.file().listed();

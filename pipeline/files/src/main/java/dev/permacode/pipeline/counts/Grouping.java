@@ -9,7 +9,7 @@ import dev.permacode.formats.Numbering;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.columns.Column;
-import dev.permacode.pipeline.columns.Provenance;
+import dev.permacode.pipeline.columns.Vouching;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +21,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +35,7 @@ public final class Grouping implements AutoCloseable {
   /** A bitmap as its file is to hold it. */
   public record Built(Supplier<byte[]> bytes, long members) {}
 
-  private record Section(
-      Column codes, @Nullable Column names, int index, Consumer<Codes> vouching) {}
+  private record Section(Column codes, @Nullable Column names, int index, boolean assumeSame) {}
 
   private final Synonyms synonyms;
   private final Groups groups;
@@ -65,10 +63,10 @@ public final class Grouping implements AutoCloseable {
     }
     Queue<Section> sections = new ConcurrentLinkedQueue<>();
     for (int file = 0; file < codes.size(); file++) {
-      Consumer<Codes> vouching = Provenance.vouchingFor(codes.get(file), assumeSame);
       for (int index = 0; index < codes.get(file).input().sections(); index++) {
         sections.add(
-            new Section(codes.get(file), names == null ? null : names.get(file), index, vouching));
+            new Section(
+                codes.get(file), names == null ? null : names.get(file), index, assumeSame));
       }
     }
     Parallel.forEach(
@@ -88,11 +86,16 @@ public final class Grouping implements AutoCloseable {
   private void read(Section section, Dealer dealer) throws InterruptedException {
     int[] allInOneGroup = new int[Batches.ROWS];
     Column names = section.names();
+    Vouching vouching = new Vouching(section.codes(), section.assumeSame());
     try (Batches<Codes> batches = section.codes().input().readCodes(section.index());
         Batches<int[]> numbered =
             names == null
                 ? () -> allInOneGroup
-                : names.input().readNumbers(section.index(), groups)) {
+                : names
+                    .input()
+                    .readNumbers(
+                        section.index(),
+                        new Vouching(names, section.assumeSame()).checking(groups))) {
       for (Codes batch; (batch = batches.next()) != null; ) {
         if (Thread.interrupted()) {
           throw new InterruptedException();
@@ -101,7 +104,7 @@ public final class Grouping implements AutoCloseable {
         if (numbers == null || (names != null && numbers.length != batch.count())) {
           throw section.codes().source().changed();
         }
-        section.vouching().accept(batch);
+        vouching.check(batch);
         numberNulls(numbers, batch.array());
         nulls.add(batch.count() - dealer.add(numbers, batch.array()));
         rows.add(batch.count());

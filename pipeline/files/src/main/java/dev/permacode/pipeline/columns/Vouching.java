@@ -1,0 +1,49 @@
+package dev.permacode.pipeline.columns;
+
+import dev.permacode.core.strings.Codes;
+import dev.permacode.formats.Numbering;
+import dev.permacode.pipeline.manifest.Origin;
+import java.util.BitSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses codes that came into a column after its marks, unless the user vouches for them. */
+public final class Vouching {
+  private static final Pattern CODE = Pattern.compile("[0-9]{1,18}");
+  private static final String ADVICE =
+      "If their values are beside them, `permacode mark` checks them and marks a copy. If you know"
+          + " that they are the same, use --assume-same.";
+
+  private final @Nullable Origin origin;
+  private final String holder;
+
+  public Vouching(Column column, boolean assumeSame) {
+    origin = assumeSame ? null : Provenance.originOf(column);
+    holder = column.source().name();
+  }
+
+  public void check(Codes codes) {
+    if (origin != null) {
+      origin.mark().checkVouchesFor(codes, holder, ADVICE);
+    }
+  }
+
+  /** For a column of codes that names groups. The result is for one thread. */
+  public Numbering checking(Numbering groups) {
+    if (origin == null) {
+      return groups;
+    }
+    BitSet checked = new BitSet();
+    return (names, row) -> {
+      int group = groups.numberOf(names, row);
+      if (!checked.get(group)) {
+        checked.set(group);
+        String name = names.text(row);
+        if (name != null && CODE.matcher(name).matches()) {
+          check(new Codes(new long[] {Long.parseLong(name)}));
+        }
+      }
+      return group;
+    };
+  }
+}

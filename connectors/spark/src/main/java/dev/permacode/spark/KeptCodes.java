@@ -16,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  * rows in the cache. Anywhere else, and for rows that were read anew, they are found by string.
  *
  * @param tallies what each partition had when it was loaded
+ * @param origins which read of each partition that was
  */
 record KeptCodes(
-    String crew, int pass, List<Tally> tallies, Encoding byString, LongAccumulator lookedUp)
+    String crew,
+    int pass,
+    List<Tally> tallies,
+    List<Long> origins,
+    Encoding byString,
+    LongAccumulator lookedUp)
     implements Addition {
   @Override
   public DataType type() {
@@ -39,8 +45,9 @@ record KeptCodes(
       @Override
       public Cells advance(Window window) {
         window.advance(kept == null ? Encoding.WINDOW_ROWS : 1);
+        isAsLoaded = window.origin() == origins.get(partition);
+        rowHashes += isAsLoaded ? 0 : window.rowHashes();
         if (kept != null && kept.covers(window)) {
-          isAsLoaded = true;
           Optional<Codes> codes = kept.nextCodes(window.count());
           if (codes.isPresent()) {
             return Encoding.cells(codes.get());
@@ -49,7 +56,6 @@ record KeptCodes(
         kept = null;
         snapshot = snapshot == null ? byString.snapshot() : snapshot;
         lookedUp.add(window.count());
-        rowHashes += window.rowHashes();
         return byString.lookUp(snapshot, partition, window.values());
       }
 

@@ -48,7 +48,8 @@ final class Passes {
   }
 
   /** Spark retries a stage when it has lost a shuffle's output, and made that again. */
-  private record Outcome<R>(R result, boolean stageWasRetried) implements Serializable {}
+  private record Outcome<R>(R result, long origin, boolean stageWasRetried)
+      implements Serializable {}
 
   private final JavaSparkContext context;
   private final Source source;
@@ -57,6 +58,7 @@ final class Passes {
   private Query query;
   private @Nullable Rows rows;
   private List<Tally> tallies = List.of();
+  private List<Long> origins = List.of();
   private int pass = -1;
   private int repeats;
   private int jobs;
@@ -96,6 +98,11 @@ final class Passes {
     return tallies;
   }
 
+  /** The {@linkplain Window#origin read} that each partition was of in the last pass. */
+  List<Long> origins() {
+    return origins;
+  }
+
   Tally total() {
     return tallies.stream().reduce(Tally.ZERO, Tally::plus);
   }
@@ -119,6 +126,7 @@ final class Passes {
       }
       List<Tally> before = tallies;
       tallies = outcomes.stream().map(outcome -> outcome.result().tally()).toList();
+      origins = outcomes.stream().map(Outcome::origin).toList();
       // Passes agree only if the shuffle deals alike each time, and then a retry did no harm.
       if (outcomes.stream().noneMatch(Outcome::stageWasRetried) || tallies.equals(before)) {
         return byPartition(IntStream.range(0, outcomes.size()).toArray(), outcomes);
@@ -172,6 +180,7 @@ final class Passes {
                 (partition, window) ->
                     new Outcome<>(
                         task.run(new Turn(number, partition, repeat, count), window),
+                        window.origin(),
                         TaskContext.get().stageAttemptNumber() > 0));
     return Jobs.collect(tasks, partitions);
   }

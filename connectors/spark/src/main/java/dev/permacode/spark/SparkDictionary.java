@@ -85,7 +85,8 @@ public final class SparkDictionary {
     LongAccumulator lookedUp = passes.context().sc().longAccumulator("Permacode: rows looked up");
     Encoding byString =
         new Encoding(target, result.mark(), load.rule(), reading, Encoding.OnMiss.INPUT_CHANGED);
-    KeptCodes kept = new KeptCodes(crew, passes.pass(), passes.tallies(), byString, lookedUp);
+    KeptCodes kept =
+        new KeptCodes(crew, passes.pass(), passes.tallies(), passes.origins(), byString, lookedUp);
     Dataset<Row> withCodes =
         DataFrames.stashed(source.add(byString), passes.rows(), kept, passes.total().rowHashes());
     return new LoadedFrame(withCodes, result, passes.rows().batches(), lookedUp);

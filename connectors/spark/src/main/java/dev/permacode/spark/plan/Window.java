@@ -47,8 +47,9 @@ public final class Window {
     return count;
   }
 
+  /** Tells one read of the partition from any other. It is 0 until there have been rows. */
   public long origin() {
-    return batches.get(0).origin();
+    return batches.isEmpty() ? 0 : batches.get(0).origin();
   }
 
   /** The file that the first row is from, or an empty string. */

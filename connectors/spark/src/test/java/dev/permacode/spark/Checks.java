@@ -45,9 +45,7 @@ public abstract class Checks {
             .config("spark.sql.shuffle.partitions", 5)
             // So that every executor has a share of each stage.
             .config("spark.shuffle.reduceLocality.enabled", false)
-            // However slow the machine, a task waits for the executor that it asks for, and has no
-            // speculative twin unless a test lowers the quantile.
-            .config("spark.locality.wait.process", "1h")
+            // However slow the machine, no task has a twin unless a test lowers the quantile.
             .config("spark.speculation", true)
             .config(SPECULATE_AFTER, 1)
             .getOrCreate();

@@ -51,10 +51,13 @@ public final class Exit {
 
   private void run(IntSupplier command, Runnable stop, IntSupplier ifStuck) {
     Thread.setDefaultUncaughtExceptionHandler(this::threadDied);
+    Thrashing.onStart(this::haltOutOfMemory);
+    // Made now, since the heap may be full when the signal comes.
+    SystemScheduler clock = new SystemScheduler();
     Signals.onStop(
         () -> {
           stop.run();
-          new SystemScheduler().sleep(TO_CLEAN_UP);
+          clock.sleep(TO_CLEAN_UP);
           Runtime.getRuntime().halt(ifStuck.getAsInt());
         });
     try {
@@ -77,10 +80,16 @@ public final class Exit {
     try {
       report(failure);
     } catch (OutOfMemoryError again) {
-      System.err.write(outOfMemoryLine, 0, outOfMemoryLine.length);
+      haltOutOfMemory();
     } finally {
       Runtime.getRuntime().halt(failedStatus());
     }
+  }
+
+  /** It allocates nothing. */
+  private void haltOutOfMemory() {
+    System.err.write(outOfMemoryLine, 0, outOfMemoryLine.length);
+    Runtime.getRuntime().halt(failedStatus());
   }
 
   private synchronized int failedStatus() {

@@ -68,7 +68,7 @@ public final class Provenance {
       Origin origin = account == null ? null : account.origin();
       if (origin != null
           ? told.add(account)
-          : !origins.hasUnknown() && BitmapFormat.read(file.source()).count() > 0) {
+          : !origins.hasUnknown() && BitmapFormat.count(file.source()) > 0) {
         origins.add(origin, file.source().name());
       }
     }

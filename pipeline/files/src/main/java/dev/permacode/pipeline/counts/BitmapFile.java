@@ -3,7 +3,9 @@ package dev.permacode.pipeline.counts;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.formats.bitmap.RunningUnion;
 import dev.permacode.formats.store.Location;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +17,33 @@ import org.jspecify.annotations.Nullable;
 record BitmapFile(
     Location folder, String name, @Nullable String label, long bytes, long fingerprint) {
   Bitmap read() {
-    Location location = folder.resolve(name);
-    Source source = new Source(location, label == null ? location.toString() : label);
+    Source source = source();
     Bitmap bitmap = BitmapFormat.read(source);
+    checkUnchanged(source);
+    return bitmap;
+  }
+
+  long count() {
+    Source source = source();
+    long count = BitmapFormat.count(source);
+    checkUnchanged(source);
+    return count;
+  }
+
+  void addInPieces(RunningUnion union) {
+    Source source = source();
+    BitmapFormat.readInPieces(source, piece -> union.add(List.of(piece)));
+    checkUnchanged(source);
+  }
+
+  private Source source() {
+    Location location = folder.resolve(name);
+    return new Source(location, label == null ? location.toString() : label);
+  }
+
+  private void checkUnchanged(Source source) {
     if (source.fingerprint() != fingerprint) {
       throw source.changed();
     }
-    return bitmap;
   }
 }

@@ -3,8 +3,8 @@ package dev.permacode.pipeline.counts;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.permacode.formats.Source;
-import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.formats.bitmap.RunningUnion;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** The sizes of unions of bitmap files, of which only so many are in memory at once. */
 public final class Unions {
@@ -79,14 +78,26 @@ public final class Unions {
   }
 
   private static long count(List<BitmapFile> files, long bytesAtOnce) {
-    Bitmap union = Bitmap.of();
-    for (int from = 0, to = 0; from < files.size(); from = to) {
-      for (long bytes = 0; to < files.size() && bytes < bytesAtOnce; to++) {
-        bytes += LEAST_BYTES + files.get(to).bytes();
-      }
-      Stream<Bitmap> read = files.subList(from, to).parallelStream().map(BitmapFile::read);
-      union = Bitmap.union(Stream.concat(Stream.of(union), read).toList());
+    if (files.size() == 1) {
+      return files.getFirst().count();
     }
+    RunningUnion union = new RunningUnion();
+    List<BitmapFile> batch = new ArrayList<>();
+    long bytes = 0;
+    for (BitmapFile file : files) {
+      if (file.bytes() > bytesAtOnce) {
+        file.addInPieces(union);
+        continue;
+      }
+      batch.add(file);
+      bytes += LEAST_BYTES + file.bytes();
+      if (bytes >= bytesAtOnce) {
+        union.add(batch.parallelStream().map(BitmapFile::read).toList());
+        batch.clear();
+        bytes = 0;
+      }
+    }
+    union.add(batch.parallelStream().map(BitmapFile::read).toList());
     return union.count();
   }
 }

@@ -123,6 +123,12 @@ public final class Bitmap {
     }
   }
 
+  /** Gives back the room that it has not used. */
+  Bitmap trim() {
+    data = Arrays.copyOf(data, starts[containers]);
+    return this;
+  }
+
   static void checkSize(long bytes) {
     if (bytes > MOST_BYTES) {
       throw PermacodeException.invalid("A bitmap would take over 2 GB, which is the most allowed.");

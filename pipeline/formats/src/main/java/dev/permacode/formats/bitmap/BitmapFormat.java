@@ -6,12 +6,16 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import dev.permacode.formats.Source;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,25 +119,42 @@ public enum BitmapFormat {
 
   /** Reads and checks a whole file. One whose name has no known ending is Roaring. */
   public static Bitmap read(Source source) {
+    return read(source, Integer.MAX_VALUE, _ -> {});
+  }
+
+  /** The same, in pieces that share no member. Damage may be found after some have been taken. */
+  public static void readInPieces(Source source, Consumer<Bitmap> taker) {
+    taker.accept(read(source, Pieces.USUAL_LENGTH, taker));
+  }
+
+  /** How many members the file has, in little memory. */
+  public static long count(Source source) {
+    LongAdder members = new LongAdder();
+    readInPieces(source, piece -> members.add(piece.count()));
+    return members.sum();
+  }
+
+  /** Gives the last piece. */
+  private static Bitmap read(Source source, int pieceLength, Consumer<Bitmap> taker) {
     BitmapFormat named = of(source.name());
     BitmapFormat format = named == null ? ROARING : named;
     if (source.sizeBytes() > Bitmap.MOST_BYTES) {
       throw source.invalid("it has over 2 GB, which is more than a bitmap may have.");
     }
-    ByteBuffer in = ByteBuffer.allocate((int) source.sizeBytes()).order(LITTLE_ENDIAN);
-    try (InputStream file = Channels.newInputStream(source.open())) {
-      file.readNBytes(in.array(), 0, in.limit());
-    } catch (IOException e) {
-      throw source.unreadable(e);
-    }
-    source.checkUnchanged();
     for (Layout layout : format.layouts()) {
-      try {
-        Bitmap bitmap = layout.read(in.clear());
-        require(!in.hasRemaining());
-        return bitmap;
+      try (InputStream file = Channels.newInputStream(source.open())) {
+        FileBytes in = new FileBytes(file, source.sizeBytes());
+        Pieces pieces = new Pieces(pieceLength, taker);
+        pieces.open().reserve(0, (int) Math.min(pieceLength, in.remaining() / Character.BYTES));
+        Bitmap last = layout.read(in, pieces);
+        require(in.remaining() == 0);
+        source.checkUnchanged();
+        return last;
+      } catch (UncheckedIOException e) {
+        throw source.unreadable(Objects.requireNonNull(e.getCause()));
       } catch (IOException | BufferUnderflowException | IllegalArgumentException notThisOne) {
         // Each has its magic numbers at other places, so at most one fits a file.
+        source.checkUnchanged();
       }
     }
     throw source.invalid(
@@ -143,7 +164,7 @@ public enum BitmapFormat {
   }
 
   private interface Layout {
-    Bitmap read(ByteBuffer in) throws IOException;
+    Bitmap read(FileBytes in, Pieces into) throws IOException;
   }
 
   /** The one that is written, and then others that files with this ending have. */
@@ -155,42 +176,42 @@ public enum BitmapFormat {
     };
   }
 
-  private static Bitmap readPortable(ByteBuffer in) throws IOException {
-    return Buckets.read(in, in.getLong());
+  private static Bitmap readPortable(FileBytes in, Pieces into) throws IOException {
+    return Buckets.read(in, in.getLong(), into);
   }
 
-  private static Bitmap readDoris(ByteBuffer in) throws IOException {
+  private static Bitmap readDoris(FileBytes in, Pieces into) throws IOException {
     return switch (in.get()) {
       case DORIS_EMPTY -> Bitmap.of();
       case DORIS_SINGLE_32 -> Bitmap.of(Integer.toUnsignedLong(in.getInt()));
       case DORIS_SINGLE_64 -> Bitmap.of(in.getLong());
-      case DORIS_BITMAP_32 -> Buckets.readLows(in);
-      case DORIS_BITMAP_64 -> Buckets.read(in, getVarint(in));
+      case DORIS_BITMAP_32 -> Buckets.readLows(in, into);
+      case DORIS_BITMAP_64 -> Buckets.read(in, getVarint(in), into);
       case DORIS_SET -> readList(in, Byte.toUnsignedLong(in.get()));
       case DORIS_WIDE_SET -> readList(in, Integer.toUnsignedLong(in.getInt()));
       default -> throw new IOException("The type is unknown.");
     };
   }
 
-  private static Bitmap readClickHouse(ByteBuffer in) throws IOException {
+  private static Bitmap readClickHouse(FileBytes in, Pieces into) throws IOException {
     byte type = in.get();
     long size = getVarint(in);
     if (type == CLICKHOUSE_BITMAP) {
       require(size == in.remaining());
-      return readPortable(in);
+      return readPortable(in, into);
     }
     require(type == CLICKHOUSE_LIST && size <= CLICKHOUSE_MOST_IN_LIST);
     return readList(in, size);
   }
 
-  private static Bitmap readList(ByteBuffer in, long size) throws IOException {
+  private static Bitmap readList(FileBytes in, long size) throws IOException {
     require(size <= in.remaining() / Long.BYTES);
     long[] members = LongStream.range(0, size).map(_ -> in.getLong()).toArray();
     require(LongStream.of(members).allMatch(member -> member >= 0));
     return Bitmap.of(members);
   }
 
-  private static long getVarint(ByteBuffer in) throws IOException {
+  private static long getVarint(FileBytes in) throws IOException {
     long value = 0;
     for (int shift = 0; shift < Integer.SIZE; shift += 7) {
       byte next = in.get();

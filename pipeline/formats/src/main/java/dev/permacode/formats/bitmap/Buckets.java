@@ -91,36 +91,33 @@ final class Buckets {
     return buffer.position(buffer.position() + bytes);
   }
 
-  /** A buffer that ends too soon gives a RuntimeException. */
-  static Bitmap read(ByteBuffer in, long count) throws IOException {
-    Bitmap bitmap = new Bitmap(0);
+  /** Like the other readers, it gives the last piece. */
+  static Bitmap read(FileBytes in, long count, Pieces into) throws IOException {
     for (long left = count; left != 0; left--) {
-      addLows(in, Integer.toUnsignedLong(in.getInt()), bitmap);
+      addLows(in, Integer.toUnsignedLong(in.getInt()), into);
     }
-    return bitmap;
+    return into.last();
   }
 
   /** What Java's Roaring64NavigableMap writes by default: a flag, then big-endian numbers. */
-  static Bitmap readOldJava(ByteBuffer in) throws IOException {
+  static Bitmap readOldJava(FileBytes in, Pieces into) throws IOException {
     byte signed = in.get();
     int count = Integer.reverseBytes(in.getInt());
     // With the flag and no bucket, it would be the start of a portable file that was cut short.
     require(count >= 0 && (signed == 0 || (signed == 1 && count > 0)));
-    Bitmap bitmap = new Bitmap(0);
     for (int left = count; left > 0; left--) {
-      addLows(in, Integer.toUnsignedLong(Integer.reverseBytes(in.getInt())), bitmap);
+      addLows(in, Integer.toUnsignedLong(Integer.reverseBytes(in.getInt())), into);
     }
-    return bitmap;
+    return into.last();
   }
 
   /** Reads the only bucket, which has no top half. */
-  static Bitmap readLows(ByteBuffer in) throws IOException {
-    Bitmap bitmap = new Bitmap(0);
-    addLows(in, 0, bitmap);
-    return bitmap;
+  static Bitmap readLows(FileBytes in, Pieces into) throws IOException {
+    addLows(in, 0, into);
+    return into.last();
   }
 
-  private static void addLows(ByteBuffer in, long high, Bitmap into) throws IOException {
+  private static void addLows(FileBytes in, long high, Pieces into) throws IOException {
     int cookie = in.getInt();
     boolean hasRuns = (char) cookie == WITH_RUNS;
     require(hasRuns || cookie == WITHOUT_RUNS);
@@ -128,24 +125,25 @@ final class Buckets {
     require(containers >= 0 && containers <= MOST_CONTAINERS);
     byte[] runFlags = new byte[hasRuns ? Math.ceilDiv(containers, Byte.SIZE) : 0];
     int[] index = new int[containers];
-    in.get(runFlags).asIntBuffer().get(index);
+    in.take(runFlags.length).get(runFlags);
+    in.take(containers * Integer.BYTES).asIntBuffer().get(index);
     boolean hasOffsets = !hasRuns || containers >= LEAST_WITH_OFFSETS;
-    skip(in, containers * (hasOffsets ? BYTES_A_CONTAINER : Integer.BYTES));
+    in.take(hasOffsets ? containers * Integer.BYTES : 0);
 
     BitSet ofRuns = BitSet.valueOf(runFlags);
     require(ofRuns.length() <= containers);
     int from = 0;
     for (int runs = ofRuns.nextSetBit(0); runs >= 0; runs = ofRuns.nextSetBit(from)) {
       addPlain(in, high, index, from, runs, into);
-      addRuns(in, keyOf(high, index[runs], into), countOf(index[runs]), into);
+      addRuns(in, keyOf(high, index[runs], into), countOf(index[runs]), into.open());
       from = runs + 1;
     }
     addPlain(in, high, index, from, containers, into);
   }
 
-  private static long keyOf(long high, int entry, Bitmap into) throws IOException {
+  private static long keyOf(long high, int entry, Pieces into) throws IOException {
     long key = high << LOW_BITS | (char) entry;
-    require(into.containers == 0 || key > into.keys[into.containers - 1]);
+    require(key > into.lastKey());
     return key;
   }
 
@@ -153,24 +151,19 @@ final class Buckets {
     return (entry >>> Character.SIZE) + 1;
   }
 
-  /** Adds a range of containers that are lists or bits, with one copy. */
-  private static void addPlain(ByteBuffer in, long high, int[] index, int from, int to, Bitmap into)
+  /** Adds a range of containers that are lists or bits. */
+  private static void addPlain(FileBytes in, long high, int[] index, int from, int to, Pieces into)
       throws IOException {
-    int length = 0;
-    for (int i = from; i < to; i++) {
-      length += Math.min(countOf(index[i]), FULL_LENGTH);
-    }
-    require(length <= in.remaining() / Character.BYTES);
-    into.reserve(to - from, length);
-    in.asCharBuffer().get(into.data, into.starts[into.containers], length);
-    skip(in, Character.BYTES * length);
     for (int i = from; i < to; i++) {
       int count = countOf(index[i]);
-      int start = into.append(keyOf(high, index[i], into), count);
+      int length = Math.min(count, FULL_LENGTH);
+      Bitmap piece = into.open();
+      int start = piece.append(keyOf(high, index[i], into), count);
+      in.take(Character.BYTES * length).asCharBuffer().get(piece.data, start, length);
       require(
           count <= FULL_LENGTH
-              ? isRising(into.data, start, start + count)
-              : Block.countBits(into.data, start) == count);
+              ? isRising(piece.data, start, start + count)
+              : Block.countBits(piece.data, start) == count);
     }
   }
 
@@ -182,7 +175,7 @@ final class Buckets {
     return falls >= 0;
   }
 
-  private static void addRuns(ByteBuffer in, long key, int count, Bitmap into) throws IOException {
+  private static void addRuns(FileBytes in, long key, int count, Bitmap into) throws IOException {
     char[] runs = new char[2 * in.getChar()];
     int found = 0;
     for (int run = 0, last = -1; run < runs.length; run += 2) {

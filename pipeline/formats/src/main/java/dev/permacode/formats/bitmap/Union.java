@@ -10,7 +10,7 @@ final class Union {
   private static final int LENGTH_OF_A_RANGE = 100_000;
 
   /** Above every key. */
-  private static final long END = Long.MAX_VALUE;
+  static final long END = Long.MAX_VALUE;
 
   private final Bitmap[] parts;
 
@@ -20,7 +20,7 @@ final class Union {
   private final long[] nextKeys;
   private final Block block = new Block();
 
-  private Union(Bitmap[] parts, long firstKey) {
+  Union(Bitmap[] parts, long firstKey) {
     this.parts = parts;
     next = new int[parts.length];
     nextKeys = new long[parts.length];
@@ -57,7 +57,7 @@ final class Union {
   }
 
   /** Cuts the keys by those of the part that has most. The last number is the end. */
-  private static long[] rangeStarts(Bitmap[] parts) {
+  static long[] rangeStarts(Bitmap[] parts) {
     Bitmap widest = parts[0];
     long length = 0;
     for (Bitmap part : parts) {
@@ -75,12 +75,20 @@ final class Union {
   }
 
   private Bitmap mergeUpTo(long endKey) {
-    Bitmap union = new Bitmap(0);
+    return mergeUpTo(endKey, new Pieces(Integer.MAX_VALUE, _ -> {}));
+  }
+
+  /** Gives the last piece. */
+  Bitmap mergeUpTo(long endKey, Pieces union) {
     for (long key = leastKey(); key < endKey; key = leastKey()) {
       gather(key);
-      block.moveTo(union, key);
+      block.moveTo(union.open(), key);
     }
-    return union;
+    return union.last();
+  }
+
+  boolean hasKeyBelow(long endKey) {
+    return leastKey() < endKey;
   }
 
   private long leastKey() {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -42,6 +43,28 @@ final class BitmapTest {
 
   private static long[] distinct(LongStream numbers) {
     return numbers.sorted().distinct().toArray();
+  }
+
+  @Test
+  void aRunningUnionOfBatchesAndPiecesCountsEachMemberOnce(@TempDir Path files) throws IOException {
+    Random random = new Random(1);
+    BitSet expected = new BitSet();
+    RunningUnion union = new RunningUnion();
+    for (int day = 0; day < 8; day++) {
+      int least = day == 0 ? 30_000_000 : random.nextInt(20_000_000);
+      long[] members = random.longs(day % 3 == 0 ? 1000 : 1_500_000, least, 2L * least).toArray();
+      Arrays.stream(members).forEach(member -> expected.set((int) member));
+      Bitmap bitmap = Bitmap.of(members);
+      if (day % 2 == 0) {
+        union.add(List.of(bitmap, Bitmap.of(), bitmap));
+      } else {
+        Source file =
+            new Source(Files.write(files.resolve("day"), BitmapFormat.ROARING.write(bitmap)));
+        BitmapFormat.readInPieces(file, piece -> union.add(List.of(piece)));
+        assertThat(BitmapFormat.count(file)).isEqualTo(bitmap.count());
+      }
+      assertThat(union.count()).isEqualTo(expected.cardinality());
+    }
   }
 
   @Test

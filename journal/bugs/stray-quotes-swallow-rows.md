@@ -14,4 +14,4 @@ Cases: stray-quotes-swallow-rows, skip-rows-drops-a-whole-file, doubled-returns-
 
 **Test.** `LostRowsTest`.
 
-**Cost.** A lone column with a quoted line break needs `--quote double`, unless its header is quoted. A file with no line feed in its first 1,024 bytes is opened once more.
+**Cost.** A lone column with a quoted value of three lines needs `--quote double`, unless its header is quoted. Asking at two lines stopped five sound exports of the matrix. A file with no line feed in its first 1,024 bytes is opened once more.

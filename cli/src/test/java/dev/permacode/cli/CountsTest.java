@@ -350,16 +350,7 @@ final class CountsTest extends Workbench {
     assertThat(count("again", "b")).isEqualTo(count("again")).isEqualTo(expected.size());
     run("decode", "b", "--version", 1, "--out", "early").failed(1, "is not in version 1");
 
-    run(
-            "load",
-            write("odd.csv", "v\n\"a\nb\"\n"),
-            "--column",
-            "v",
-            "--quote",
-            "double",
-            "--out",
-            "odd")
-        .succeeded();
+    run("load", write("odd.csv", "v\n\"a\nb\"\n"), "--column", "v", "--out", "odd").succeeded();
     cli.run("bitmap", "odd", "--column", "v_code", "--out", "c").succeeded();
     run("decode", "c", "--out", "lines").failed(1, "line break", "CSV");
     assertWroteNothing("lines");

@@ -114,7 +114,8 @@ final class TableCheck implements RowCheck {
         rows += isRow(bytes, start, end) ? 1 : 0;
       }
     }
-    return 4 * rows > 3 * lines;
+    // Any line is a row of a lone column, so there it takes one between the quotes' own.
+    return 4 * rows > 3 * lines && (shape.columns() > 1 || lines > 2);
   }
 
   /** With a backslash as an escape, or as an ordinary character. */

@@ -161,6 +161,7 @@ class LostRowsTest extends TextTestBase {
         arguments("short CR", ".csv", "Title\rid,n\ru1,1\r\r", "id", "--skip-rows 1", 2),
         arguments("doubled returns", ".csv", "id\r\r\na\r\r\nb\r\r\n", "id", "", 2),
         arguments("doubled, no quotes", ".tsv", "id\r\r\na\r\r\n", "id", "--quote none", 1),
+        arguments("two lines alone", ".csv", "id\n\"a\nb\"\n", "id", "", 1),
         arguments("free text", ".csv", "id,q\nu1,\"Hi,\n\nso, yes\nand\nbye\"\n", "id", "", 1),
         arguments("all quoted, \\N", ".csv", "\"a\",\\N\n\"b\\tc\",1\n", "1", "--no-header", 2),
         arguments("needed quotes, \\N", ".csv", "id,n\n\"a,b\",\\N\nc,1\n", "id", "", 2),

@@ -46,7 +46,7 @@ final class FlushingTest extends Workbench {
 
   @Test
   void aClaimOrManifestIsOnDiskBeforeItHasItsName() throws Exception {
-    assertThat(callsOfALoad())
+    assertThat(callsOfALoad("--no-sync"))
         .containsSequence("fsync new/out/.permacode.tmp", "rename new/out/.permacode.claim")
         .containsSubsequence(
             "fsync new/out/.permacode-manifest.tmp", "rename new/out/_permacode-of-1.json")
@@ -54,10 +54,10 @@ final class FlushingTest extends Workbench {
   }
 
   @Test
-  void syncFlushesEveryFileAndEveryFolderThatChanged() throws Exception {
+  void aLoadFlushesEveryFileAndEveryFolderThatChanged() throws Exception {
     // As another run leaves it, which has flushed nothing.
     Files.createDirectories(folder.resolve("new/out"));
-    assertThat(callsOfALoad("--sync"))
+    assertThat(callsOfALoad())
         .containsSubsequence(
             "fsync new/out/day/.permacode.tmp",
             "link new/out/day/a.txt",

@@ -207,7 +207,8 @@ final class OutputTest extends Workbench {
     Files.delete(folder.resolve("out/b.txt"));
     run("load", "other", "--out", "out").succeeded();
 
-    assertThat(manifestsIn("out")).hasSize(1);
+    run("load", "in", "--id", "first", "--out", "out", "--replace-partitions")
+        .failed(1, "has removed");
     assertThat(run("decode", "out", "--out", "-").succeeded().out()).isEqualTo("c\n");
   }
 

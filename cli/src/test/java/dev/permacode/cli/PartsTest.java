@@ -198,6 +198,9 @@ final class PartsTest extends Workbench {
     part("0/2", write("a.txt", "a\n"), "--timeout", 10).await().failed(1, "part");
     part("1/2", write("b.txt", "b\n"), "--timeout", 10).await().failed(1, "part");
     assertThat(committedLoads()).isEmpty();
-    assertWroteNothing("out");
+    assertThat(filesIn("out"))
+        .hasSize(2)
+        .allSatisfy(
+            file -> assertThat(lines("out/" + file).getFirst()).contains("\"failed\":true"));
   }
 }

@@ -102,7 +102,7 @@ final class ReplaysTest extends Workbench {
     write("in/d.csv", "user,n\ncat,4\n");
     code("load").failed(1, "c.csv", "same bytes", "--id");
     run("load", write("e.csv", "user,n\ncat,4\n"), "--column", "user", "--out", "out").succeeded();
-    code("load --id next").succeeded();
+    code("load --id next --append").succeeded();
     assertThat(dataFilesIn("out")).containsExactly("a.csv", "b.csv", "c.csv", "d.csv", "e.csv");
   }
 
@@ -136,7 +136,6 @@ final class ReplaysTest extends Workbench {
     run("load", backfill).succeeded();
     write("part0/dt=1/b.txt", "bob\n");
     run("load", "part0", "--out", "out").failed(1, "dt=1/b.txt but leaves dt=2/a.txt.");
-    write("out/dt=1/foreign.txt", "7\n");
     write("part1/dt=1/c.txt", "cat\n");
     run("load", "part0/dt=1", "--out", "out/dt=1", "--replace-partitions")
         .failed(1, "load backfill", "whose --out");

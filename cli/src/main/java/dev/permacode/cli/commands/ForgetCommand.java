@@ -27,24 +27,30 @@ final class ForgetCommand implements Callable<Integer> {
 
   @Mixin final Printer printer = new Printer();
 
-  record Report(int files, int claims) {}
+  record Report(int files, int claims, int parts) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     UsageException.check(!paths.contains(""), "A PATH is empty.");
     int files = 0;
     int claims = 0;
+    int parts = 0;
     for (String path : paths) {
       Location location = new LocalFile(Path.of(path));
       if (Claim.isClaim(location.name())) {
         claims += Forgetting.dropClaim(location) ? 1 : 0;
       } else {
         files += Forgetting.forgetMissing(location);
+        parts += Forgetting.forgetLostParts(location);
       }
     }
     printer.print(
-        new Report(files, claims),
-        "Forgot %s and %s.".formatted(counted(files, "missing file"), counted(claims, "claim")));
+        new Report(files, claims, parts),
+        "Forgot %s%s and %s."
+            .formatted(
+                counted(files, "missing file"),
+                parts == 0 ? "" : ", " + counted(parts, "missing part"),
+                counted(claims, "claim")));
     return Exit.DONE;
   }
 }

@@ -74,7 +74,7 @@ final class LoadCommand extends FileCommand {
     UsageException.check(
         !split || !paths.contains(PathOptions.STANDARD_STREAM),
         "--split can't share out standard input.");
-    if (codesOnly || output.replacePartitions || output.isGiven()) {
+    if (codesOnly || output.replacePartitions || output.append || output.isGiven()) {
       output.require();
     }
   }
@@ -93,6 +93,8 @@ final class LoadCommand extends FileCommand {
       // Without the cluster's word, an earlier run of this id may be what committed.
       if (givenId != null && !commitAsked && e.kind() == Kind.UNAVAILABLE) {
         exit.loadMayCommit(givenId);
+      } else if (!commitAsked && e.kind() == Kind.UNAVAILABLE) {
+        output.keepClaim();
       }
       // Exit adds the advice, in the command line's terms.
       throw e.kind() == Kind.OUTCOME_UNKNOWN && e.getCause() instanceof PermacodeException cause

@@ -27,15 +27,25 @@ final class OutputOptions {
   @Option(names = "--out", paramLabel = "DIR", description = "A folder, or - for standard output.")
   @Nullable String out;
 
-  @Option(names = "--sync", description = "Flush the output files to disk before finishing.")
+  @Option(
+      names = "--sync",
+      description = "Flush the output to disk before finishing. It is the default.")
   boolean sync;
+
+  @Option(names = "--no-sync", description = "Don't, so a power failure may cut the output.")
+  boolean noSync;
+
+  @Option(
+      names = "--append",
+      description = "Add to earlier loads, even if their inputs have gone from these PATHs.")
+  boolean append;
 
   @Option(names = "--overwrite", description = "Remove the jobs and files that are in the way.")
   boolean overwrite;
 
   @Option(
       names = "--replace-partitions",
-      description = "Remove all other data files from each folder that this one writes to.")
+      description = "Remove the files of earlier jobs from each folder that this one writes to.")
   boolean replacePartitions;
 
   @Spec(Spec.Target.MIXEE)
@@ -68,6 +78,7 @@ final class OutputOptions {
       List<String> paths,
       @Nullable Object... options)
       throws IOException {
+    UsageException.check(!(sync && noSync), "Give --sync or --no-sync, and not both.");
     if (out == null || isStandardOutput()) {
       return () -> {};
     }
@@ -90,10 +101,18 @@ final class OutputOptions {
 
   private boolean isChosen(FolderOutlet.Option option) {
     return switch (option) {
-      case SYNC -> sync;
+      case NO_SYNC -> noSync;
+      case APPEND -> append;
       case OVERWRITE -> overwrite;
       case REPLACE_PARTITIONS -> replacePartitions;
     };
+  }
+
+  /** See {@link FolderOutlet#keepClaim}. */
+  void keepClaim() throws IOException {
+    if (folder != null) {
+      folder.keepClaim();
+    }
   }
 
   /** The files, for the command whose claim this is. */

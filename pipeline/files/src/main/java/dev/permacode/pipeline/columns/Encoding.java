@@ -139,13 +139,13 @@ public final class Encoding {
                   throw written.source().changed();
                 }
                 long code = found.batch().array()[found.row()];
-                if (code != Codes.NONE && code != right.batch().array()[right.row()]) {
+                if (code != right.batch().array()[right.row()]) {
                   throw written
                       .source()
                       .invalid(
                           "row " + (row + 1),
-                          "%d is not the code of this row's value in %s. Load the values again."
-                              .formatted(code, snapshot));
+                          "%s is not the code of this row's value in %s. Load the values again."
+                              .formatted(code == Codes.NONE ? "a null" : code, snapshot));
                 }
               }
             }

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -20,6 +21,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The files that a task reads. This is the one way to them, so an output is never taken for whole
@@ -47,6 +50,12 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     Outputs outputs = new Outputs(searches, codes, selection.reader());
     if (!selection.allowIncomplete()) {
       outputs.checkWhole(reader);
+      Set<String> commands = outputs.commands();
+      if (!commands.isEmpty()) {
+        Globs.checkNoneSkipped(
+            selection.paths(),
+            claim -> commands.contains(claim.job().command()) && !claim.isFor(selection.reader()));
+      }
       Tables.refuseIfGlobbed(
           searches.stream()
               .filter(search -> search.folders.isEmpty() && !search.files.isEmpty())
@@ -66,6 +75,9 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
           found.isEmpty() && !search.folders.isEmpty() && !outputs.hasManifestIn(search);
       if (codes && empty && !selection.allowIncomplete()) {
         throw Outputs.incomplete(search.path, "there are no input files in it, and no manifest");
+      }
+      if (codes && !selection.allowIncomplete()) {
+        outputs.checkNoneAborted(search);
       }
       inputs.files.addAll(found);
       inputs.folders.addAll(search.folders.keySet());
@@ -94,6 +106,13 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     List<InputFile> found = new ArrayList<>();
     for (var file : byName.entrySet()) {
       InputFile input = inputFile(file.getKey(), file.getValue(), outputs, overrules);
+      // An output that was put aside has its manifest with it.
+      Listed listed = input.listed();
+      if (listed != null
+          && !search.folders.isEmpty()
+          && hiddenIn(file.getKey()) > hiddenIn(listed.name())) {
+        checkMayBeHidden(file.getValue());
+      }
       if (!isPlaceholder(input)) {
         found.add(input);
       }
@@ -101,12 +120,22 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     return found;
   }
 
-  private void checkUnlisted(Search.Found file, Outputs outputs) throws IOException {
-    if (file.hidden() && selection.hidden() == Hidden.REFUSE) {
+  private static long hiddenIn(String name) {
+    return Stream.of(name.split("/")).filter(FileNames::isHidden).count();
+  }
+
+  private void checkMayBeHidden(Location file) {
+    if (selection.hidden() == Hidden.REFUSE) {
       throw PermacodeException.invalid(
-          file.location()
+          file
               + " looks like data, but its name or its folder's starts with . or _, and many"
               + " readers pass over those. Say what to do, with --hidden read or --hidden skip.");
+    }
+  }
+
+  private void checkUnlisted(Search.Found file, Outputs outputs) throws IOException {
+    if (file.hidden()) {
+      checkMayBeHidden(file.location());
     }
     if (!selection.allowIncomplete() && file.location().status() != null) {
       outputs.checkNotLeftOver(file.location());
@@ -180,9 +209,22 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
   /** Stands for all that {@link #share} goes by. It is never 0. */
   public long listing() {
     long digest = 0;
+    Map<String, List<String>> namesakes = new TreeMap<>();
     for (InputFile file : files) {
       digest = Digests.fold(digest, file.name().chars().asLongStream().toArray());
       digest = Digests.fold(digest, -1, file.source().sizeBytes());
+      namesakes
+          .computeIfAbsent(file.name(), _ -> new ArrayList<>())
+          .add(String.valueOf(file.real()));
+    }
+    // Several PATHs may have files of one name and size. Each machine may mount them elsewhere, so
+    // only the order of their paths counts.
+    for (List<String> paths : namesakes.values()) {
+      if (paths.size() > 1) {
+        Stream<Integer> order =
+            IntStream.range(0, paths.size()).boxed().sorted(Comparator.comparing(paths::get));
+        digest = Digests.fold(digest, order.mapToLong(Integer::longValue).toArray());
+      }
     }
     return digest | 1;
   }

@@ -18,7 +18,7 @@ public record Listed(Location folder, Account account, String name) {
   }
 
   /** Whether the file has the manifest's checksum, if there is one. It reads all of the file. */
-  boolean matches(Source source) {
+  public boolean matches(Source source) {
     Manifest.Entry entry = account instanceof Manifest manifest ? manifest.files().get(name) : null;
     if (entry == null || entry.content() == null) {
       return true;

@@ -9,9 +9,9 @@ import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Part;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,7 @@ final class Outputs {
       parents.add(realFolder(Objects.requireNonNull(file.parent())));
     }
     spellings.addAll(files);
+    spellings.addAll(trees.keySet());
     Set<Location> folders = new LinkedHashSet<>(trees.keySet());
     for (Location above : foldersAbove(spellings)) {
       folders.add(realFolder(above));
@@ -92,13 +94,7 @@ final class Outputs {
       throws IOException {
     boolean touched = isTouched(folder);
     Ledger ledger = new Ledger(folder, (head, _) -> touched || anyIsTouched(folder, head.names()));
-    Ledger.View view;
-    try {
-      view = trees.containsKey(folder) ? ledger.read() : ledger.readIfListable();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted");
-    }
+    Ledger.View view = ledger.readOrFail(trees.containsKey(folder));
     boolean isRead = trees.containsKey(folder) || codes;
     List<Placed> found = new ArrayList<>();
     for (Account account : view.accounts()) {
@@ -219,6 +215,11 @@ final class Outputs {
     return namesBelow.getOrDefault(search, List.of());
   }
 
+  /** Those of the jobs that were found. */
+  Set<String> commands() {
+    return jobs.stream().map(placed -> placed.account.job().command()).collect(Collectors.toSet());
+  }
+
   boolean hasManifestIn(Search search) {
     return search.folders.keySet().stream().anyMatch(outputFolders::contains);
   }
@@ -231,28 +232,54 @@ final class Outputs {
    */
   void checkWhole(Part reader) throws IOException {
     Map<String, Manifest> finished = new HashMap<>();
+    Set<String> withdrawn = new HashSet<>();
+    Set<String> withFiles = new HashSet<>();
     for (Placed placed : jobs) {
-      switch (placed.account) {
-        case Claim claim -> throw unfinished(placed.folder, claim);
-        case Manifest manifest -> finished.put(manifest.job().partAfter(0).key(), manifest);
+      if (placed.account instanceof Claim claim) {
+        throw unfinished(placed.folder, claim);
+      }
+      Manifest manifest = (Manifest) placed.account;
+      if (manifest.hadFinished()) {
+        finished.merge(
+            manifest.job().partAfter(0).key(),
+            manifest,
+            (one, two) -> one.isTombstone() ? two : one);
+      }
+      if (!manifest.files().isEmpty()) {
+        withFiles.add(manifest.job().nameKey());
+      } else if (manifest.isTombstone()) {
+        withdrawn.add(manifest.job().nameKey());
       }
     }
+    withdrawn.removeAll(withFiles);
     for (Placed placed : jobs) {
       Manifest manifest = (Manifest) placed.account;
-      Job job = manifest.job();
-      if (manifest.replacedBy() != null && manifest.files().isEmpty()) {
-        continue;
+      if (!manifest.isTombstone() && !withdrawn.contains(manifest.job().nameKey())) {
+        checkNextPart(placed.folder, manifest, finished, reader);
+        for (var file : manifest.files().entrySet()) {
+          checkFile(placed.folder, file.getKey(), file.getValue().bytes());
+        }
       }
-      // Each part vouches for the next, so together they vouch for all.
-      Manifest next = finished.get(job.partAfter(1).key());
-      if (next == null && !reader.equals(new Part(job.part(), job.parts()))) {
-        throw incomplete(placed.folder, job.partAfter(1) + " is not in it");
-      } else if (next != null && next.listing() != manifest.listing()) {
-        throw incomplete(placed.folder, job + " shared out other files than the next part did");
-      }
-      for (var file : manifest.files().entrySet()) {
-        checkFile(placed.folder, file.getKey(), file.getValue().bytes());
-      }
+    }
+  }
+
+  /** Each part vouches for the next that was not withdrawn, so together they vouch for all. */
+  private static void checkNextPart(
+      Location folder, Manifest manifest, Map<String, Manifest> finished, Part reader) {
+    Job job = manifest.job();
+    Job after = job.partAfter(1);
+    Manifest next = finished.get(after.key());
+    while (next != null && next.isTombstone()) {
+      after = after.partAfter(1);
+      next = finished.get(after.key());
+    }
+    if (next == null && !reader.equals(new Part(job.part(), job.parts()))) {
+      throw incomplete(
+          folder,
+          after
+              + " is not in it (if its folder was deleted on purpose, give that to: permacode forget)");
+    } else if (next != null && next.listing() != manifest.listing()) {
+      throw incomplete(folder, job + " shared out other files than the next part did");
     }
   }
 
@@ -280,6 +307,18 @@ final class Outputs {
     }
   }
 
+  /** Refuses the empty folder of another program's failed write. */
+  void checkNoneAborted(Search search) {
+    for (Location folder : search.aborted()) {
+      if (!outputFolders.contains(folder)
+          && Collections.disjoint(outputFolders, foldersAbove(List.of(folder)))) {
+        throw incomplete(
+            folder,
+            "it has neither data nor the _SUCCESS that other folders have (if it is not wanted, remove it)");
+      }
+    }
+  }
+
   /** Refuses a file that no manifest lists, in a folder that has manifests. */
   void checkNotLeftOver(Location unlisted) throws IOException {
     for (Location folder : foldersAbove(aliasesOf(unlisted))) {
@@ -296,7 +335,7 @@ final class Outputs {
     return incomplete(folder, name + " was cut or changed");
   }
 
-  private static PermacodeException unfinished(Location folder, Claim claim) {
+  static PermacodeException unfinished(Location folder, Claim claim) {
     return incomplete(
         folder,
         "%s %s (if it is not wanted any more, run: permacode forget %s)"

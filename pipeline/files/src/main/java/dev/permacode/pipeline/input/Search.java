@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** What a listing of one PATH shows. Manifests have the last word on which files count. */
 final class Search {
@@ -33,6 +34,14 @@ final class Search {
 
   /** Each folder that was searched, by its real location, with what its files' names start with. */
   final Map<Location, String> folders = new LinkedHashMap<>();
+
+  /** The folders with no data and no folder in them. */
+  private final List<Location> bare = new ArrayList<>();
+
+  /** Those in which a job of Spark's or Hadoop's has finished. */
+  private final Set<Location> finished = new HashSet<>();
+
+  private static final String SUCCESS = "_SUCCESS";
 
   private final Selection selection;
   private final Set<Location> entered = new HashSet<>();
@@ -73,6 +82,7 @@ final class Search {
       throw new NoSuchFileException(folder.toString());
     }
     Tables.refuse(folder, entries.keySet());
+    int foundBefore = files.size() + folders.size();
     for (var entry : entries.entrySet()) {
       String name = entry.getKey();
       boolean hides = hidden || FileNames.isHidden(name);
@@ -94,7 +104,26 @@ final class Search {
         files.add(new Found(prefix + name, folder.resolve(name), hides));
       }
     }
+    if (entries.containsKey(SUCCESS)) {
+      finished.add(real);
+    } else if (!hidden && foundBefore == files.size() + folders.size()) {
+      bare.add(real);
+    }
     entered.remove(real);
+  }
+
+  /**
+   * The folders that Spark leaves when a write fails: empty, and in no finished job's, where others
+   * have their {@code _SUCCESS}.
+   */
+  List<Location> aborted() {
+    return finished.isEmpty()
+        ? List.of()
+        : bare.stream().filter(folder -> !isInFinished(folder)).toList();
+  }
+
+  private boolean isInFinished(@Nullable Location folder) {
+    return folder != null && (finished.contains(folder) || isInFinished(folder.parent()));
   }
 
   /** Some jobs leave their staging folders behind, with nothing but folders in them. */
@@ -105,7 +134,7 @@ final class Search {
     // Hadoop's is empty between two tasks.
     boolean running =
         location.name().equals("_temporary")
-            && Objects.requireNonNull(location.parent()).resolve("_SUCCESS").status() == null;
+            && Objects.requireNonNull(location.parent()).resolve(SUCCESS).status() == null;
     if (running || status.kind() != Location.Kind.FOLDER) {
       throw PermacodeException.invalid(
           location

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Account permits Claim, Manifest {
   Job job();
 
+  Standing standing();
+
   /** Relative to the folder. */
   Collection<String> names();
 
@@ -20,6 +22,11 @@ public sealed interface Account permits Claim, Manifest {
 
   /** Of the codes that the job itself gave out or summed up, if it did and that is known. */
   @Nullable Origin origin();
+
+  /** Whether it is a load that its user has named, and may retry by that name. */
+  default boolean hasGivenId() {
+    return job().isLoad() && !job().id().isEmpty() && job().id().equals(standing().name());
+  }
 
   /** What comes before the last part of a file's name: {@code day=1/}, or nothing. */
   static String folderOf(String name) {

@@ -27,9 +27,11 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the real paths of the files that it reads
  * @param sources by name, once a load has read them and may commit
  * @param failed whether the run has given up, and only says so to those who would read the folder
+ * @param madeFolders how many folders, from its own upwards, were made for it and are not shut yet
  */
 public record Claim(
     Job job,
+    Standing standing,
     String run,
     String request,
     List<String> names,
@@ -37,7 +39,8 @@ public record Claim(
     Map<String, Map<String, Origin>> codeColumns,
     Set<String> inputs,
     Map<String, Manifest.Input> sources,
-    boolean failed)
+    boolean failed,
+    int madeFolders)
     implements Account {
   static final String PREFIX = ".permacode-";
   private static final String ENDING = ".claim";
@@ -54,6 +57,7 @@ public record Claim(
   /** The layout of docs/storage-format.md. */
   record Stored(
       Job job,
+      Optional<Standing> standing,
       String run,
       Optional<String> request,
       List<String> files,
@@ -62,34 +66,109 @@ public record Claim(
       Optional<List<String>> marks,
       Optional<Set<String>> inputs,
       Optional<Map<String, Manifest.Input>> sources,
-      Optional<Boolean> failed) {}
+      Optional<Boolean> failed,
+      Optional<Integer> madeFolders) {}
 
   /** Of a new run. */
   public static Claim of(
       Job job,
+      Standing standing,
       String request,
       List<String> names,
       Map<String, Map<String, Origin>> codeColumns,
-      Set<String> inputs) {
+      Set<String> inputs,
+      int madeFolders) {
     String run = UUID.randomUUID().toString();
-    return new Claim(job, run, request, names, Set.of(), codeColumns, inputs, Map.of(), false);
+    return new Claim(
+        job,
+        standing,
+        run,
+        request,
+        names,
+        Set.of(),
+        codeColumns,
+        inputs,
+        Map.of(),
+        false,
+        madeFolders);
   }
 
-  public static Claim withNoNames(Job job, String request) {
-    return of(job, request, List.of(), Map.of(), Set.of());
+  public static Claim withNoNames(Job job, Standing standing, String request, int madeFolders) {
+    return of(job, standing, request, List.of(), Map.of(), Set.of(), madeFolders);
   }
 
   public Claim removing(Set<String> others) {
-    return new Claim(job, run, request, names, others, codeColumns, inputs, sources, failed);
+    return new Claim(
+        job,
+        standing,
+        run,
+        request,
+        names,
+        others,
+        codeColumns,
+        inputs,
+        sources,
+        failed,
+        madeFolders);
+  }
+
+  public Claim standingAt(Standing first) {
+    return new Claim(
+        job,
+        first,
+        run,
+        request,
+        names,
+        removes,
+        codeColumns,
+        inputs,
+        sources,
+        failed,
+        madeFolders);
   }
 
   public Claim havingRead(Map<String, Manifest.Input> read) {
-    return new Claim(job, run, request, names, removes, codeColumns, inputs, read, failed);
+    return new Claim(
+        job,
+        standing,
+        run,
+        request,
+        names,
+        removes,
+        codeColumns,
+        inputs,
+        read,
+        failed,
+        madeFolders);
   }
 
   /** What is left of it when its run gives up: it holds no names. */
   public Claim asFailed() {
-    return new Claim(job, run, request, List.of(), Set.of(), Map.of(), Set.of(), Map.of(), true);
+    return new Claim(
+        job,
+        standing,
+        run,
+        request,
+        List.of(),
+        Set.of(),
+        Map.of(),
+        Set.of(),
+        Map.of(),
+        true,
+        madeFolders);
+  }
+
+  /**
+   * What is left of it when its job is withdrawn.
+   *
+   * @param withdrawersRequest must stay free to run
+   */
+  public Manifest withdrawn(Withdrawal how, String withdrawersRequest) {
+    boolean unread = sources.isEmpty() && !hasGivenId() && !isFor(withdrawersRequest);
+    return Manifest.withNoFiles(
+        job.id().isEmpty() ? job.withId(run) : job,
+        standing,
+        how.of(sources, unread ? request : ""));
   }
 
   public static boolean isClaim(String name) {
@@ -107,8 +186,13 @@ public record Claim(
 
   static Claim parse(Location file, byte[] text) {
     Stored stored = Json.parse(file.toString(), text, Stored.class);
+    // The run is part of the names of drafts, which others delete.
+    if (!file.name().equals(PREFIX + stored.run + ENDING)) {
+      throw Json.damaged(file.toString());
+    }
     return new Claim(
         stored.job,
+        stored.standing.orElseGet(() -> Standing.of(stored.job)),
         stored.run,
         stored.request.orElse(""),
         stored.files,
@@ -116,7 +200,8 @@ public record Claim(
         CodeColumn.originsOf(stored.codeColumns, stored.marks.orElse(List.of())),
         stored.inputs.orElse(Set.of()),
         stored.sources.orElse(Map.of()),
-        stored.failed.orElse(false));
+        stored.failed.orElse(false),
+        stored.madeFolders.orElse(0));
   }
 
   public byte[] text() {
@@ -124,6 +209,7 @@ public record Claim(
     Stored stored =
         new Stored(
             job,
+            Optional.of(standing),
             run,
             Optional.of(request),
             names,
@@ -132,7 +218,8 @@ public record Claim(
             Optional.of(marks),
             Optional.of(inputs),
             Optional.of(sources),
-            Optional.of(failed));
+            Optional.of(failed),
+            Optional.of(madeFolders));
     return Json.stored(stored).getBytes(UTF_8);
   }
 

@@ -5,6 +5,7 @@ import dev.permacode.pipeline.support.Json;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.channels.Channels;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
@@ -104,12 +105,17 @@ public final class Ledger {
    */
   public void drop(Claim claim) throws IOException {
     claim.discardDrafts(folder);
+    deleteAsSeen(claim.fileName(), claim);
+    claim.discardDrafts(folder);
+  }
+
+  /** Removes the file, unless it has changed since this ledger read the account from it. */
+  public void deleteAsSeen(String name, Account account) throws IOException {
     for (var seen : parsed.entrySet()) {
-      if (seen.getKey().name.equals(claim.fileName()) && seen.getValue().equals(claim)) {
-        folder.resolve(claim.fileName()).delete(seen.getKey().status);
+      if (seen.getKey().name.equals(name) && seen.getValue().equals(account)) {
+        folder.resolve(name).delete(seen.getKey().status);
       }
     }
-    claim.discardDrafts(folder);
   }
 
   /** For a folder above one that is used, such as a home that can only be passed through. */
@@ -129,6 +135,16 @@ public final class Ledger {
    */
   public View read() throws IOException, InterruptedException {
     return read(folder.list(Claim.PREFIX));
+  }
+
+  /** For a caller that has no way to pass on an interrupt but as a failure to read. */
+  public View readOrFail(boolean mustList) throws IOException {
+    try {
+      return mustList ? read() : readIfListable();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted");
+    }
   }
 
   public List<Claim> claims() throws IOException {
@@ -218,7 +234,8 @@ public final class Ledger {
     if (account == null) {
       account = open(version, (file, in) -> parser.apply(file, in.readAllBytes()));
       // Runs delete the files of the runs that they replace, so no name may lead out of the folder.
-      if (!account.names().stream().allMatch(Ledger::isBelow)) {
+      if (!(account instanceof Claim claim ? claim.changes() : account.names().stream())
+          .allMatch(Ledger::isBelow)) {
         throw Json.damaged(folder.resolve(version.name).toString());
       }
       parsed.put(version, account);

@@ -26,17 +26,19 @@ import org.jspecify.annotations.Nullable;
  * What one job wrote into a folder. It is written last, so it also says that the job finished. An
  * output is exactly the files that its manifests name.
  *
+ * @param version 0 for a load that was withdrawn before it finished
  * @param mark of the job's own codes
  * @param listing stands for the files that the job's parts shared out, if they did
- * @param replacedBy the job that has restated some of its folders, or all, in words
+ * @param withdrawal null unless it has lost files on purpose. It then stays even with none left.
  */
 public record Manifest(
     Job job,
+    Standing standing,
     long version,
     @Nullable Mark mark,
     long listing,
     SortedMap<String, Entry> files,
-    @Nullable String replacedBy)
+    @Nullable Withdrawal withdrawal)
     implements Account {
   static final String PREFIX = "_permacode-";
   private static final String ENDING = ".json";
@@ -48,7 +50,7 @@ public record Manifest(
   private static final Pattern JSON_DATA = Pattern.compile("(?is).*\\.(nd)?jsonl?(\\.\\w+)?");
 
   /** What comes first in a manifest's file, and is enough to tell whether the rest matters. */
-  public record Head(Job job, Collection<String> names) {
+  public record Head(Job job, Standing standing, Collection<String> names) {
     static Head parse(Location file, InputStream in) throws IOException {
       PushbackInputStream text = new PushbackInputStream(in);
       int first = text.read();
@@ -62,6 +64,7 @@ public record Manifest(
 
     private static @Nullable Head parse(Json.Fields fields) {
       Job job = null;
+      Standing standing = null;
       List<String> names = null;
       while (job == null || names == null) {
         switch (fields.next()) {
@@ -69,11 +72,12 @@ public record Manifest(
             return null;
           }
           case "job" -> job = fields.valueAs(Job.class);
+          case "standing" -> standing = fields.valueAs(Standing.class);
           case "files" -> names = fields.keysOfValue();
           default -> fields.skipValue();
         }
       }
-      return new Head(job, names);
+      return new Head(job, standing == null ? Standing.of(job) : standing, names);
     }
   }
 
@@ -103,6 +107,7 @@ public record Manifest(
   /** The layout of docs/storage-format.md. */
   record Stored(
       Job job,
+      Optional<Standing> standing,
       long version,
       Optional<Long> size,
       Map<String, Long> files,
@@ -111,7 +116,25 @@ public record Manifest(
       Optional<List<String>> marks,
       Optional<Map<String, Content>> contents,
       Optional<String> listing,
-      Optional<String> replacedBy) {}
+      Optional<String> replacedBy,
+      Optional<String> removedBy,
+      Optional<Map<String, Input>> withdrawn,
+      Optional<String> request) {
+
+    @Nullable Withdrawal readWithdrawal() {
+      return replacedBy
+          .or(() -> removedBy)
+          .map(
+              by ->
+                  new Withdrawal(
+                      by, replacedBy.isPresent(), withdrawn.orElse(Map.of()), request.orElse("")))
+          .orElse(null);
+    }
+  }
+
+  static Manifest withNoFiles(Job job, Standing standing, Withdrawal withdrawal) {
+    return new Manifest(job, standing, 0, null, 0, new TreeMap<>(), withdrawal);
+  }
 
   public static boolean isBesideJson(String name) {
     return name.endsWith(ENDING_BESIDE_JSON);
@@ -136,11 +159,12 @@ public record Manifest(
     Mark unmarked = identity.isEmpty() ? null : Mark.ofFirstRelease(identity, stored.version);
     return new Manifest(
         stored.job,
+        stored.standing.orElseGet(() -> Standing.of(stored.job)),
         stored.version,
         stored.mark.isPresent() ? Mark.parse(stored.mark.get()) : unmarked,
         stored.listing.map(HexFormat::fromHexDigitsToLong).orElse(0L),
         files,
-        stored.replacedBy.orElse(null));
+        stored.readWithdrawal());
   }
 
   public boolean hasRows(String name) {
@@ -148,12 +172,35 @@ public record Manifest(
     return content == null || content.rows > 0;
   }
 
-  /** The same job, with only its other files. */
-  public Manifest without(Collection<String> names, @Nullable Job restater) {
+  /**
+   * The same job, with only its other files.
+   *
+   * @param how null if nothing need stop the job from writing them again
+   */
+  public Manifest without(Collection<String> names, @Nullable Withdrawal how) {
     TreeMap<String, Entry> others = new TreeMap<>(files);
-    names.forEach(others::remove);
-    return new Manifest(
-        job, version, mark, listing, others, restater == null ? replacedBy : restater.toString());
+    Map<String, Input> inputs = new TreeMap<>();
+    for (String name : names) {
+      others.remove(name);
+      inputOf(name).filter(_ -> hasRows(name)).ifPresent(input -> inputs.put(name, input));
+    }
+    Withdrawal all = how == null ? withdrawal : how.of(inputs, "").after(withdrawal);
+    return new Manifest(job, standing, version, mark, listing, others, all);
+  }
+
+  /** What stands for another part of the job, whose manifest has gone with its folder. */
+  public Manifest forLostPart(Job part, Withdrawal how) {
+    return new Manifest(part, standing, version, mark, listing, new TreeMap<>(), how);
+  }
+
+  /** Whether all that it does is to say that its job was withdrawn. */
+  public boolean isTombstone() {
+    return withdrawal != null && files.isEmpty();
+  }
+
+  /** False for the tombstone of a claim. */
+  public boolean hadFinished() {
+    return version > 0 || !job.isLoad() || !isTombstone();
   }
 
   public byte[] text(boolean besideJson) {
@@ -169,9 +216,11 @@ public record Manifest(
           }
         });
     List<String> marks = new ArrayList<>();
+    Optional<Withdrawal> lost = Optional.ofNullable(withdrawal);
     Stored stored =
         new Stored(
             job,
+            Optional.of(standing),
             version,
             Optional.ofNullable(mark).map(Mark::size),
             sizes,
@@ -180,7 +229,10 @@ public record Manifest(
             Optional.of(marks),
             Optional.of(contents),
             listing == 0 ? Optional.empty() : Optional.of(HexFormat.of().toHexDigits(listing)),
-            Optional.ofNullable(replacedBy));
+            lost.filter(Withdrawal::restated).map(Withdrawal::by),
+            lost.filter(how -> !how.restated()).map(Withdrawal::by),
+            lost.map(Withdrawal::inputs),
+            lost.map(Withdrawal::request));
     return ((besideJson ? NOT_DATA : "") + Json.stored(stored) + "\n").getBytes(UTF_8);
   }
 

@@ -12,23 +12,31 @@ import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.Standing;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A folder for outputs, which several jobs may share. */
 public final class FolderOutlet implements Outlet, Closeable {
   public enum Option {
-    /** The files must outlast a power failure. */
-    SYNC,
+    /** The files need not outlast a power failure. */
+    NO_SYNC,
+    /** A load adds to earlier ones, even if their inputs have gone from its PATHs. */
+    APPEND,
     /** Jobs that are in the way are removed. */
     OVERWRITE,
-    /** Other ids' files are removed from the folders that the job writes to. */
+    /** Earlier jobs' files are removed from the folders that the job writes to. */
     REPLACE_PARTITIONS
   }
 
@@ -38,7 +46,8 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** On the whole folder, from {@link #announce} until the run's files have names. */
   private @Nullable Stake notice;
 
-  private boolean madeFolder;
+  /** Whether the run may not write here, so that nobody is to wait for it. */
+  private boolean refused;
 
   public FolderOutlet(Location folder, Option... options) {
     this.folder = folder;
@@ -59,13 +68,62 @@ public final class FolderOutlet implements Outlet, Closeable {
         inputFolders.add(path.real());
       }
       checkOutside(inputFolders);
-      madeFolder = folder.status() == null;
-      Stake stake = new Stake(folder, Audience.EVERYONE, Claim.withNoNames(job, request));
-      folder.resolve(stake.claim().fileName()).checkWritable();
-      notice = stake;
-      stake.put(stake.claim());
+      folder.resolve(Claim.newDraftTag()).checkWritable();
+      List<Claim> others = new Ledger(folder).claims();
+      Claim claim =
+          Claim.withNoNames(
+              job, standingBeside(others, job, request), request, foldersMade(others));
+      notice = new Stake(folder, Audience.EVERYONE, claim);
+      notice.put(claim);
     } catch (IOException e) {
       throw unwritable(e);
+    }
+  }
+
+  /** A retry stands where its job's first run did. */
+  private Standing standingBeside(List<Claim> others, Job job, String request) {
+    boolean restates = has(Option.REPLACE_PARTITIONS);
+    String name = job.id().isEmpty() ? UUID.randomUUID().toString() : job.id();
+    return others.stream()
+        .filter(other -> !job.sumsUp() && (other.isFor(request) || other.job().isNamedLike(job)))
+        .map(other -> other.standing().restating(restates))
+        .min(Comparator.comparingInt(standing -> standing.follows().size()))
+        .orElseGet(() -> Standing.after(others, name, restates));
+  }
+
+  /** By this run, or by one that has ended before it knew who may read them. */
+  private int foldersMade(List<Claim> others) throws IOException {
+    int made = 0;
+    for (Location above = folder.real();
+        above != null && above.status() == null;
+        above = above.parent()) {
+      made++;
+    }
+    return others.stream().mapToInt(Claim::madeFolders).reduce(made, Math::max);
+  }
+
+  /** For a run that names its files. */
+  Claim claimOf(
+      Job job,
+      List<String> names,
+      Map<String, Map<String, Origin>> codeColumns,
+      Set<String> inputs) {
+    Standing standing =
+        notice == null
+            ? Standing.of(job).restating(has(Option.REPLACE_PARTITIONS))
+            : notice.claim().standing();
+    return Claim.of(job, standing, request(), names, codeColumns, inputs, 0);
+  }
+
+  /**
+   * Has a load with no id that failed through no fault of its own leave its claim, as a killed one
+   * does. One with an id leaves word of any failure.
+   */
+  public void keepClaim() throws IOException {
+    Stake stake = notice;
+    if (stake != null && !stake.claim().hasGivenId()) {
+      notice = null;
+      Stake.despiteInterrupts(() -> stake.put(stake.claim()));
     }
   }
 
@@ -89,12 +147,20 @@ public final class FolderOutlet implements Outlet, Closeable {
 
   /** The names in a folder can say as much as its files do, as those of groups' bitmaps do. */
   void restrictTo(Audience audience) throws IOException {
-    if (madeFolder) {
-      folder.restrictTo(audience);
+    Location made = folder.real();
+    for (int left = notice == null ? 0 : notice.claim().madeFolders();
+        left > 0 && made != null;
+        left--) {
+      try {
+        made.restrictTo(audience);
+      } catch (FileSystemException anotherUsers) {
+        // Only a folder's owner may shut it.
+      }
+      made = made.parent();
     }
   }
 
-  /** Whether another run with the same request has finished since {@link #announce}. */
+  /** Whether another run has taken this one's place since {@link #announce}. */
   boolean lostNotice() throws IOException {
     return notice != null && !notice.isHeld();
   }
@@ -109,7 +175,20 @@ public final class FolderOutlet implements Outlet, Closeable {
   public void close() throws IOException {
     Stake stake = notice;
     if (stake != null && stake.isHeld()) {
-      Stake.despiteInterrupts(stake::giveUp);
+      Stake.despiteInterrupts(() -> giveUp(stake));
+    }
+  }
+
+  void refuse() {
+    refused = true;
+  }
+
+  /** For a run that has failed and changed nothing. */
+  void giveUp(Stake stake) throws IOException {
+    if (stake.claim().hasGivenId() && !refused) {
+      stake.fail();
+    } else {
+      stake.giveUp();
     }
   }
 
@@ -138,6 +217,7 @@ public final class FolderOutlet implements Outlet, Closeable {
 
   @Override
   public void checkApart(Inputs inputs) throws IOException {
+    Repeats.refuse(inputs.files());
     checkOutside(inputs);
     Set<@Nullable Location> sources = new HashSet<>();
     inputs.files().forEach(file -> sources.add(file.real()));
@@ -173,6 +253,9 @@ public final class FolderOutlet implements Outlet, Closeable {
         plan.files().forEach(file -> checkPartitions(spelling.resolve(file.name()), file.added()));
       }
       return new FolderOutput(this, plan, cores);
+    } catch (PermacodeException e) {
+      refused = e.kind() == PermacodeException.Kind.INVALID;
+      throw e;
     } catch (IOException e) {
       throw unwritable(e);
     }

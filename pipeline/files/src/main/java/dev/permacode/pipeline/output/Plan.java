@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files that a run is to write.
  *
- * @param unnamedFrom the PATHs of a load that was given no id, or else null
+ * @param paths a load's
+ * @param unnamed whether it is a load that was given no id
  * @param sharedOut the files of all the job's parts, if they share them out
  */
 public record Plan(
-    Job job, @Nullable List<Location> unnamedFrom, @Nullable Inputs sharedOut, List<File> files) {
+    Job job, List<Location> paths, boolean unnamed, @Nullable Inputs sharedOut, List<File> files) {
   /**
    * One of them.
    *
@@ -39,6 +40,10 @@ public record Plan(
 
     public File(String name, List<InputFile> from, NewColumns added) {
       this(name, from, added, Map.of(), null);
+    }
+
+    boolean keepsAllColumns() {
+      return fingerprint == null || fingerprint.layout == Layout.WHOLE_TABLE;
     }
   }
 
@@ -84,14 +89,12 @@ public record Plan(
   }
 
   public Plan(Job job, List<File> files) {
-    this(job, null, null, files);
+    this(job, List.of(), false, null, files);
   }
 
   /** Whether it may take the place of another job that made the same files from the same bytes. */
   boolean repeatsOtherJobs() {
-    return job.isLoad()
-        ? unnamedFrom != null
-        : files.stream().allMatch(file -> file.fingerprint != null);
+    return job.isLoad() ? unnamed : files.stream().allMatch(file -> file.fingerprint != null);
   }
 
   /** Null for a file that is not made from one input. */

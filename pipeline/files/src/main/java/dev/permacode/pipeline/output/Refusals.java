@@ -5,6 +5,7 @@ import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Manifest;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -34,6 +35,28 @@ record Refusals(Location folder, Survey survey, Survey.Findings found) {
             + "Choose another --out, or remove all that it wrote (%s), as --overwrite does."
                 .formatted(describe(going))
             + adviceToRestate(job));
+  }
+
+  /** For files of an earlier load, whose inputs have gone from where this one reads. */
+  PermacodeException ofOrphans(Manifest other, Set<String> orphans) throws IOException {
+    String first = orphans.iterator().next();
+    Set<String> going = survey.filesIn(found.folders()).keySet();
+    String deleting =
+        "delete those files (%s) and run `permacode forget %s`"
+            .formatted(describe(orphans), folder);
+    String restating;
+    if (!orphans.stream().allMatch(found::isInOwnFolders)) {
+      restating =
+          deleting + ", as --replace-partitions leaves the folders that this load doesn't write to";
+    } else {
+      restating = "give --replace-partitions, which removes " + describe(going);
+      restating += other.names().containsAll(going) ? "" : ", or else " + deleting;
+    }
+    return of(
+        first,
+        "was made by %s from %s, which has gone, so this input may be the same rows again"
+            .formatted(other.job(), other.inputOf(first).orElseThrow().path()),
+        "If it adds to that load, give --append. If it restates it, %s.".formatted(restating));
   }
 
   String dropping(Claim claim) {
@@ -74,7 +97,7 @@ record Refusals(Location folder, Survey survey, Survey.Findings found) {
                 staying.isEmpty() ? "" : " but leaves " + describe(staying));
   }
 
-  private static String describe(Collection<String> names) {
+  static String describe(Collection<String> names) {
     List<String> all = names.stream().distinct().sorted().toList();
     int more = all.size() - NAMES_SHOWN;
     return more <= 0

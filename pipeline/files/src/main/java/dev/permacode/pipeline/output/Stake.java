@@ -2,11 +2,14 @@ package dev.permacode.pipeline.output;
 
 import dev.permacode.formats.store.Audience;
 import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
+import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.List;
@@ -66,6 +69,43 @@ final class Stake {
     withdraw();
   }
 
+  /**
+   * The same for a job that is still to come, whatever else the folder holds, unless it has been
+   * here.
+   */
+  void fail() throws IOException {
+    if (isHeld()) {
+      put(claim.asFailed());
+      if (!isAccountedFor()) {
+        return;
+      }
+    }
+    withdraw();
+  }
+
+  /** Of two runs that fail together, the word of the first by name stays. */
+  private boolean isAccountedFor() throws IOException {
+    Job job = claim.job();
+    Ledger ledger = new Ledger(folder, (head, _) -> head.job().isNamedLike(job));
+    for (Account other : ledger.readOrFail(true).accounts()) {
+      boolean tells =
+          switch (other) {
+            case Claim run ->
+                run.job().isSamePartAs(job)
+                    && (!run.names().isEmpty()
+                        || (run.failed() && run.run().compareTo(claim.run()) < 0));
+            case Manifest manifest ->
+                manifest.job().isSamePartAs(job)
+                    || manifest.job().parts() != job.parts()
+                    || manifest.withdrawal() != null;
+          };
+      if (tells) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Of such claims, and of all output. */
   private boolean isEmptyOf(Predicate<Claim> claims) throws IOException {
     return new Ledger(folder).claims().stream().noneMatch(claims)
@@ -88,7 +128,8 @@ final class Stake {
   }
 
   /**
-   * Takes files out of other jobs' manifests. A job that is left with none goes altogether.
+   * Takes files out of other jobs' manifests. A job that is left with none, and with no tombstone,
+   * goes altogether.
    *
    * @param left what is to stay of each, by its file's name
    * @param all the manifests of those jobs as they are, with all of their parts
@@ -98,7 +139,7 @@ final class Stake {
     List<String> staying =
         all.entrySet().stream()
             .map(entry -> left.getOrDefault(entry.getKey(), entry.getValue()))
-            .filter(manifest -> !manifest.files().isEmpty() || manifest.replacedBy() != null)
+            .filter(manifest -> !manifest.files().isEmpty() || manifest.withdrawal() != null)
             .map(manifest -> manifest.job().wholeKey())
             .toList();
     Collection<String> emptied = left.values().stream().map(each -> each.job().wholeKey()).toList();
@@ -126,15 +167,32 @@ final class Stake {
     if (manifest.files().isEmpty()) {
       folder.resolve(manifest.job().invalidRowsName()).delete();
     }
+    write(name, manifest, folder.resolve(name).audience(), true);
+  }
+
+  /**
+   * Adds a tombstone, unless another run has. It may lie beside JSON, for all that is known.
+   *
+   * @throws NoSuchFileException if the claim is no longer held
+   */
+  void bury(Manifest tombstone, Audience readers) throws IOException {
+    try {
+      write(tombstone.fileName(true), tombstone, readers, false);
+    } catch (FileAlreadyExistsException buried) {
+      file().discardDraft(claim.draftTagOf(Claim.Draft.AMENDMENT));
+    }
+  }
+
+  private void write(String name, Manifest manifest, Audience readers, boolean mayReplace)
+      throws IOException {
     Location file = folder.resolve(name);
     byte[] text = manifest.text(Manifest.isBesideJson(name));
     Location.Draft draft =
-        file.draft(
-            claim.draftTagOf(Claim.Draft.AMENDMENT), file.audience(), true, out -> out.write(text));
+        file.draft(claim.draftTagOf(Claim.Draft.AMENDMENT), readers, true, out -> out.write(text));
     if (!isHeld()) {
       throw new NoSuchFileException(file().toString());
     }
-    draft.publish(true);
+    draft.publish(mayReplace);
   }
 
   /** A step of cleaning up. */

@@ -5,7 +5,6 @@ import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
 import dev.permacode.core.env.Spool;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Encoding;
 import dev.permacode.pipeline.columns.PendingLoad;
@@ -111,8 +110,8 @@ public record LoadTask(
     Dictionary dictionary = coding.target().dictionary().get();
     Job job = Job.load(dictionary, coding.target().column(), loadId, part);
     List<Plan.File> files = coding.outputsOf(columns, dictionary, "");
-    List<Location> unnamedFrom = id == null ? coding.selection().paths() : null;
-    return outlet.open(new Plan(job, unnamedFrom, split ? table : null, files), means.cores());
+    Plan plan = new Plan(job, coding.selection().paths(), id == null, split ? table : null, files);
+    return outlet.open(plan, means.cores());
   }
 
   private static Duration since(long startNanos) {

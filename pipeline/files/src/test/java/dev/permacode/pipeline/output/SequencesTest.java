@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -18,6 +19,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -34,36 +37,113 @@ final class SequencesTest {
    * The rules.
    *
    * @param jobs each one's files
+   * @param withdrawn the rows that jobs have lost on purpose
+   * @param restated those of them that lost some to a restatement
    */
-  private record Model(Map<String, Map<String, String>> jobs, Set<String> restated) {
+  private record Model(
+      Map<String, Map<String, String>> jobs,
+      Map<String, Set<String>> withdrawn,
+      Set<String> restated,
+      Set<String> replacing) {
     /** Null if the load is refused. */
     Model after(Work work, String id) {
-      Model next = new Model(new HashMap<>(), new HashSet<>(restated));
-      if (next.restated.remove(id) && work.options().size() < 2) {
+      Model next =
+          new Model(
+              new LinkedHashMap<>(),
+              new HashMap<>(withdrawn),
+              new HashSet<>(restated),
+              new HashSet<>(replacing));
+      List<String> repeated = jobs.keySet().stream().filter(job -> repeats(work, id, job)).toList();
+      if (withdrawn.keySet().stream()
+          .anyMatch(job -> revives(work, id, job, repeated) && !mayGoBack(work, job))) {
         return null;
       }
+      next.withdrawn.remove(id);
+      next.restated.remove(id);
       for (var job : jobs.entrySet()) {
         Map<String, String> files = new TreeMap<>(job.getValue());
         boolean hasSomeRows = !Collections.disjoint(work.files().values(), files.values());
         if (job.getKey().equals(id)) {
-          if (!work.files().values().containsAll(files.values()) && !work.has(OVERWRITE)) {
+          if (!repeated.contains(id) && !work.has(OVERWRITE)) {
             return null;
           }
-        } else if (work.id() == null && work.files().entrySet().containsAll(files.entrySet())) {
+        } else if (repeated.contains(job.getKey())) {
           files.clear();
+          if (!job.getKey().startsWith("random")) {
+            next.withdrawn.putIfAbsent(job.getKey(), Set.of());
+          }
         } else if (work.has(REPLACE_PARTITIONS)
-            && files.keySet().removeIf(name -> work.days().contains(Account.folderOf(name)))) {
+            && (work.has(OVERWRITE) || !isLater(job.getKey(), work, repeated))
+            && next.withdraw(
+                job.getKey(), files, name -> work.days().contains(Account.folderOf(name)))) {
           next.restated.add(job.getKey());
         } else if (work.clashesWith(files) || (work.id() == null && hasSomeRows)) {
           if (!work.has(OVERWRITE)) {
             return null;
           }
-          files.clear();
+          next.withdraw(job.getKey(), files, _ -> true);
         }
         next.jobs.put(job.getKey(), files);
       }
       next.jobs.put(id, new TreeMap<>(work.files()));
+      boolean replaced =
+          !Collections.disjoint(repeated, replacing)
+              && namesOf(repeated).containsAll(work.files().keySet());
+      next.replacing.remove(id);
+      if (work.has(REPLACE_PARTITIONS) || replaced) {
+        next.replacing.add(id);
+      }
       return next;
+    }
+
+    private boolean repeats(Work work, String id, String job) {
+      Map<String, String> files = jobs.get(job);
+      return job.equals(id)
+          ? work.files().values().containsAll(files.values())
+          : work.id() == null
+              && !files.isEmpty()
+              && work.files().entrySet().containsAll(files.entrySet());
+    }
+
+    private Set<String> namesOf(List<String> some) {
+      return some.stream()
+          .flatMap(job -> jobs.get(job).keySet().stream())
+          .collect(Collectors.toSet());
+    }
+
+    private boolean revives(Work work, String id, String job, List<String> repeated) {
+      Map<String, String> added = new TreeMap<>(work.files());
+      added.keySet().removeAll(namesOf(repeated));
+      boolean hasOld = added.values().removeAll(withdrawn.get(job));
+      added.keySet().removeAll(jobs.get(job).keySet());
+      return job.equals(id)
+          || (work.id() == null && hasOld && (added.isEmpty() || !work.has(REPLACE_PARTITIONS)));
+    }
+
+    private boolean mayGoBack(Work work, String job) {
+      return work.has(OVERWRITE) && (work.has(REPLACE_PARTITIONS) || !restated.contains(job));
+    }
+
+    /** All loads have one version here, so only a replay of a restatement knows. */
+    private boolean isLater(String job, Work work, List<String> repeated) {
+      Set<String> days =
+          jobs.get(job).keySet().stream()
+              .map(Account::folderOf)
+              .filter(work.days()::contains)
+              .collect(Collectors.toSet());
+      namesOf(repeated.stream().filter(replacing::contains).toList())
+          .forEach(name -> days.remove(Account.folderOf(name)));
+      return days.isEmpty();
+    }
+
+    boolean withdraw(String job, Map<String, String> files, Predicate<String> goes) {
+      Set<String> rows = new HashSet<>(withdrawn.getOrDefault(job, Set.of()));
+      files.keySet().stream().filter(goes).forEach(name -> rows.add(files.get(name)));
+      boolean any = files.keySet().removeIf(goes);
+      if (any) {
+        withdrawn.put(job, rows);
+      }
+      return any;
     }
 
     Map<String, String> files() {
@@ -79,7 +159,7 @@ final class SequencesTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       Random random = new Random(seed);
       ObjectStore store = new ObjectStore();
-      Model model = new Model(new HashMap<>(), Set.of());
+      Model model = new Model(Map.of(), new HashMap<>(), Set.of(), Set.of());
       List<Work> history = new ArrayList<>();
       for (int step = 0; step < STEPS; step++) {
         Work work =
@@ -147,7 +227,7 @@ final class SequencesTest {
     if (!store.objects.keySet().removeIf(key -> key.startsWith("/out/" + day))) {
       return;
     }
-    model.jobs.values().forEach(files -> files.keySet().removeIf(name -> name.startsWith(day)));
+    model.jobs.forEach((job, files) -> model.withdraw(job, files, name -> name.startsWith(day)));
     assertThat(Work.read(store, "", UNDISTURBED)).as(story).isNull();
     for (String name : model.files().keySet()) {
       String other = Account.folderOf(name);

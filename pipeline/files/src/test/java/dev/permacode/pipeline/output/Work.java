@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.Input.Layout;
@@ -38,11 +39,16 @@ import java.util.stream.Collectors;
  *
  * @param id null for none
  * @param files each one's bytes, by its name
+ * @param path of the input. Most loads share one, which each finds emptied, so all give --append.
  */
-record Work(String id, Part part, Map<String, String> files, Set<Option> options) {
+record Work(String id, Part part, Map<String, String> files, Set<Option> options, String path) {
   static final List<String> DAYS = List.of("d1/", "d2/", "d3/");
-  private static final String IDENTITY = "0123456789abcdef";
+  static final String IDENTITY = "0123456789abcdef";
   private static final SpareCores CORES = new SpareCores(new SystemScheduler(), 0);
+
+  Work(String id, Part part, Map<String, String> files, Set<Option> options) {
+    this(id, part, files, options, "/in");
+  }
 
   /** New rows, in one day or in several. */
   static Work fresh(Random random, String id, Part part) {
@@ -99,14 +105,31 @@ record Work(String id, Part part, Map<String, String> files, Set<Option> options
     return !Collections.disjoint(files.keySet(), others.keySet());
   }
 
+  private FolderOutlet announced(ObjectStore store, ObjectStore.Hook hook) {
+    Set<Option> all = EnumSet.of(Option.APPEND, options.toArray(Option[]::new));
+    FolderOutlet outlet = new FolderOutlet(store.at("/out", hook), all.toArray(Option[]::new));
+    outlet.announce(
+        Job.announced("load", "d", id == null ? "" : id, part),
+        (id == null ? path : id) + " " + part,
+        List.of());
+    return outlet;
+  }
+
+  /** As the command does when the cluster is down. */
+  void failEarly(ObjectStore store) throws IOException {
+    try (FolderOutlet outlet = announced(store, () -> {})) {
+      outlet.keepClaim();
+    }
+  }
+
   /** As the command does it. Returns the refusal or failure, or null if it is done. */
   String run(ObjectStore store, ObjectStore.Hook hook, Parallel.Pending<?> commit) {
     ObjectStore landing = new ObjectStore();
-    List<Location> paths = List.of(landing.at("/in", () -> {}));
+    List<Location> paths = List.of(landing.at(path, () -> {}));
     List<Plan.File> planned = new ArrayList<>();
     files.forEach(
         (name, rows) -> {
-          landing.objects.put("/in/" + name, rows.getBytes(UTF_8));
+          landing.objects.put(path + "/" + name, rows.getBytes(UTF_8));
           Location at = paths.getFirst().resolve(name);
           InputFile input = new InputFile(name, new Source(at, name), at, null);
           Plan.Fingerprint print = new Plan.Fingerprint(input, null, Layout.WHOLE_TABLE, List.of());
@@ -123,15 +146,10 @@ record Work(String id, Part part, Map<String, String> files, Set<Option> options
             part.count(),
             Optional.empty(),
             Optional.empty());
-    try (FolderOutlet outlet =
-        new FolderOutlet(store.at("/out", hook), options.toArray(Option[]::new))) {
-      outlet.announce(
-          Job.announced("load", "d", id == null ? "" : id, part), id + " " + part, paths);
-      try (Output out =
-          outlet.open(new Plan(job, id == null ? paths : null, null, planned), CORES)) {
-        var _ = out.commit(commit);
+    try (FolderOutlet outlet = announced(store, hook)) {
+      try (Output out = outlet.open(new Plan(job, paths, id == null, null, planned), CORES)) {
         out.write(
-            null,
+            out.commit(commit) instanceof Mark mark ? mark : Mark.ofFirstRelease(IDENTITY, 1),
             (file, to) -> {
               to.out().write(files.get(planned.get(file).name()).getBytes(UTF_8));
               return 1;

@@ -162,9 +162,7 @@ public record LocalFile(Path path) implements Location {
   @Override
   public Draft draft(String tag, Audience audience, boolean durable, Contents contents)
       throws IOException {
-    if (!Files.isDirectory(folder())) {
-      LocalPermissions.restrict(Files.createDirectories(folder()), audience);
-    }
+    make(folder(), audience);
     Path draft = path.resolveSibling(tag);
     try (FileChannel channel = LocalPermissions.create(draft, audience)) {
       contents.writeTo(Channels.newOutputStream(channel));
@@ -184,6 +182,16 @@ public record LocalFile(Path path) implements Location {
         Files.move(draft, path);
       }
     };
+  }
+
+  private static void make(Path folder, Audience audience) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      make(Objects.requireNonNull(folder.getParent()), audience);
+      // After .. it may be one that was there all along.
+      if (!Files.isDirectory(folder)) {
+        LocalPermissions.restrict(Files.createDirectories(folder), audience);
+      }
+    }
   }
 
   @Override

@@ -1,0 +1,45 @@
+package dev.permacode.pipeline.manifest;
+
+import java.util.Collection;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Where a job stands in the order of its folder. Its first run settles that, and the others inherit
+ * it. Versions can't tell, as a load that failed commits when it is retried, after its successors.
+ *
+ * @param name the id that a load was given, or else a random one
+ * @param follows the names of the jobs that had begun, and not finished, when this one began
+ * @param restates whether it takes the place of all earlier jobs in the folders that it writes to
+ * @param version that its first run to finish had, or 0. Each replay with no id commits another.
+ */
+public record Standing(String name, Set<String> follows, boolean restates, long version) {
+  public Standing {
+    follows = new TreeSet<>(follows);
+  }
+
+  /** Of a job of which nothing more is known. */
+  public static Standing of(Job job) {
+    return new Standing(job.id(), Set.of(), false, 0);
+  }
+
+  /** Of a job that begins beside these claims. */
+  public static Standing after(Collection<Claim> unfinished, String name, boolean restates) {
+    Set<String> follows = new TreeSet<>();
+    unfinished.forEach(claim -> follows.add(claim.standing().name()));
+    follows.remove("");
+    return new Standing(name, follows, restates, 0);
+  }
+
+  public boolean comesAfter(Standing other) {
+    return follows.contains(other.name);
+  }
+
+  public Standing restating(boolean now) {
+    return new Standing(name, follows, now, version);
+  }
+
+  public Standing finishedAt(long committed) {
+    return version == 0 ? new Standing(name, follows, restates, committed) : this;
+  }
+}

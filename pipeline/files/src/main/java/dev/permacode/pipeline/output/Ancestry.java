@@ -1,0 +1,128 @@
+package dev.permacode.pipeline.output;
+
+import dev.permacode.formats.Formats;
+import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.manifest.Account;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.Withdrawal;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the inputs of earlier loads have to do with a load's own, by their paths and their bytes.
+ */
+final class Ancestry {
+  private final Plan plan;
+  private final Set<String> inputs;
+  private final Likeness likeness;
+  private final Map<String, Location> paths = new HashMap<>();
+
+  /** The folders of the inputs, by each one's path without its ending. */
+  private final Map<String, Location> foldersByStem = new HashMap<>();
+
+  Ancestry(Plan plan, Set<Location> files, Set<String> inputs, Likeness likeness)
+      throws IOException {
+    this.plan = plan;
+    this.inputs = inputs;
+    this.likeness = likeness;
+    for (Location path : plan.paths()) {
+      Location real = path.real();
+      paths.put(real.toString(), real);
+    }
+    if (plan.job().isLoad()) {
+      files.forEach(
+          file ->
+              foldersByStem.put(
+                  Formats.stem(file.toString()), Objects.requireNonNull(file.parent())));
+    }
+  }
+
+  boolean isSameKind(Job other) {
+    return other.command().equals(plan.job().command())
+        && other.dictionaryIdentity().equals(plan.job().dictionaryIdentity());
+  }
+
+  /** Where the input was, if that is below a PATH, or beside an input that has its stem. */
+  private @Nullable Location placeOf(Manifest.Input input) {
+    String was = input.path();
+    for (int end = was.indexOf('/'); end >= 0; end = was.indexOf('/', end + 1)) {
+      Location path = paths.get(was.substring(0, end));
+      if (path != null) {
+        return path.resolve(was.substring(end + 1));
+      }
+    }
+    Location beside = foldersByStem.get(Formats.stem(was));
+    return beside == null ? null : beside.resolve(was.substring(was.lastIndexOf('/') + 1));
+  }
+
+  private static Map<String, Manifest.Input> inputsWithRows(Account other) {
+    Map<String, Manifest.Input> found = new TreeMap<>();
+    for (String name : other.names()) {
+      other
+          .inputOf(name)
+          .filter(_ -> !(other instanceof Manifest manifest) || manifest.hasRows(name))
+          .ifPresent(input -> found.put(name, input));
+    }
+    return found;
+  }
+
+  /**
+   * For a load with no id: a file of that job's, with rows, which it would make under a new name.
+   */
+  @Nullable String renamedIn(Account other) throws IOException, InterruptedException {
+    if (!plan.unnamed() || !isSameKind(other.job())) {
+      return null;
+    }
+    Map<String, Manifest.Input> fromHere = inputsWithRows(other);
+    fromHere.values().removeIf(input -> placeOf(input) == null);
+    likeness.compareWith(fromHere.values());
+    for (var file : fromHere.entrySet()) {
+      if (!likeness.namesOf(file.getValue()).isEmpty()) {
+        return file.getKey();
+      }
+    }
+    return null;
+  }
+
+  /** For a load with no id: those of its files that would bring back that job's withdrawn rows. */
+  Set<String> revivedOf(Manifest other) throws IOException, InterruptedException {
+    Withdrawal withdrawal = other.withdrawal();
+    Set<String> revived = new HashSet<>();
+    if (withdrawal != null && plan.unnamed() && isSameKind(other.job())) {
+      likeness.compareWith(withdrawal.inputs().values());
+      withdrawal
+          .inputs()
+          .forEach(
+              (name, input) ->
+                  likeness.namesOf(input).stream()
+                      .filter(own -> own.equals(name) || placeOf(input) != null)
+                      .forEach(revived::add));
+    }
+    return revived;
+  }
+
+  /**
+   * That job's files whose inputs lay where this load reads, and have gone. They may have been
+   * exported again, or only cleared away.
+   */
+  Set<String> orphansOf(Manifest other) throws IOException {
+    Set<String> orphans = new TreeSet<>();
+    if (plan.job().isLoad() && other.job().isLoad()) {
+      for (var file : inputsWithRows(other).entrySet()) {
+        Location place = inputs.contains(file.getValue().path()) ? null : placeOf(file.getValue());
+        if (place != null && place.status() == null) {
+          orphans.add(file.getKey());
+        }
+      }
+    }
+    return orphans;
+  }
+}

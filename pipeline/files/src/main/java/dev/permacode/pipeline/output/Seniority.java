@@ -1,0 +1,266 @@
+package dev.permacode.pipeline.output;
+
+import static dev.permacode.pipeline.output.FolderOutlet.Option.OVERWRITE;
+import static dev.permacode.pipeline.output.FolderOutlet.Option.REPLACE_PARTITIONS;
+
+import dev.permacode.client.Mark;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.pipeline.manifest.Account;
+import dev.permacode.pipeline.manifest.Claim;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.Standing;
+import dev.permacode.pipeline.manifest.Withdrawal;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which jobs came after a run's own. Running an earlier command again must never undo a later one,
+ * so making this refuses a run whose job has been withdrawn.
+ */
+final class Seniority {
+  /** For the run's manifest. */
+  final Standing standing;
+
+  /** The tombstones that the run was told to overrule, by their files' names. */
+  final Map<String, Manifest> overruled = new TreeMap<>();
+
+  private final Survey survey;
+  private final Survey.Findings found;
+  private final FolderOutlet outlet;
+  private final Refusals refusals;
+  private final Job job;
+
+  /** The manifests of the run's earlier runs. */
+  private final List<Manifest> finished;
+
+  private final Set<String> finishedNames = new HashSet<>();
+
+  /** The folders in which one of those has already replaced all that came before it. */
+  private final Set<String> restatedFolders = new HashSet<>();
+
+  /** A manifest's, where a job has one: a claim beside it is of a replay, which began later. */
+  private final Map<String, Manifest> manifestsByJob = new HashMap<>();
+
+  /**
+   * Ranks the run.
+   *
+   * @param repeated the accounts of its own earlier runs, whatever their ids
+   */
+  Seniority(
+      Survey survey,
+      Survey.Findings found,
+      FolderOutlet outlet,
+      Refusals refusals,
+      Collection<Account> repeated)
+      throws IOException, InterruptedException {
+    this.survey = survey;
+    this.found = found;
+    this.outlet = outlet;
+    this.refusals = refusals;
+    job = survey.plan.job();
+    Collection<Manifest> manifests = found.view().manifests().values();
+    manifests.forEach(manifest -> manifestsByJob.put(manifest.job().nameKey(), manifest));
+    // Each run of bitmap says anew what its input holds.
+    finished =
+        manifests.stream()
+            .filter(manifest -> !job.sumsUp() && repeated.contains(manifest))
+            .toList();
+    for (Manifest own : finished) {
+      finishedNames.addAll(own.names());
+      if (own.standing().restates()) {
+        found.namesOf(own.job()).map(Account::folderOf).forEach(restatedFolders::add);
+      }
+    }
+    Manifest first = finished.isEmpty() ? manifestsByJob.get(job.nameKey()) : finished.getFirst();
+    standing =
+        (first == null || job.sumsUp() ? survey.standing : first.standing())
+            .restating(
+                outlet.has(REPLACE_PARTITIONS) || (!restatedFolders.isEmpty() && addsNothing()));
+    checkTombstones();
+    checkWithdrawnRows(repeated);
+    for (Account other : found.view().accounts()) {
+      checkNotOvertakenBy(other);
+    }
+  }
+
+  /** Whether the folder has all of the run's files from an earlier run. */
+  boolean addsNothing() {
+    return finishedNames.containsAll(survey.names);
+  }
+
+  /** Whether that job's files must outlast the run's {@code --replace-partitions}. */
+  boolean isLater(Account other) {
+    if (outlet.has(OVERWRITE) && !job.sumsUp()) {
+      return false;
+    }
+    Manifest manifest = manifestsByJob.get(other.job().nameKey());
+    Standing theirs = standingOf(other);
+    if (theirs.comesAfter(standing) || standing.comesAfter(theirs)) {
+      return theirs.comesAfter(standing);
+    } else if (job.sumsUp()) {
+      return other instanceof Manifest && survey.lostNotice;
+    } else if (finished.isEmpty()) {
+      return false;
+    }
+    return manifest == null
+        || other.names().stream()
+            .filter(found::isInOwnFolders)
+            .map(Account::folderOf)
+            .allMatch(restatedFolders::contains)
+        || finished.stream().anyMatch(own -> isNewer(manifest, own.mark()));
+  }
+
+  private Standing standingOf(Account other) {
+    Manifest manifest = other.job().sumsUp() ? null : manifestsByJob.get(other.job().nameKey());
+    return (manifest == null ? other : manifest).standing();
+  }
+
+  private boolean isNewer(Manifest other, @Nullable Mark own) {
+    Mark theirs = other.mark();
+    return job.isLoad()
+        && other.job().isLoad()
+        && own != null
+        && theirs != null
+        && (other.hasGivenId() ? theirs.version() : other.standing().version()) > own.version()
+        && theirs.mixesWith(own);
+  }
+
+  /** Where the folder has no word on which of two loads began first, their versions must do. */
+  void checkMayRestate(Account other) {
+    if (other instanceof Manifest manifest
+        && !outlet.has(OVERWRITE)
+        && finished.isEmpty()
+        && !standing.comesAfter(standingOf(other))
+        && isNewer(manifest, survey.committed)) {
+      survey.withdrawn = true;
+      throw refusals.of(
+          "",
+          "has files of %s, which was committed after this load".formatted(other.job()),
+          "To keep them, leave out --replace-partitions. To remove them, add --overwrite.");
+    }
+  }
+
+  /** A tombstone of any part stops a part that has no files of its own left to mend. */
+  private void checkTombstones() throws IOException {
+    boolean stands =
+        found.view().manifests().values().stream()
+            .anyMatch(own -> own.job().isSamePartAs(job) && own.withdrawal() == null);
+    for (var entry : found.view().manifests().entrySet()) {
+      Manifest manifest = entry.getValue();
+      Withdrawal withdrawal = manifest.withdrawal();
+      if (withdrawal != null
+          && (manifest.job().isRunOf(job)
+              || (manifest.job().isNamedLike(job) && !stands)
+              || survey.isOwnRequest(withdrawal))) {
+        checkMayGoBack(withdrawal, "had files of this job");
+        if (!manifest.job().isRunOf(job)) {
+          overruled.put(entry.getKey(), manifest);
+        }
+      }
+    }
+  }
+
+  /** A restatement may well have some unchanged files among its new ones. */
+  private void checkWithdrawnRows(Collection<Account> repeated)
+      throws IOException, InterruptedException {
+    Set<String> own = new HashSet<>();
+    for (Account earlier : repeated) {
+      // One that got as far as its commit had been let in.
+      if (!(earlier instanceof Claim claim) || !claim.sources().isEmpty()) {
+        own.addAll(earlier.names());
+      }
+    }
+    for (Manifest other : found.view().manifests().values()) {
+      Set<String> revived = survey.ancestry.revivedOf(other);
+      revived.removeAll(own);
+      if (!revived.isEmpty()
+          && (!outlet.has(REPLACE_PARTITIONS) || !hasNewRowsBeside(revived, other))) {
+        checkMayGoBack(
+            Objects.requireNonNull(other.withdrawal()),
+            "had %s from the same bytes (if these are new rows, give an --id)"
+                .formatted(Collections.min(revived)));
+      }
+    }
+  }
+
+  private boolean hasNewRowsBeside(Set<String> revived, Manifest other) {
+    return survey.plan.files().stream()
+        .map(Plan.File::name)
+        .anyMatch(
+            name ->
+                !revived.contains(name)
+                    && !finishedNames.contains(name)
+                    && !other.names().contains(name));
+  }
+
+  private void checkMayGoBack(Withdrawal withdrawal, String what) throws IOException {
+    if (outlet.has(OVERWRITE) && (outlet.has(REPLACE_PARTITIONS) || !withdrawal.restated())) {
+      return;
+    }
+    survey.withdrawn = true;
+    // A late run that failed early has left word, which no retry could ever clear.
+    for (Claim claim : found.view().claims()) {
+      if (claim.names().isEmpty() && claim.isFor(outlet.request()) && !survey.plan.unnamed()) {
+        survey.ledger().drop(claim);
+      }
+    }
+    throw late(what, withdrawal);
+  }
+
+  /** A restatement leaves no tombstone for a job that had not yet named its files. */
+  private void checkNotOvertakenBy(Account other) {
+    Job theirs = other.job();
+    if (theirs.isNamedLike(job) || !finished.isEmpty()) {
+      return;
+    }
+    boolean restates = other.standing().restates();
+    if (job.sumsUp()) {
+      boolean replaces =
+          other instanceof Manifest manifest
+              ? restates && !manifest.isTombstone()
+              : restates && !other.names().isEmpty();
+      if (theirs.sumsUp()
+          && isLater(other)
+          && (replaces || other.names().stream().anyMatch(survey.names::contains))) {
+        throw refusals.of(
+            "",
+            "has newer bitmaps, from a command that began after this one",
+            "If this one is still wanted, run it again, alone.");
+      }
+    } else if (restates
+        && standingOf(other).comesAfter(standing)
+        && other.names().stream().anyMatch(found::isInOwnFolders)
+        && !(outlet.has(OVERWRITE) && outlet.has(REPLACE_PARTITIONS))) {
+      throw late("was to get files of this job", Withdrawal.restatedBy(theirs));
+    }
+  }
+
+  private PermacodeException late(String what, Withdrawal withdrawal) {
+    String remedy =
+        withdrawal.restated()
+            ? "To go back to them, give both --overwrite and --replace-partitions."
+            : "To write them again, give --overwrite.";
+    for (Claim claim : found.view().claims()) {
+      if (claim.isFor(outlet.request())
+          && (!survey.withdrawn || survey.plan.unnamed() || !claim.names().isEmpty())) {
+        remedy += " Otherwise, " + refusals.dropping(claim);
+        break;
+      }
+    }
+    return refusals.of(
+        "",
+        "%s, which %s has %s"
+            .formatted(what, withdrawal.by(), withdrawal.restated() ? "replaced" : "removed"),
+        remedy);
+  }
+}

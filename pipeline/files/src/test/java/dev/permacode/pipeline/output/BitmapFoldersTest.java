@@ -1,0 +1,203 @@
+package dev.permacode.pipeline.output;
+
+import static dev.permacode.pipeline.output.FolderOutlet.Option.REPLACE_PARTITIONS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.SpareCores;
+import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.formats.store.Audience;
+import dev.permacode.formats.store.LocalFile;
+import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.tasks.BitmapTask;
+import dev.permacode.pipeline.tasks.CountTask;
+import dev.permacode.pipeline.tasks.Pipeline;
+import dev.permacode.pipeline.tasks.Task;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Folders on a real disk, written by {@code bitmap}, which needs no cluster. */
+final class BitmapFoldersTest {
+  private static final SpareCores CORES = new SpareCores(new SystemScheduler(), 0);
+
+  @TempDir Path folder;
+
+  private Location at(String name) {
+    return new LocalFile(folder.resolve(name));
+  }
+
+  private String rows(String name, String lines) throws IOException {
+    Files.createDirectories(folder.resolve(name).getParent());
+    Files.writeString(folder.resolve(name), "g,code\n" + lines);
+    return name;
+  }
+
+  private Selection select(String... paths) {
+    return Selection.of(Stream.of(paths).map(this::at).toArray(Location[]::new));
+  }
+
+  private FolderOutlet announce(String out, String request) {
+    FolderOutlet outlet = new FolderOutlet(at(out), REPLACE_PARTITIONS);
+    outlet.announce(Job.announced("bitmap", "", "", Part.WHOLE), request, List.of());
+    return outlet;
+  }
+
+  private void bitmap(Outlet outlet, String... paths) throws Exception {
+    run(
+        new BitmapTask(
+            select(paths),
+            "code",
+            "g",
+            ReadOptions.DEFAULT,
+            Merging.DEFAULT,
+            BitmapFormat.ROARING,
+            outlet));
+  }
+
+  private void bitmap(String out, String... paths) throws Exception {
+    try (FolderOutlet outlet = announce(out, String.join(" ", paths))) {
+      bitmap(outlet, paths);
+    }
+  }
+
+  private long count(String... paths) throws Exception {
+    return run(CountTask.ofAll(select(paths), Merging.DEFAULT)).count();
+  }
+
+  private <R> R run(Task<R> task) throws Exception {
+    return new Pipeline(64 << 20, folder).run(task, Progress.NONE);
+  }
+
+  private static Plan planOf(String name) {
+    return new Plan(
+        Job.bitmap(null, List.of(), List.of()),
+        List.of(new Plan.File(name, List.of(), Plan.NewColumns.NONE)));
+  }
+
+  private String modeOf(String name) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve(name)));
+  }
+
+  @Test
+  void aSlowerRunWithFewerPathsReplacesNoNewerBitmaps() throws Exception {
+    String first = rows("in/1.csv", "mail,1\n");
+    try (FolderOutlet slow = announce("out", first)) {
+      bitmap("out", first, rows("in/2.csv", "mail,2\n"));
+      assertThatThrownBy(() -> bitmap(slow, first)).hasMessageContaining("newer bitmaps");
+    }
+    assertThat(count("out")).isEqualTo(2);
+  }
+
+  @Test
+  void aRunWhoseInputHasGrownYieldsToARivalThatCameAfterItsClaim() throws Exception {
+    rows("in/1.csv", "mail,1\n");
+    FolderOutlet older = announce("out", "in");
+    Outlet rivalled =
+        new Outlet() {
+          @Override
+          public boolean isStream() {
+            return false;
+          }
+
+          @Override
+          public Output open(Plan plan, SpareCores cores) throws InterruptedException {
+            Output output = older.open(plan, cores);
+            var _ = announce("out", "in").open(plan, cores);
+            assertThat(
+                    folder.resolve("2.csv").toFile().renameTo(folder.resolve("in/2.csv").toFile()))
+                .isTrue();
+            return output;
+          }
+        };
+    rows("2.csv", "mail,2\n");
+    assertThatThrownBy(() -> bitmap(rivalled, "in")).hasMessageContaining("input has changed");
+  }
+
+  @Test
+  void anHourThatIsRestatedToNothingHasNoBitmaps() throws Exception {
+    bitmap("out", rows("old.csv", "mail,1\n"));
+    bitmap("out", rows("new.csv", ""));
+    assertThat(count("out")).isZero();
+  }
+
+  @Test
+  void aGlobDoesNotPassOverAFailedHour() throws Exception {
+    for (int hour : List.of(1, 2, 4)) {
+      bitmap("day/hour=" + hour, rows(hour + ".csv", "mail," + hour + "\n"));
+    }
+    String[] files =
+        Stream.of(1, 2, 4).map(hour -> "day/hour=" + hour + "/mail.roaring").toArray(String[]::new);
+    announce("day/other", "unrelated").close();
+    assertThat(count(files)).isEqualTo(3);
+    announce("day/hour=5", "last").close();
+    assertThatThrownBy(() -> count(files)).hasMessageContainingAll("hour=5", "failed");
+    announce("day/hour=3", "middle").close();
+    assertThat(count(files[0], files[1])).isEqualTo(2);
+    assertThatThrownBy(() -> count(files[1], files[2])).hasMessageContaining("hour=3");
+    assertThat(count("day/hour=2", "day/hour=4")).isEqualTo(2);
+  }
+
+  @Test
+  void aLinkToAnEmptyPartitionAnswersForItsJob() throws Exception {
+    bitmap("week/mon", rows("mon.csv", "mail,1\n"));
+    var _ = announce("lake/tue", "killed").open(planOf("eu/mail.roaring"), CORES);
+    Files.createSymbolicLink(
+        folder.resolve("week/tue"), Files.createDirectories(folder.resolve("lake/tue/eu")));
+    assertThatThrownBy(() -> count("week")).hasMessageContaining("has not finished");
+  }
+
+  @Test
+  void anOutputThatWasPutAsideIsHiddenData() throws Exception {
+    bitmap("lake/_old", rows("old.csv", "mail,1\n"));
+    bitmap("lake/new", rows("new.csv", "mail,2\n"));
+    assertThatThrownBy(() -> count("lake")).hasMessageContainingAll("_old", "--hidden");
+    assertThat(count("lake/_old")).isOne();
+  }
+
+  @Test
+  void theFoldersThatAFailedRunMadeAreShutByItsRetry() throws Exception {
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+    assertThatThrownBy(() -> bitmap("new/out", "private.csv")).hasMessageContaining("no such file");
+    Files.setPosixFilePermissions(
+        folder.resolve(rows("private.csv", "mail,1\n")),
+        PosixFilePermissions.fromString("rw-------"));
+    bitmap("new/out", "private.csv");
+    assertThat(List.of(modeOf("new"), modeOf("new/out"))).containsOnly("rwx------");
+    assertThat(modeOf("")).isEqualTo("rwxr-xr-x");
+  }
+
+  @Test
+  void everyFolderThatIsMadeForAPrivateFileIsShut() throws Exception {
+    at("day=1/customer=acme/a.csv")
+        .draft("draft", new Audience(0600, 0), false, _ -> {})
+        .publish(false);
+    assertThat(List.of(modeOf("day=1"), modeOf("day=1/customer=acme"))).containsOnly("rwx------");
+  }
+
+  @Test
+  void aClaimWhoseRunLeadsOutOfItsFolderDeletesNothing() throws Exception {
+    announce("out", "failed").close();
+    Path claim = folder.resolve("out").resolve(at("out").list(".").firstKey());
+    Files.writeString(
+        claim,
+        Files.readString(claim).replaceAll("\"run\":\"[^\"]*\"", "\"run\":\"x/../../report\""));
+    Files.createDirectory(folder.resolve("out/.permacode-x"));
+    String outside = rows("report-manifest.tmp", "");
+    assertThatThrownBy(() -> bitmap("out", rows("in.csv", "mail,1\n")))
+        .hasMessageContaining("damaged");
+    assertThat(folder.resolve(outside)).exists();
+  }
+}

@@ -90,9 +90,13 @@ class WatchedClientTest {
                     return reply;
                   });
         };
+    return over(tapped, dictionary, options);
+  }
+
+  private Dictionary over(Transport transport, Dictionary dictionary, ClientOptions options) {
     return Permacode.over(
             new SystemScheduler(2),
-            tapped,
+            transport,
             new LocalDisk(spill),
             List.of(nodes.address(0)),
             options)
@@ -181,6 +185,30 @@ class WatchedClientTest {
 
     assertThatThrownBy(() -> users.load(Strings.of(List.of("user_0017"))))
         .hasMessageContaining("leading zeros");
+  }
+
+  @Test
+  void framesThatQueueOnASlowLinkOutlastTheTimeoutWhileOthersAreAnswered() {
+    Dictionary users = create(16);
+    AtomicInteger queued = new AtomicInteger();
+    Transport slow =
+        (to, request) -> {
+          boolean isFrame = Envelope.decode(request).request() instanceof NodeRequest.Offer;
+          int place = isFrame ? queued.getAndIncrement() : 0;
+          return new CompletableFuture<byte[]>()
+              .completeOnTimeout(request, place < 16 ? 500L * place : 0, TimeUnit.MILLISECONDS)
+              .thenCompose(arrived -> network.call(to, arrived));
+        };
+    ClientOptions options =
+        ClientOptions.defaults().withMemoryBytes(4 << 20).withTimeout(Duration.ofSeconds(6));
+    try (Load load = users.begin(LoadOptions.defaults());
+        Contribution task = over(slow, users, options).contribute(load.ticket(), false)) {
+      RowStream stream = task.newStream();
+      stream.add(ids(0, 16_000, WatchedClientTest::lower));
+      stream.end();
+      task.deliver(load.ticket());
+    }
+    assertThat(queued.get()).isGreaterThanOrEqualTo(16);
   }
 
   @Test

@@ -15,8 +15,10 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -77,6 +79,11 @@ public final class Router {
   private final Patience patience;
   private final Pauses pauses;
 
+  /**
+   * One run's frames queue behind each other on its link, so an answer to any is progress for all.
+   */
+  private final Optional<Deadline> runsDeadline;
+
   private Router(ShardMap shardMap, ServerChoice choice, Duration leastPatience, Grid grid) {
     this.shardMap = shardMap;
     this.scheduler = shardMap.context.scheduler();
@@ -84,6 +91,8 @@ public final class Router {
     this.patience = new Patience(shardMap, leastPatience);
     this.pauses = new Pauses(scheduler);
     this.grid = grid;
+    this.runsDeadline =
+        choice.anyHolder ? Optional.empty() : Optional.of(shardMap.context.newDeadline());
   }
 
   /** For lookups, which any holder can answer and which are cheap to ask again. */
@@ -116,6 +125,8 @@ public final class Router {
   public <P extends Parcel> void deliver(List<P> parcels, Errands<P> errands) {
     List<P> left = grid.isInUse() ? tryGrid(parcels, errands) : parcels;
     Deadline deadline = shardMap.context.newDeadline();
+    BooleanSupplier isOver =
+        () -> deadline.passed() && runsDeadline.map(Deadline::passed).orElse(true);
     Map<Integer, String> trouble = new TreeMap<>();
     for (int failedRounds = 0; !left.isEmpty(); ) {
       Strikes routing = choice.strikes();
@@ -130,7 +141,7 @@ public final class Router {
         for (Trip<P> trip : trips) {
           Reply.Blocks answer;
           try {
-            answer = await(trip, deadline);
+            answer = await(trip, isOver);
           } catch (PermacodeException e) {
             failure = strike(trip.route(), e);
             trouble.put(trip.route().node(), e.getMessage());
@@ -140,6 +151,7 @@ public final class Router {
           patience.latencies.ended(trip.route().node(), trip.call(), true);
           left.addAll(trip.receiver().receive(answer.blocks(), trip.route()));
           deadline.restart();
+          runsDeadline.ifPresent(Deadline::restart);
         }
       } finally {
         trips.forEach(this::end);
@@ -147,7 +159,7 @@ public final class Router {
       if (failure != null) {
         boolean triedAll = ++failedRounds >= shardMap.spec.replicas();
         boolean lasting = LASTING.contains(failure.kind());
-        if (deadline.passed() || (triedAll && lasting)) {
+        if (isOver.getAsBoolean() || (triedAll && lasting)) {
           throw giveUp(left.get(0).shard(), trouble, lasting ? failure.kind() : Kind.UNAVAILABLE);
         } else if (triedAll) {
           scheduler.sleep(LOOK_EVERY.multipliedBy(Math.min(failedRounds - 1, 6)));
@@ -224,11 +236,11 @@ public final class Router {
     patience.latencies.ended(trip.route().node(), trip.call(), false);
   }
 
-  private <P extends Parcel> Reply.Blocks await(Trip<P> trip, Deadline deadline) {
+  private <P extends Parcel> Reply.Blocks await(Trip<P> trip, BooleanSupplier isOver) {
     boolean waiting = true;
     while (waiting && !scheduler.await(trip.call().future(), LOOK_EVERY)) {
       waiting =
-          !deadline.passed()
+          !isOver.getAsBoolean()
               && choice.strikes().of(trip.route().node()) <= trip.route().strikes()
               && !patience.isOut(trip.call(), trip.route(), trip.parcels().get(0).shard());
     }

@@ -1,5 +1,6 @@
 package dev.permacode.cli.commands;
 
+import dev.permacode.cli.support.OwnUserAndRoot;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.pipeline.support.UsageException;
@@ -18,12 +19,14 @@ public final class PortSecurityOptions {
 
   @Option(
       names = "--insecure",
-      description = "Listen off loopback in plain text, open to whoever can reach it.")
+      description = "Listen anywhere in plain text, open to whoever can reach it.")
   boolean insecure;
 
   public PortSecurity security() {
     if (credential == null) {
-      return insecure ? PortSecurity.INSECURE : PortSecurity.LOOPBACK_ONLY;
+      return insecure
+          ? PortSecurity.INSECURE
+          : PortSecurity.loopbackFor(OwnUserAndRoot.onThisMachine());
     }
     UsageException.check(!insecure, "Give --credential or --insecure, and not both.");
     return PortSecurity.tls(Credential.read(credential));

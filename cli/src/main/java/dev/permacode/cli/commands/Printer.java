@@ -3,6 +3,7 @@ package dev.permacode.cli.commands;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.cli.support.StandardOutputException;
+import dev.permacode.cli.support.Terminal;
 import dev.permacode.pipeline.support.Json;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -22,7 +23,7 @@ final class Printer {
   }
 
   void print(Object result, String text) {
-    String line = (json ? Json.of(result) : text) + "\n";
+    String line = (json ? Json.of(result) : Terminal.lines(text)) + "\n";
     try {
       // Not System.out, which hides errors: a count that was never written must not look done.
       new FileOutputStream(out).write(line.getBytes(UTF_8));

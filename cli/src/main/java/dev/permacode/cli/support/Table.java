@@ -17,7 +17,7 @@ public final class Table {
   }
 
   public void add(Object... cells) {
-    List<String> row = Arrays.stream(cells).map(String::valueOf).toList();
+    List<String> row = Arrays.stream(cells).map(String::valueOf).map(Terminal::cell).toList();
     Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
     rows.add(row);
   }

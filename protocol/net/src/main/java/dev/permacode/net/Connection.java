@@ -34,6 +34,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   private final @Nullable Tls tls;
   private @Nullable Identity identity;
   private int silentSeconds;
+  private long receivedBytes;
   private boolean greeted;
   private boolean deaf;
   private boolean writeScheduled;
@@ -91,7 +92,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   }
 
   final void send(Frame frame) {
-    writer.add(frame);
+    send(frame, () -> {});
+  }
+
+  /** The callback runs when the frame has left, or never will. */
+  final void send(Frame frame, Runnable whenGone) {
+    writer.add(frame, whenGone);
     // Frames sent in one turn of the event loop share a system call.
     if (!writeScheduled) {
       writeScheduled = true;
@@ -135,6 +141,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   /** Ends the connection over what the peer sent. */
   void unreadable(RuntimeException failure) {
     close(String.valueOf(failure.getMessage()));
+  }
+
+  final long receivedBytes() {
+    return receivedBytes;
   }
 
   private void write() {
@@ -190,6 +200,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
       return;
     }
     silentSeconds = 0;
+    receivedBytes += ((ByteBuf) bytes).readableBytes();
     unread.add((ByteBuf) bytes);
     resumeReading();
   }
@@ -215,5 +226,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
     unread.forEach(ByteBuf::release);
     unread.clear();
     closed(closeReason);
+    writer.close();
   }
 }

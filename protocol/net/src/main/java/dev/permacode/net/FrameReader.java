@@ -9,9 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts a connection's bytes into frames, copying each body once, straight to its final array. */
 final class FrameReader {
+  /** When a frame's body may take up memory. */
+  enum Admission {
+    NOW,
+    /** The next read asks again. */
+    LATER,
+    /** The body is passed over. */
+    NEVER
+  }
+
   interface Receiver {
-    /** Whether the body may take up memory now. If not, the next read asks again. */
-    boolean admit(Frame.Header header);
+    Admission admit(Frame.Header header);
 
     void receive(Frame frame);
   }
@@ -21,6 +29,7 @@ final class FrameReader {
   private final CRC32C crc = new CRC32C();
   private int preambleBytesSeen;
   private int filled;
+  private int toSkip;
   private Frame.@Nullable Header header;
   private byte @Nullable [] body;
 
@@ -32,6 +41,9 @@ final class FrameReader {
   boolean read(ByteBuf input) {
     checkPreamble(input);
     while (true) {
+      int skipped = Math.min(toSkip, input.readableBytes());
+      input.skipBytes(skipped);
+      toSkip -= skipped;
       if (header == null) {
         if (!fill(headerBytes, input)) {
           return true;
@@ -39,8 +51,13 @@ final class FrameReader {
         header = Frame.Header.parse(headerBytes);
       }
       if (body == null) {
-        if (!receiver.admit(header)) {
+        Admission admission = receiver.admit(header);
+        if (admission == Admission.LATER) {
           return false;
+        } else if (admission == Admission.NEVER) {
+          toSkip = header.length();
+          header = null;
+          continue;
         }
         body = new byte[header.length()];
         crc.reset();
@@ -63,7 +80,7 @@ final class FrameReader {
 
   /** Whether the peer has yet to finish its preamble, or a frame that it began. */
   boolean isMidway() {
-    return preambleBytesSeen < Frame.PREAMBLE.length || header != null || filled > 0;
+    return preambleBytesSeen < Frame.PREAMBLE.length || header != null || filled > 0 || toSkip > 0;
   }
 
   private void checkPreamble(ByteBuf input) {

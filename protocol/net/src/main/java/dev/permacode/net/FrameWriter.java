@@ -14,21 +14,42 @@ import org.jspecify.annotations.Nullable;
 final class FrameWriter {
   private static final int CHUNK_BYTES = 256 << 10;
 
-  private final ArrayDeque<Frame> queue = new ArrayDeque<>();
-  private @Nullable Frame current;
+  private record Entry(Frame frame, Runnable whenGone) {}
+
+  private final ArrayDeque<Entry> queue = new ArrayDeque<>();
+  private @Nullable Entry current;
   private int part;
   private int position;
   private long unsentBytes;
+  private long sentBytes;
   private boolean writing;
+  private boolean closed;
 
-  void add(Frame frame) {
-    queue.add(frame);
-    unsentBytes += size(frame.header());
+  void add(Frame frame, Runnable whenGone) {
+    if (closed) {
+      whenGone.run();
+    } else {
+      queue.add(new Entry(frame, whenGone));
+      unsentBytes += size(frame.header());
+    }
+  }
+
+  /** Drops the frames that are here, and those that come. */
+  void close() {
+    closed = true;
+    if (current != null) {
+      queue.add(current);
+    }
+    current = null;
+    unsentBytes = 0;
+    while (!queue.isEmpty()) {
+      queue.remove().whenGone().run();
+    }
   }
 
   /** Takes the frame back, unless it has begun to leave. */
   boolean withdraw(Frame.Header header) {
-    boolean withdrawn = queue.removeIf(queued -> queued.header().equals(header));
+    boolean withdrawn = queue.removeIf(queued -> queued.frame().header().equals(header));
     if (withdrawn) {
       unsentBytes -= size(header);
     }
@@ -37,6 +58,14 @@ final class FrameWriter {
 
   long unsentBytes() {
     return unsentBytes;
+  }
+
+  int unsentFrames() {
+    return queue.size();
+  }
+
+  long sentBytes() {
+    return sentBytes;
   }
 
   void writeTo(Channel channel) {
@@ -51,6 +80,7 @@ final class FrameWriter {
         ByteBuf chunk = channel.alloc().directBuffer(capacity, capacity);
         fill(chunk);
         unsentBytes -= chunk.readableBytes();
+        sentBytes += chunk.readableBytes();
         channel.writeAndFlush(chunk).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
       }
     } finally {
@@ -62,9 +92,9 @@ final class FrameWriter {
     while (chunk.writableBytes() >= (current == null ? Frame.Header.BYTES : 1)) {
       if (current == null) {
         current = queue.remove();
-        chunk.writeBytes(current.header().toBytes());
+        chunk.writeBytes(current.frame().header().toBytes());
       }
-      List<byte[]> parts = current.parts();
+      List<byte[]> parts = current.frame().parts();
       byte[] bytes = parts.get(part);
       int count = Math.min(bytes.length - position, chunk.writableBytes());
       chunk.writeBytes(bytes, position, count);
@@ -73,7 +103,10 @@ final class FrameWriter {
       while (current != null && position == parts.get(part).length) {
         position = 0;
         part = (part + 1) % parts.size();
-        current = part == 0 ? null : current;
+        if (part == 0) {
+          current.whenGone().run();
+          current = null;
+        }
       }
     }
   }

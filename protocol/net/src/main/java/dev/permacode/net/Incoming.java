@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Transport;
+import dev.permacode.core.security.Caller;
 import dev.permacode.core.security.Identity;
 import dev.permacode.core.security.Role;
+import dev.permacode.net.FrameReader.Admission;
 import io.netty.channel.Channel;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -17,18 +19,32 @@ import org.jspecify.annotations.Nullable;
 final class Incoming extends Connection {
   private static final int SILENCE_LIMIT_SECONDS = 30;
 
+  /** How long a caller may dawdle over a request whose memory others need. */
+  private static final int SENDING_IN_THE_WAY_SECONDS = 2;
+
+  /** The same for replies. It is longer, since a socket takes bytes in large gulps. */
+  private static final int FETCHING_IN_THE_WAY_SECONDS = 5;
+
   /** A caller that leaves this much unread is not listened to until it catches up. */
   private static final int MAX_UNSENT_BYTES = 16 << 20;
+
+  private static final int MAX_UNSENT_FRAMES = 4096;
+
+  /** For the frames that are not requests, which no budget counts. */
+  private static final int MAX_CONTROL_BYTES = 1 << 10;
 
   /** Closing a socket that has unread bytes resets it, and the refusal could be lost. */
   private static final int LINGER_SECONDS = 2;
 
   private final String host;
   private final Service service;
-  private final RequestBudget budget;
-  private final ParkedReplies parked;
+  private final ServerMemory memory;
+  private final ReplyBudget.Account reservedReplies;
+  private final ReplyBudget.Account otherReplies;
+  private final Dawdling sending = new Dawdling();
+  private final Dawdling fetching = new Dawdling();
 
-  /** The memory for the large request that is arriving. */
+  /** The memory for the request that is arriving. */
   private RequestBudget.@Nullable Share arriving;
 
   private int unanswered;
@@ -37,19 +53,14 @@ final class Incoming extends Connection {
   /** Null until the caller has been let in. */
   private @Nullable Role role;
 
-  Incoming(
-      Channel channel,
-      @Nullable Tls tls,
-      String host,
-      Service service,
-      RequestBudget budget,
-      ParkedReplies parked) {
+  Incoming(Channel channel, @Nullable Tls tls, String host, Service service, ServerMemory memory) {
     super(channel, SILENCE_LIMIT_SECONDS, tls);
     this.role = tls == null ? Role.NODE : null;
     this.host = host;
     this.service = service;
-    this.budget = budget;
-    this.parked = parked;
+    this.memory = memory;
+    this.reservedReplies = memory.reservedReplies.new Account();
+    this.otherReplies = memory.otherReplies.new Account();
   }
 
   @Override
@@ -71,20 +82,38 @@ final class Incoming extends Connection {
   }
 
   @Override
-  public boolean admit(Frame.Header header) {
-    if (role == null || writer.unsentBytes() > MAX_UNSENT_BYTES) {
-      return false;
-    }
-    if (!header.isLarge()) {
-      return true;
-    }
-    if (header.kind() != Frame.Kind.REQUEST) {
-      throw PermacodeException.damaged("it sent an oversized frame");
+  public Admission admit(Frame.Header header) {
+    if (role == null || writer.unsentFrames() > MAX_UNSENT_FRAMES) {
+      return Admission.LATER;
+    } else if (header.kind() != Frame.Kind.REQUEST) {
+      if (header.length() > MAX_CONTROL_BYTES) {
+        throw PermacodeException.damaged("it sent an oversized frame");
+      }
+      return Admission.NOW;
+    } else if (header.length() > memory.maxRequestBytes) {
+      return turnAway(
+          header,
+          "a request of %d bytes is over its limit of %d."
+              .formatted(header.length(), memory.maxRequestBytes));
+    } else if (arriving == null && writer.unsentBytes() > MAX_UNSENT_BYTES) {
+      return Admission.LATER;
     }
     if (arriving == null) {
-      arriving = budget.queueLarge(header.length(), () -> onLoop(this::resumeReading));
+      sending.reset();
+      arriving =
+          header.isLarge()
+              ? memory.requests.queueLarge(header.length(), () -> onLoop(this::resumeReading))
+              : memory.requests.takeSmall(header.length());
     }
-    return arriving.isGranted();
+    if (arriving == null) {
+      return turnAway(header, "it has too many open requests. Try again.");
+    }
+    return arriving.isGranted() ? Admission.NOW : Admission.LATER;
+  }
+
+  private Admission turnAway(Frame.Header request, String why) {
+    send(failure(request.callId(), why));
+    return Admission.NEVER;
   }
 
   @Override
@@ -92,15 +121,16 @@ final class Incoming extends Connection {
     idleSeconds = 0;
     long callId = frame.header().callId();
     switch (frame.header().kind()) {
-      case REQUEST -> handle(Objects.requireNonNull(role), frame);
+      case REQUEST -> handle(frame);
       case CLAIM -> {
-        byte[] reply = parked.take(frame.body());
-        send(
-            reply == null
-                ? failure(callId, "its reply expired before it was fetched.")
-                : Frame.of(Frame.Kind.REPLY, callId, reply));
+        ParkedReplies.Parked parked = memory.parked.take(frame.body());
+        if (parked == null) {
+          send(failure(callId, "its reply expired before it was fetched."));
+        } else {
+          send(Frame.of(Frame.Kind.REPLY, callId, parked.reply()), parked.share()::release);
+        }
       }
-      case FORFEIT -> parked.take(frame.body());
+      case FORFEIT -> memory.parked.discard(frame.body());
       case NAME -> send(Frame.of(Frame.Kind.NAME, 0, host.getBytes(UTF_8)));
       case PULSE -> {}
       case REPLY, FAILURE, TICKET, REFUSAL ->
@@ -109,37 +139,75 @@ final class Incoming extends Connection {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The chained step sends the outcome.
-  private void handle(Role sender, Frame request) {
-    Frame.Header header = request.header();
-    RequestBudget.Share share = header.isLarge() ? arriving : budget.takeSmall(header.length());
+  private void handle(Frame request) {
+    OpenCall call =
+        new OpenCall(
+            Objects.requireNonNull(role), request.header(), Objects.requireNonNull(arriving));
     arriving = null;
-    if (share == null) {
-      send(failure(header.callId(), "it has too many open requests. Try again."));
-      return;
-    }
     unanswered++;
     CompletableFuture.completedFuture(request.body())
-        .thenCompose(body -> service.handle(sender, body))
-        .thenApply(reply -> answer(header, reply))
-        .exceptionally(thrown -> failure(header.callId(), describe(thrown)))
-        .thenAccept(
-            answer -> {
-              share.release();
-              onLoop(
-                  () -> {
-                    unanswered--;
-                    send(answer);
-                  });
-            });
+        .thenCompose(body -> service.handle(call, body))
+        .thenApply(call::frameOf)
+        .exceptionally(thrown -> failure(call.request.callId(), describe(thrown)))
+        .thenAccept(call::answer);
   }
 
-  private Frame answer(Frame.Header request, byte[] reply) {
-    if (reply.length > Transport.MAX_MESSAGE_BYTES) {
-      return failure(request.callId(), "its reply is larger than a message may be.");
+  /** A request that has arrived, with the memory that it and its reply hold. */
+  private final class OpenCall implements Caller {
+    private final Role sender;
+    private final Frame.Header request;
+    private final RequestBudget.Share requestShare;
+    private volatile ReplyBudget.Share replyShare = otherReplies.open();
+
+    OpenCall(Role sender, Frame.Header request, RequestBudget.Share requestShare) {
+      this.sender = sender;
+      this.request = request;
+      this.requestShare = requestShare;
     }
-    return reply.length > Frame.MAX_SMALL_BYTES && !request.isLarge()
-        ? Frame.of(Frame.Kind.TICKET, request.callId(), parked.park(reply, channel.eventLoop()))
-        : Frame.of(Frame.Kind.REPLY, request.callId(), reply);
+
+    @Override
+    public Role role() {
+      return sender;
+    }
+
+    @Override
+    public boolean isGone() {
+      return !channel.isActive();
+    }
+
+    @Override
+    public boolean hasRoomForAnswer() {
+      return otherReplies.hasRoom();
+    }
+
+    @Override
+    public CompletableFuture<?> reserveAnswer(int bytes) {
+      // Large requests that find no room wait in their sockets, but small ones are refused.
+      replyShare = reservedReplies.queue(bytes, request.isLarge() ? 0 : requestShare.bytes);
+      return replyShare.granted;
+    }
+
+    Frame frameOf(byte[] reply) {
+      return reply.length > Transport.MAX_MESSAGE_BYTES
+          ? failure(request.callId(), "its reply is larger than a message may be.")
+          : Frame.of(Frame.Kind.REPLY, request.callId(), reply);
+    }
+
+    /** Runs on the thread that made the reply, so that it counts before another is made. */
+    void answer(Frame reply) {
+      replyShare.resize(reply.header().length());
+      requestShare.release();
+      onLoop(
+          () -> {
+            unanswered--;
+            if (reply.header().isLarge() && !request.isLarge() && !isGone()) {
+              byte[] ticket = memory.parked.park(reply.body(), replyShare, channel.eventLoop());
+              send(Frame.of(Frame.Kind.TICKET, request.callId(), ticket));
+            } else {
+              send(reply, replyShare::release);
+            }
+          });
+    }
   }
 
   private static Frame failure(long callId, String why) {
@@ -166,13 +234,28 @@ final class Incoming extends Connection {
   void everySecond() {
     // Callers close their idle connections first, so this only clears up after those that vanish.
     idleSeconds = unanswered > 0 || arriving != null ? 0 : idleSeconds + 1;
+    int slowToSend = sending.tick(arriving != null && arriving.isGranted(), receivedBytes());
+    int slowToFetch = fetching.tick(!channel.isWritable(), writer.sentBytes());
     if (idleSeconds > 2 * Outgoing.IDLE_LIMIT_SECONDS) {
       close("it is idle");
+    } else if (slowToSend > SENDING_IN_THE_WAY_SECONDS
+        && Objects.requireNonNull(arriving).isInTheWay()) {
+      close("it has stopped sending, and others wait");
+    } else if (slowToFetch > FETCHING_IN_THE_WAY_SECONDS && othersWaitForItsReplies()) {
+      close("it has stopped reading, and others wait");
     }
+  }
+
+  /** Its open requests may be waiting for the room that its replies take. */
+  private boolean othersWaitForItsReplies() {
+    return memory.reservedReplies.isFull()
+        || memory.otherReplies.isFull()
+        || (unanswered > 0 && memory.requests.hasWaiters());
   }
 
   @Override
   void closed(String reason) {
+    reservedReplies.close();
     if (arriving != null) {
       arriving.release();
       arriving = null;

@@ -1,5 +1,6 @@
 package dev.permacode.net;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.PortSecurity;
@@ -30,8 +31,7 @@ public final class NettyServer implements AutoCloseable {
       long budgetBytes) {
     this.loops = loops;
     connections = new DefaultChannelGroup(loops.next(), /* stayClosed= */ true);
-    RequestBudget budget = new RequestBudget(budgetBytes);
-    ParkedReplies parked = new ParkedReplies();
+    ServerMemory memory = new ServerMemory(budgetBytes);
     InetSocketAddress local = security.resolve(wanted);
     Credential credential = security.credential().orElse(null);
     Tls tls = credential == null ? null : Tls.forAnswering(credential);
@@ -45,7 +45,14 @@ public final class NettyServer implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     connections.add(channel);
-                    new Incoming(channel, tls, wanted.host(), service, budget, parked).attach();
+                    Incoming connection =
+                        new Incoming(channel, tls, wanted.host(), service, memory);
+                    connection.attach();
+                    try {
+                      security.checkUser(channel.localAddress(), channel.remoteAddress());
+                    } catch (PermacodeException stranger) {
+                      connection.refuse(stranger.getMessage());
+                    }
                   }
                 })
             .bind(local)

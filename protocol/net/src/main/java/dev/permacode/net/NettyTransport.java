@@ -101,7 +101,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /**
    * Answers calls on this transport's threads. A request counts against the budget until the
    * service's future completes, so it must complete in the end. Large requests past the budget stay
-   * unread; small ones have as much again to themselves, and past that are refused.
+   * unread; small ones have as much again to themselves, and past that are refused. Replies count
+   * against budgets of their own until they have left, which the service must heed.
    */
   public NettyServer listen(
       Address address, PortSecurity security, Service service, long budgetBytes) {

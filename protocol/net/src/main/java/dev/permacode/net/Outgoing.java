@@ -137,8 +137,8 @@ final class Outgoing extends Connection {
   }
 
   @Override
-  public boolean admit(Frame.Header header) {
-    return true;
+  public FrameReader.Admission admit(Frame.Header header) {
+    return FrameReader.Admission.NOW;
   }
 
   @Override

@@ -43,6 +43,10 @@ final class RequestBudget {
     return share;
   }
 
+  synchronized boolean hasWaiters() {
+    return !waiting.isEmpty();
+  }
+
   private void grant() {
     // A request larger than the whole budget goes alone.
     while (!waiting.isEmpty()
@@ -58,7 +62,7 @@ final class RequestBudget {
 
   /** One request's memory, to be released once. */
   final class Share {
-    private final int bytes;
+    final int bytes;
 
     /** Null for a small request, which never waits. */
     private final @Nullable Runnable whenGranted;
@@ -71,7 +75,14 @@ final class RequestBudget {
     }
 
     boolean isGranted() {
-      return granted;
+      return granted || whenGranted == null;
+    }
+
+    /** Whether requests of its size wait, or are refused. */
+    boolean isInTheWay() {
+      synchronized (RequestBudget.this) {
+        return whenGranted == null ? smallBytes >= limitBytes : hasWaiters();
+      }
     }
 
     void release() {

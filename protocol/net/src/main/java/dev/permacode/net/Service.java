@@ -1,11 +1,10 @@
 package dev.permacode.net;
 
-import dev.permacode.core.security.Role;
+import dev.permacode.core.security.Caller;
 import java.util.concurrent.CompletableFuture;
 
 /** What answers a port. It runs on a network thread, so it must not block. */
 @FunctionalInterface
 public interface Service {
-  /** On a port without TLS, every caller counts as a node. */
-  CompletableFuture<byte[]> handle(Role caller, byte[] request);
+  CompletableFuture<byte[]> handle(Caller caller, byte[] request);
 }

@@ -4,25 +4,24 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsExchange;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.security.Credential;
+import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Checks each request, and takes it to its route. */
 final class Dispatcher implements HttpHandler {
   private final Map<String, Route> routes = new TreeMap<>();
   private final SiteGuard guard;
-  private final @Nullable Credential credential;
+  private final PortSecurity security;
 
-  Dispatcher(List<Route> routes, SiteGuard guard, @Nullable Credential credential) {
+  Dispatcher(List<Route> routes, SiteGuard guard, PortSecurity security) {
     routes.forEach(route -> this.routes.put(route.path(), route));
     this.guard = guard;
-    this.credential = credential;
+    this.security = security;
   }
 
   @Override
@@ -57,11 +56,13 @@ final class Dispatcher implements HttpHandler {
   private WebResponse answer(HttpExchange exchange) throws IOException {
     String method =
         exchange.getRequestMethod().equals("HEAD") ? "GET" : exchange.getRequestMethod();
+    security.checkUser(exchange.getLocalAddress(), exchange.getRemoteAddress());
     guard.check(method, exchange.getRequestHeaders());
     Role caller =
-        credential == null
-            ? Role.NODE
-            : credential.admit(((HttpsExchange) exchange).getSSLSession()).role();
+        security
+            .credential()
+            .map(own -> own.admit(((HttpsExchange) exchange).getSSLSession()).role())
+            .orElse(Role.NODE);
     Route route = routes.get(exchange.getRequestURI().getPath());
     if (route == null) {
       return WebResponse.text(

@@ -40,6 +40,11 @@ public final class MetricsPage {
                 one(end.getEpochSecond())));
   }
 
+  /** Loads the JDK's libraries now. Short of descriptors at a first scrape, they never would. */
+  static void preload() {
+    new MetricsPage(List.of(), Optional.empty()).all.build();
+  }
+
   public WebResponse response() throws IOException {
     PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
     ByteArrayOutputStream text = new ByteArrayOutputStream();

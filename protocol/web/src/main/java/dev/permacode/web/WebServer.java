@@ -14,61 +14,56 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 
 /** An HTTP port that lets a request through only with the role that its route needs. */
 public final class WebServer implements AutoCloseable {
+  private static final String MAX_CONNECTIONS = "jdk.httpserver.maxConnections";
+  private static final int MOST_CONNECTIONS = 2048;
+  private static final String USUAL_CONNECTIONS = String.valueOf(MOST_CONNECTIONS);
+
   static {
     // The JDK's server has no other settings than these properties, and by default no limits.
     Map.of(
-            "sun.net.httpserver.maxReqTime", "30",
-            "sun.net.httpserver.maxRspTime", "600",
-            "sun.net.httpserver.maxReqHeaderSize", "65536",
-            "sun.net.httpserver.nodelay", "true",
+            "sun.net.httpserver.maxReqTime",
+            "30",
+            "sun.net.httpserver.maxRspTime",
+            "600",
+            "sun.net.httpserver.maxReqHeaderSize",
+            "65536",
+            "sun.net.httpserver.nodelay",
+            "true",
             // Beyond this number it would hang up on callers without telling them.
-            "sun.net.httpserver.maxIdleConnections", "2048",
-            "jdk.httpserver.maxConnections", "2048")
+            "sun.net.httpserver.maxIdleConnections",
+            USUAL_CONNECTIONS,
+            MAX_CONNECTIONS,
+            USUAL_CONNECTIONS)
         .forEach(System.getProperties()::putIfAbsent);
   }
 
   private final HttpServer server;
-  private final ExecutorService workers;
+  private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
   private final Address address;
 
-  private WebServer(HttpServer server, String host, ExecutorService workers) {
+  private WebServer(HttpServer server, String host) {
     this.server = server;
-    this.workers = workers;
     address = new Address(host, server.getAddress().getPort());
     server.setExecutor(workers);
     server.start();
   }
 
-  /** Answers up to {@code threads} requests at once, on threads that end when they are idle. */
-  public static WebServer start(
-      Address address, PortSecurity security, int threads, List<Route> routes) {
-    ThreadPoolExecutor workers =
-        new ThreadPoolExecutor(
-            threads,
-            threads,
-            5,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("permacode-web-", 0).daemon().factory());
-    workers.allowCoreThreadTimeOut(true);
-    return start(address, security, workers, routes);
+  /** Lowers the limit on connections for every server of this process, if none has started. */
+  public static void allowConnections(long most) {
+    System.getProperties()
+        .replace(
+            MAX_CONNECTIONS, USUAL_CONNECTIONS, String.valueOf(Math.min(most, MOST_CONNECTIONS)));
   }
 
   /** Answers each connection's request at once. Costly routes belong behind a {@link Gate}. */
   public static WebServer start(Address address, PortSecurity security, List<Route> routes) {
-    return start(address, security, Executors.newVirtualThreadPerTaskExecutor(), routes);
-  }
-
-  private static WebServer start(
-      Address address, PortSecurity security, ExecutorService workers, List<Route> routes) {
+    MetricsPage.preload();
     InetSocketAddress local = security.resolve(address);
     Credential credential = security.credential().orElse(null);
     try {
@@ -76,8 +71,8 @@ public final class WebServer implements AutoCloseable {
           credential == null ? HttpServer.create(local, 0) : https(local, credential.sslContext());
       SiteGuard guard =
           credential == null ? SiteGuard.forPlainText(address.host()) : SiteGuard.forTls();
-      server.createContext("/", new Dispatcher(routes, guard, credential));
-      return new WebServer(server, address.host(), workers);
+      server.createContext("/", new Dispatcher(routes, guard, security));
+      return new WebServer(server, address.host());
     } catch (IOException e) {
       throw PortSecurity.cannotListen(address, e);
     }

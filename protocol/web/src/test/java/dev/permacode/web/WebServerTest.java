@@ -52,7 +52,7 @@ class WebServerTest {
               }));
 
   private WebServer start(PortSecurity security) {
-    return WebServer.start(new Address("127.0.0.1", 0), security, 2, routes);
+    return WebServer.start(new Address("127.0.0.1", 0), security, routes);
   }
 
   /** The whole answer, or nothing if the connection failed. */
@@ -160,7 +160,7 @@ class WebServerTest {
   @Test
   void refusesToListenOffLoopbackWithoutTls() {
     assertThatThrownBy(
-            () -> WebServer.start(new Address("0.0.0.0", 0), PortSecurity.LOOPBACK_ONLY, 1, routes))
+            () -> WebServer.start(new Address("0.0.0.0", 0), PortSecurity.LOOPBACK_ONLY, routes))
         .hasMessageContainingAll("--credential", "--insecure");
   }
 

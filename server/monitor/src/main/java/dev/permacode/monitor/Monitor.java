@@ -8,19 +8,25 @@ import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.server.Node;
 import dev.permacode.web.Checks;
+import dev.permacode.web.Gate;
 import dev.permacode.web.Route;
 import dev.permacode.web.WebResponse;
 import dev.permacode.web.WebServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /**
  * A node's HTTP port. What machines poll on every node is answered from the node's own memory, so
  * that it costs the leader nothing, and works without one.
  */
 public final class Monitor {
-  private static final int THREADS = 4;
+  private static final int COSTLY_AT_ONCE = 4;
+
+  /** Anyone may connect, and have a request's buffers and headers take half of this. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 512 << 10;
+
   private static final Duration PAGE_LIFE = Duration.ofSeconds(2);
 
   private Monitor() {}
@@ -31,17 +37,23 @@ public final class Monitor {
             new SystemScheduler(),
             PAGE_LIFE,
             () -> WebResponse.html(StatusPage.render(node.clusterStatus(false))));
+    Semaphore turns = new Semaphore(COSTLY_AT_ONCE, true);
+    Gate costly =
+        () -> {
+          turns.acquireUninterruptibly();
+          return turns::release;
+        };
+    WebServer.allowConnections(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
     return WebServer.start(
         address,
         security,
-        THREADS,
         List.of(
             Route.get("/", Role.READ, _ -> page.get()),
             Route.get("/metrics", Role.READ, _ -> metrics(node, security)),
             Checks.health(),
             Checks.ready(node::unready),
-            Checks.of(
-                "/restartable", () -> obstacleToRestart(node), "One node may be restarted.")));
+            Checks.of("/restartable", () -> obstacleToRestart(node), "One node may be restarted.")
+                .behind(costly)));
   }
 
   private static WebResponse metrics(Node node, PortSecurity security) throws IOException {

@@ -33,7 +33,6 @@ class StatusPageTest {
     return WebServer.start(
         new Address("127.0.0.1", 0),
         PortSecurity.LOOPBACK_ONLY,
-        1,
         List.of(Route.get("/", Role.READ, _ -> page)));
   }
 

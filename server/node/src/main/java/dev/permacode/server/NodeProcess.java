@@ -13,8 +13,8 @@ import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.security.Caller;
 import dev.permacode.core.security.PortSecurity;
-import dev.permacode.core.security.Role;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.net.Service;
 import dev.permacode.server.replica.Membership;
@@ -104,7 +104,7 @@ public final class NodeProcess implements AutoCloseable {
     AutoCloseable consensus = started.pop();
     started.push(node);
     started.push(consensus);
-    services.put(Envelope.SERVICE, node::handle);
+    services.put(Envelope.SERVICE, (caller, request) -> node.handle(caller.role(), request));
     node.start();
     running = node;
   }
@@ -124,11 +124,11 @@ public final class NodeProcess implements AutoCloseable {
     return folder;
   }
 
-  private CompletableFuture<byte[]> route(Role caller, byte[] request) {
+  private CompletableFuture<byte[]> route(Caller caller, byte[] request) {
     if (request.length == 0) {
       throw PermacodeException.invalid("The request is empty.");
     }
-    caller.require(Permissions.neededForService(request[0]));
+    caller.role().require(Permissions.neededForService(request[0]));
     Service service = services.get(request[0]);
     return service != null
         ? service.handle(caller, request)

@@ -121,8 +121,13 @@ public final class FlightPort implements AutoCloseable {
     }
   }
 
-  /** Every role may read. Without TLS, whoever reaches the port may also load. */
+  /** Every role may read. Without TLS, whoever is let in may also load. */
   private Role roleOf(ServerCall<?, ?> call) {
+    settings
+        .security()
+        .checkUser(
+            call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+            call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
     return settings
         .security()
         .credential()

@@ -36,6 +36,11 @@ public final class CatalogClient {
 
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(3);
 
+  /** A leader that refuses because its own credential is bad loses its followers sooner. */
+  private static final Duration TO_DEPOSE = Duration.ofSeconds(3);
+
+  private record Denial(PermacodeException why, Deadline stands) {}
+
   private final Scheduler scheduler;
   private final Transport transport;
   private volatile List<Address> addresses;
@@ -100,6 +105,7 @@ public final class CatalogClient {
     private @Nullable PermacodeException denial;
     private @Nullable Address lastNamedFirst;
     private final Map<Address, PermacodeException> tooNewFor = new HashMap<>();
+    private final Map<Address, Denial> deniedBy = new HashMap<>();
 
     private Search(CatalogRequest<R> request) {
       envelope = new Envelope(cluster, Envelope.ANY_NODE, 0, request);
@@ -199,9 +205,14 @@ public final class CatalogClient {
       try {
         reply = call.reply();
       } catch (PermacodeException unreachable) {
+        if (unreachable.kind() == Kind.DENIED) {
+          deniedBy.putIfAbsent(
+              address, new Denial(unreachable, new Deadline(scheduler, TO_DEPOSE)));
+        }
         noteUnusable(address, unreachable);
         return null;
       }
+      deniedBy.remove(address);
       if (reply instanceof Reply.Failure failure && failure.kind() == Kind.TOO_NEW) {
         PermacodeException tooNew =
             new PermacodeException(
@@ -216,6 +227,12 @@ public final class CatalogClient {
         namedLeader = leaderWorthAsking(elsewhere);
         lastNamedFirst = elsewhere.voters().stream().findFirst().orElse(null);
         noteRefusal(address, elsewhere.reason());
+        Denial byLeader = deniedBy.get(lastNamedFirst);
+        boolean follows = elsewhere.reason().isEmpty() && elsewhere.voters().contains(address);
+        if (follows && byLeader != null && byLeader.stands().passed()) {
+          deniedBy.clear();
+          throw byLeader.why();
+        }
         return null;
       } else if (reply instanceof Reply.Failure failure) {
         noteRefusal(address, failure.message());

@@ -16,6 +16,7 @@ public record DictionarySpec(
     @Tag(7) long firstCode) {
   public static final int MAX_SHARDS = 65_536;
   public static final int MAX_REPLICAS = 7;
+  private static final int MAX_NAME_LENGTH = 128;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
 
   /** In a request to create a dictionary, 0 shards leaves the choice to the cluster. */
@@ -29,6 +30,13 @@ public record DictionarySpec(
         replicas >= 1 && replicas <= MAX_REPLICAS, "Ask for 1 to " + MAX_REPLICAS + " replicas.");
     require(hashBits >= 1 && hashBits <= Long.SIZE, "The hash has 1 to 64 bits.");
     require(firstCode >= 1 && firstCode <= 1L << 62, "The first code is from 1 to 2^62.");
+  }
+
+  /** For a name that is looked up, and so may be quoted in the answer. */
+  static void checkLengthOf(String name) {
+    require(
+        name.length() <= MAX_NAME_LENGTH,
+        "A dictionary's name has at most " + MAX_NAME_LENGTH + " characters.");
   }
 
   private static void require(boolean condition, String message) {

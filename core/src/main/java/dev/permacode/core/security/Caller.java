@@ -1,0 +1,46 @@
+package dev.permacode.core.security;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The sender of one request, as its server sees it. Any thread may ask. */
+public interface Caller {
+  /** A node that stays, and takes every answer at once. */
+  Caller TRUSTED =
+      new Caller() {
+        @Override
+        public Role role() {
+          return Role.NODE;
+        }
+
+        @Override
+        public boolean isGone() {
+          return false;
+        }
+
+        @Override
+        public boolean hasRoomForAnswer() {
+          return true;
+        }
+
+        @Override
+        public CompletableFuture<?> reserveAnswer(int bytes) {
+          return CompletableFuture.completedFuture(true);
+        }
+      };
+
+  /** On a port without TLS, every caller that is let in counts as a node. */
+  Role role();
+
+  /** Whether its connection has closed, so that no answer can reach it. */
+  boolean isGone();
+
+  /** False while the answers that have yet to leave take all the memory that it may have. */
+  boolean hasRoomForAnswer();
+
+  /**
+   * For an answer that may be far larger than its request. Completes when there is memory for it,
+   * and fails if the caller goes first. Throws {@code UNAVAILABLE} if too many wait. Call it at
+   * most once.
+   */
+  CompletableFuture<?> reserveAnswer(int bytes);
+}

@@ -87,8 +87,10 @@ final class HistoryTest extends Workbench {
       load("lost", "ann", "bob");
       cluster.stop().succeeded();
       inFolderOf(cluster, "rm -r node-0; mv copy node-0");
-      cluster.start().succeeded();
-      run("load", write("next.txt", "cat\n")).failed(1, "with codes up to 2", "permacode resume");
+      cluster.start().failed(1, "The nodes are running", "resume --nothing-lost");
+      run("load", write("next.txt", "cat\n")).failed(1, "copies", "permacode resume");
+      run("resume", "--after", 1).failed(1, "seen codes of", "up to 2");
+      cli.run("resume", "--nothing-lost").failed(1, "up to 2");
       run("resume", "--after", 2).succeeded();
       load("next", "cat");
       assertThat(lines("coded/next/next.txt")).containsExactly("3");

@@ -2,27 +2,68 @@ package dev.permacode.cli.commands;
 
 import dev.permacode.client.Permacode;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.pipeline.support.UsageException;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     description = "Take loads again after lost history. The lost versions are given up for good.")
-final class ResumeCommand extends DictionaryCommand {
+final class ResumeCommand extends ClientCommand {
+  @Parameters(arity = "0..1", paramLabel = "DICT", description = "The dictionary's name.")
+  @Nullable String name;
+
   @Option(
       names = "--after",
-      required = true,
       paramLabel = "CODE",
       description = "The highest code that may be in use, or more. New codes start above it.")
-  long after;
+  @Nullable Long after;
+
+  @Option(
+      names = "--nothing-lost",
+      description =
+          "Instead of DICT and CODE, after a move or a copy: you vouch that nothing was loaded since the folders were copied. Resumes every stopped dictionary, and retires no codes.")
+  boolean nothingLost;
 
   record Report(String dictionary, long version, long retired, long size) {}
 
   @Override
+  void checkUsage() {
+    UsageException.check(
+        nothingLost ? name == null && after == null : name != null && after != null,
+        "Give DICT and --after CODE, or else only --nothing-lost.");
+  }
+
+  @Override
   void run(Permacode permacode) {
-    Version version = cluster.firstAnswer(() -> permacode.resume(name, after));
-    printer.print(
-        new Report(name, version.version(), version.retired(), version.size()),
-        "%s takes loads. Version %d retired %d unused codes, and new ones start above %d."
-            .formatted(name, version.version(), version.retired(), version.size()));
+    if (name != null && after != null) {
+      String dictionary = name;
+      long code = after;
+      Report report =
+          report(dictionary, cluster.firstAnswer(() -> permacode.resume(dictionary, code)));
+      printer.print(report, describe(report));
+    } else {
+      List<Report> reports =
+          cluster.firstAnswer(permacode::resumeWithNothingLost).entrySet().stream()
+              .map(it -> report(it.getKey(), it.getValue()))
+              .toList();
+      printer.print(
+          reports,
+          reports.isEmpty()
+              ? "No dictionary is stopped."
+              : reports.stream().map(ResumeCommand::describe).collect(Collectors.joining("\n")));
+    }
+  }
+
+  private static Report report(String dictionary, Version version) {
+    return new Report(dictionary, version.version(), version.retired(), version.size());
+  }
+
+  private static String describe(Report report) {
+    return "%s takes loads. Version %d retired %d unused codes, and new ones start above %d."
+        .formatted(report.dictionary(), report.version(), report.retired(), report.size());
   }
 }

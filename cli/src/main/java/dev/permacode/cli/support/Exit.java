@@ -135,6 +135,10 @@ public final class Exit {
     }
     String cause = interruptible && Signals.askedToStop() ? "Interrupted." : describe(failure);
     System.err.println("permacode: " + cause + (unsettled == null ? "" : " " + unsettled));
+    if (failure instanceof PermacodeException e
+        && e.kind() == PermacodeException.Kind.OUTCOME_UNKNOWN) {
+      return UNSETTLED;
+    }
     return unsettled == null && failure instanceof UsageException ? WRONG_USAGE : failedStatus();
   }
 

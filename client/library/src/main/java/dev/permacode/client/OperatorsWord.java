@@ -2,7 +2,9 @@ package dev.permacode.client;
 
 import dev.permacode.client.routing.ClientContext;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Deadline;
+import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Reply;
 import java.time.Duration;
@@ -48,8 +50,19 @@ final class OperatorsWord {
     }
   }
 
+  /** For a node that waits although there is a leader, which would otherwise be asked first. */
+  void giveTo(Address node) {
+    CatalogClient nodeFirst =
+        new CatalogClient(context.scheduler(), context.transport(), List.of(node));
+    while (wantsToken(nodeFirst, deadline.left())) {}
+  }
+
   private boolean wantsToken(Duration timeout) {
-    long token = context.catalog().call(word.apply(tokens), timeout).token();
+    return wantsToken(context.catalog(), timeout);
+  }
+
+  private boolean wantsToken(CatalogClient catalog, Duration timeout) {
+    long token = catalog.call(word.apply(tokens), timeout).token();
     tokens = Arrays.copyOf(tokens, tokens.length + 1);
     tokens[tokens.length - 1] = token;
     return token != 0;

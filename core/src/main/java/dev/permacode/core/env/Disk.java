@@ -43,6 +43,14 @@ public interface Disk {
   /** When a file was last written to, in any unit. A rename keeps it. */
   long modified(String name);
 
+  /**
+   * When a file was made, in any unit, or 0 if that can't be told. A rename keeps it, and a copy
+   * doesn't.
+   */
+  default long born(String name) {
+    return 0;
+  }
+
   /** Renames atomically, over any file of that name. Open files stay open. */
   void rename(String from, String to);
 

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.OptionalLong;
@@ -81,6 +83,31 @@ public class LocalDisk implements Disk {
   @Override
   public long modified(String name) {
     return io(() -> Files.getLastModifiedTime(folder.resolve(name)).to(TimeUnit.NANOSECONDS));
+  }
+
+  @Override
+  public long born(String name) {
+    return io(
+        () -> {
+          Path file = folder.resolve(name);
+          BasicFileAttributes times = Files.readAttributes(file, BasicFileAttributes.class);
+          FileTime birth = times.creationTime();
+          return birth.equals(times.lastModifiedTime()) && followsChanges(file, birth)
+              ? 0
+              : birth.to(TimeUnit.NANOSECONDS);
+        });
+  }
+
+  /** Where a file system keeps no time of birth, Java gives that of the last change instead. */
+  private static boolean followsChanges(Path file, FileTime both) {
+    try {
+      Files.setLastModifiedTime(file, FileTime.from(both.toInstant().plusSeconds(2)));
+      FileTime after = Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+      Files.setLastModifiedTime(file, both);
+      return !after.equals(both);
+    } catch (IOException cannotTell) {
+      return true;
+    }
   }
 
   @Override

@@ -19,12 +19,24 @@ public record LogPage(
     @Tag(5) long first,
     @Tag(6) List<Entry> entries) {
 
-  /** Whose log it is, where that voter last took part, and the snapshot that the entries follow. */
+  /**
+   * Whose log it is, where that voter last took part, and the snapshot that the entries follow.
+   *
+   * <p>No other voter goes by the last three, so an earlier release may pass over them.
+   *
+   * @param born when this very file was made, or 0
+   * @param copied whether it comes from a copy, and has not caught up since
+   * @param formerId the id under which the roster names it, if it is being taken back in after a
+   *     move
+   */
   public record Head(
       @Tag(1) Peer owner,
       @Tag(2) long cluster,
       @Tag(3) List<StoredAddress> seeds,
-      @Tag(4) Snapshot snapshot) {}
+      @Tag(4) Snapshot snapshot,
+      @Tag(Tag.SKIPPABLE) long born,
+      @Tag(Tag.SKIPPABLE + 1) boolean copied,
+      @Tag(Tag.SKIPPABLE + 2) long formerId) {}
 
   /** The state after the entry with this term and index is in the file with this number. */
   public record Snapshot(

@@ -22,6 +22,7 @@ class SchemaTest {
       Schema.of(
           NodeIdentity.class,
           WitnessRecord.class,
+          MilestoneRecord.class,
           CheckTimes.class,
           PackDirectory.class,
           LogPage.class,
@@ -85,8 +86,10 @@ class SchemaTest {
 
   /** A voter that skipped part of a command would part ways with one that didn't. */
   @Test
-  void nothingStoredIsSkippable() {
-    assertThat(STORED.parts()).noneMatch(Schema.Part::skippable);
+  void nothingStoredIsSkippableButANodesOwnNotes() {
+    assertThat(STORED.parts())
+        .filteredOn(Schema.Part::skippable)
+        .allMatch(part -> part.line().matches("(LogPage.Head|MilestoneRecord)[ .].*"));
   }
 
   @Test

@@ -48,6 +48,10 @@ final class Applier {
     return needsRestore() ? Position.NONE : applied;
   }
 
+  byte[] doubt() {
+    return machine.doubt();
+  }
+
   Roster roster() {
     return needsRestore() ? Roster.NONE : roster;
   }

@@ -24,6 +24,9 @@ final class Elections {
   private final Applier applier;
   private final Consumer<Leadership> duties;
 
+  /** Whether any voter that answered the last poll has doubts: see {@link Voter#doubts}. */
+  private boolean heardOfDoubts;
+
   Elections(Voter voter, Post post, Applier applier, Consumer<Leadership> duties) {
     this.voter = voter;
     this.log = voter.log;
@@ -98,7 +101,12 @@ final class Elections {
     voter.await(() -> log.hasSaved(log.changes()) || log.term() != vote.term(), VOTE_TIMEOUT);
     synchronized (voter) {
       if (voter.boot() == boot && log.term() == vote.term() && isFit()) {
-        Leadership won = new Leadership(voter, post, applier);
+        Leadership won =
+            new Leadership(
+                voter,
+                post,
+                applier,
+                heardOfDoubts || voter.doubts() ? applier.doubt() : new byte[0]);
         voter.lead(won);
         duties.accept(won);
       }
@@ -121,10 +129,10 @@ final class Elections {
     LongPredicate mayAgree =
         id -> agrees.test(id) || (asked.containsKey(id) && !asked.get(id).future().isDone());
     answered.await(() -> roster.isQuorum(agrees) || !roster.isQuorum(mayAgree), timeout);
-    for (Post.Sent sent : asked.values()) {
-      sent.ack().ifPresent(ack -> voter.observe(ack.term()));
-      sent.future().cancel(false);
-    }
+    asked.values().forEach(sent -> sent.future().cancel(false));
+    List<Reply.Ack> acks = asked.values().stream().flatMap(sent -> sent.ack().stream()).toList();
+    acks.forEach(ack -> voter.observe(ack.term()));
+    heardOfDoubts = acks.stream().anyMatch(Reply.Ack::doubts);
     return roster.isQuorum(agrees);
   }
 

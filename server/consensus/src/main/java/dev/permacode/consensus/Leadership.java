@@ -34,8 +34,11 @@ final class Leadership {
   private int handovers;
   private boolean ended;
 
-  /** Appends the term's first entry, which in a copied or moved cluster has the new addresses. */
-  Leadership(Voter voter, Post post, Applier applier) {
+  /**
+   * Appends the term's first entry, which in a copied or moved cluster has the new addresses. Its
+   * command may be empty.
+   */
+  Leadership(Voter voter, Post post, Applier applier, byte[] command) {
     this.voter = voter;
     this.post = post;
     this.applier = applier;
@@ -45,6 +48,7 @@ final class Leadership {
     this.heartbeats = new Heartbeats(this);
     Roster roster = log.roster();
     append(
+        command,
         roster.cluster() == voter.cluster()
             ? roster
             : roster.movedTo(
@@ -118,10 +122,14 @@ final class Leadership {
 
   /** From now on this roster decides, and only its voters are sent anything. */
   void append(Roster roster) {
+    append(new byte[0], roster);
+  }
+
+  private void append(byte[] command, Roster roster) {
     voter.change(
         () -> {
           if (!ended) {
-            log.append(Entry.of(term, roster));
+            log.append(new Entry(term, command, Optional.of(roster)));
             followers.values().removeIf(it -> !roster.names(it.id));
             roster.everyone().stream().filter(it -> it.id() != voter.id()).forEach(this::follower);
           }
@@ -156,7 +164,7 @@ final class Leadership {
     for (long index = log.lastIndex(); index > log.commit() && index >= firstIndex; index--) {
       long wanted = index;
       if (!ended && hasQuorum(log.savedIndex() >= wanted, it -> it.matched() >= wanted)) {
-        voter.change(() -> log.commitThrough(wanted));
+        voter.commitThrough(wanted);
         heartbeats.hurry();
       }
     }

@@ -10,8 +10,27 @@ import java.util.List;
  * Whose log it is, and where that voter last took part.
  *
  * @param cluster 0 for a blank node, which has not been enlisted
+ * @param copied whether its file was a copy at some start, and it has not caught up since
+ * @param formerId that of the log which it gave up when it was last enlisted, or 0
  */
-record Owner(long id, long cluster, Address address, List<Address> seeds) {
+record Owner(
+    long id, long cluster, Address address, List<Address> seeds, boolean copied, long formerId) {
+  Owner(long id, long cluster, Address address, List<Address> seeds) {
+    this(id, cluster, address, seeds, false, 0);
+  }
+
+  Owner at(long newCluster, Setup place) {
+    return new Owner(id, newCluster, place.self(), place.seeds(), copied, formerId);
+  }
+
+  Owner withCopied(boolean isCopy) {
+    return new Owner(id, cluster, address, seeds, isCopy, formerId);
+  }
+
+  Owner succeeding(long oldId) {
+    return new Owner(id, cluster, address, seeds, copied, oldId);
+  }
+
   /**
    * A copy of a cluster and a cluster that has moved look alike: the same bytes at a new address,
    * with seeds that share nothing with the old place. Either is a new cluster, whose identity all

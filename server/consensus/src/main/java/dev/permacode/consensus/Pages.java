@@ -9,9 +9,19 @@ import java.util.Optional;
 final class Pages {
   private Pages() {}
 
-  static LogPage of(Log.Unsaved state, boolean withHead, long first, List<Entry> entries) {
+  static LogPage first(Log.Unsaved state, long born) {
+    return of(
+        state, Optional.of(head(state.owner(), state.snapshot(), born)), state.first(), List.of());
+  }
+
+  static LogPage of(Log.Unsaved state, long first, List<Entry> entries) {
+    return of(state, Optional.empty(), first, entries);
+  }
+
+  private static LogPage of(
+      Log.Unsaved state, Optional<LogPage.Head> head, long first, List<Entry> entries) {
     return new LogPage(
-        withHead ? Optional.of(head(state.owner(), state.snapshot())) : Optional.empty(),
+        head,
         state.term(),
         state.votedFor(),
         state.commit(),
@@ -21,7 +31,7 @@ final class Pages {
             .toList());
   }
 
-  private static LogPage.Head head(Owner owner, Snapshot snapshot) {
+  private static LogPage.Head head(Owner owner, Snapshot snapshot, long born) {
     return new LogPage.Head(
         stored(new Peer(owner.id(), owner.address())),
         owner.cluster(),
@@ -32,7 +42,10 @@ final class Pages {
             stored(snapshot.roster()),
             snapshot.file(),
             snapshot.bytes(),
-            snapshot.checksum()));
+            snapshot.checksum()),
+        born,
+        owner.copied(),
+        owner.formerId());
   }
 
   private static LogPage.Roster stored(Roster roster) {
@@ -47,15 +60,20 @@ final class Pages {
     return new LogPage.Peer(peer.id(), StoredAddress.of(peer.address()));
   }
 
-  /** The log as it is before the entries of the page that has this head. */
-  static Log begin(LogPage.Head head) {
+  /**
+   * The log as it is before the entries of the page that has this head, in a file that was born
+   * then.
+   */
+  static Log begin(LogPage.Head head, long born) {
     LogPage.Snapshot snapshot = head.snapshot();
     return new Log(
         new Owner(
             head.owner().id(),
             head.cluster(),
             head.owner().address().toAddress(),
-            head.seeds().stream().map(StoredAddress::toAddress).toList()),
+            head.seeds().stream().map(StoredAddress::toAddress).toList(),
+            head.copied() || (head.born() != 0 && born != 0 && head.born() != born),
+            head.formerId()),
         new Snapshot(
             new Position(snapshot.term(), snapshot.index()),
             roster(snapshot.roster()),

@@ -23,6 +23,12 @@ public interface StateMachine {
    */
   void moved(long cluster);
 
+  /**
+   * A command that says that the log may lack some that were committed, as it comes from copies. It
+   * is applied before any leader serves.
+   */
+  byte[] doubt();
+
   /** Whether it can no longer read part of its state. The log then restores it and replays. */
   default boolean isDamaged() {
     return false;

@@ -17,6 +17,11 @@ final class Counter implements StateMachine {
   }
 
   @Override
+  public byte[] doubt() {
+    return new byte[0];
+  }
+
+  @Override
   public void moved(long cluster) {}
 
   @Override

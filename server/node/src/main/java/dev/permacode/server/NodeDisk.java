@@ -108,6 +108,11 @@ final class NodeDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public long born(String name) {
+    return disk.born(name);
+  }
+
+  @Override
   public void rename(String from, String to) {
     runUnlessClosed(() -> disk.rename(from, to));
   }

@@ -1,8 +1,10 @@
 package dev.permacode.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.consensus.Consensus;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
@@ -11,6 +13,8 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.wire.FormatLevel;
+import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,6 +56,11 @@ class CatalogServiceTest {
     @Override
     public CompletableFuture<Boolean> barrier() {
       return new CompletableFuture<>();
+    }
+
+    @Override
+    public Optional<Address> bestSurvivor() {
+      return Optional.of(SELF);
     }
 
     @Override
@@ -104,5 +113,33 @@ class CatalogServiceTest {
       resume(service, ((Reply.Resumed) again).token());
       assertThat(log.lossesAccepted).isOne();
     }
+  }
+
+  @Test
+  void aCopyLetsInOnlyTheNodesThatHaveItsSeeds(@TempDir Path root) {
+    Scheduler scheduler = new SystemScheduler();
+    Catalog catalog =
+        new Catalog(() -> new Spool(scheduler, new LocalDisk(root), new AtomicLong()));
+    catalog.apply(Catalog.encode(new Command.Found(1, FormatLevel.newest())));
+    catalog.moved(3);
+    try (CatalogService service =
+        new CatalogService(
+            NodeOptions.defaults(SELF, List.of(SELF)),
+            scheduler,
+            (_, _) -> CompletableFuture.failedFuture(PermacodeException.unavailable("")),
+            catalog,
+            new SoloConsensus(SELF, catalog))) {
+      assertThatThrownBy(() -> joinFromTheOriginal(service, new Address("original", 1)))
+          .hasMessageContaining("another cluster");
+      assertThatThrownBy(() -> joinFromTheOriginal(service, SELF))
+          .hasMessageContaining("can't reach this node");
+    }
+  }
+
+  private static Reply joinFromTheOriginal(CatalogService service, Address seed) {
+    CatalogRequest.Join join =
+        new CatalogRequest.Join(
+            0, new Address("joiner", 1), "", FormatLevel.newest(), List.of(seed));
+    return service.answer(new Envelope(1, Envelope.ANY_NODE, 0, join), join);
   }
 }

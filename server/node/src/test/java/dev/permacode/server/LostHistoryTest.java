@@ -90,12 +90,21 @@ class LostHistoryTest {
   }
 
   private void save(int node, String name) throws IOException {
-    copy(nodes.folderOf(node), folder.resolve(name + node));
+    snapshot(nodes.folderOf(node), folder.resolve(name + node));
   }
 
   private void putBack(int node, String name, String part) throws IOException {
     delete(nodes.folderOf(node).resolve(part));
-    copy(folder.resolve(name + node).resolve(part), nodes.folderOf(node).resolve(part));
+    snapshot(folder.resolve(name + node).resolve(part), nodes.folderOf(node).resolve(part));
+  }
+
+  /** As a snapshot of a stopped node's device: nothing shows that its catalog is a copy. */
+  private static void snapshot(Path from, Path to) throws IOException {
+    copy(from, to);
+    Path log = Path.of(from.endsWith("catalog") ? "log" : "catalog/log");
+    if (Files.deleteIfExists(to.resolve(log))) {
+      Files.createLink(to.resolve(log), from.resolve(log));
+    }
   }
 
   static void copy(Path from, Path to) throws IOException {
@@ -147,7 +156,7 @@ class LostHistoryTest {
 
   /** The surviving version is by then only in files that it shares with lost ones. */
   @Test
-  void nodesCloseOnlyTheDictionaryThatLostVersionsUntilItIsResumed() throws IOException {
+  void nodesCloseEveryDictionaryUntilItIsResumed() throws IOException {
     admin.create("devices");
     whileStopped(ALL, node -> save(node, "old"));
     Dictionary before = users();
@@ -162,7 +171,7 @@ class LostHistoryTest {
         .hasMessageContainingAll("up to version 1 and code 100", "resume users --after CODE");
     refused(Kind.HALTED, () -> users().latest());
     assertFirstVersionReads();
-    assertThat(admin.dictionary("devices").load(ids(0, 1)).result().version()).isOne();
+    refused(Kind.HALTED, () -> admin.dictionary("devices").load(ids(0, 1)));
     assertThat(refused(Kind.INVALID, () -> admin.resume("users", 1199)))
         .hasMessageContaining("1200");
 
@@ -173,6 +182,10 @@ class LostHistoryTest {
     assertThat(after.codes().get(0)).isEqualTo(first.codes().get(50));
     assertThat(after.codes().get(50)).isBetween(1201L, 1250L);
     assertThat(admin.resume("users", 1200)).isEqualTo(resumed);
+    assertThat(refused(Kind.HALTED, () -> admin.dictionary("devices").load(ids(0, 1))))
+        .hasMessageNotContaining("put those back");
+    assertThat(admin.resume("devices", 0).retired()).isZero();
+    assertThat(admin.dictionary("devices").load(ids(0, 1)).codes().get(0)).isOne();
     assertThat(after.result().mark().mixesWith(first.result().mark())).isTrue();
     assertThat(after.result().mark().mixesWith(lost.mark())).isFalse();
     assertThat(refused(Kind.MISSING, () -> users().latest().decode(new Codes(new long[] {101}))))
@@ -223,12 +236,33 @@ class LostHistoryTest {
     assertThat(refused(Kind.HALTED, later::latest)).hasMessageContaining("lost version 2");
     refused(Kind.HALTED, later::versions);
     assertThat(later.at(2).size()).isEqualTo(220);
+    assertThat(refused(Kind.INVALID, () -> nodes.client(remembering).resume("users", 199)))
+        .hasMessageContaining("This client has seen codes of 'users' up to 200");
     assertThat(refused(Kind.HALTED, () -> later.load(ids(400, 401))))
         .hasMessageContaining("This client has seen a version 2");
 
     assertThat(admin.resume("users", 200).retired()).isZero();
     assertThat(later.load(ids(400, 401)).codes().get(0)).isEqualTo(221);
     assertThat(before.latest().decode(reissued.codes()).text(119)).isEqualTo("user-319");
+  }
+
+  @Test
+  void copiesOfEveryFolderStopLoadsThoughNobodyRemembersMore() throws IOException {
+    admin.create("devices");
+    whileStopped(ALL, node -> copy(nodes.folderOf(node), folder.resolve("old" + node)));
+    users().load(ids(100, 200));
+    whileStopped(new int[] {0}, node -> putBack(node, "old", ""));
+    awaitWhole();
+
+    whileStopped(ALL, node -> putBack(node, "old", ""));
+    assertThat(refused(Kind.HALTED, () -> users().load(ids(200, 201))))
+        .hasMessageContaining("copies");
+    assertFirstVersionReads();
+    admin.resume("users", 200);
+    assertThat(admin.resumeWithNothingLost()).containsOnlyKeys("devices");
+    whileStopped(ALL, _ -> {});
+    assertThat(users().load(ids(200, 201)).codes().get(0)).isEqualTo(201);
+    assertThat(nodes.client().dictionary("devices").load(ids(0, 1)).codes().get(0)).isOne();
   }
 
   @Test
@@ -264,7 +298,10 @@ class LostHistoryTest {
     // At once: the nodes have yet to join the new leader.
     refused(Kind.HALTED, () -> admin.create("devices"));
     awaitProblem("has lost dictionary " + devices.identity());
+    refused(Kind.HALTED, () -> users().load(ids(100, 101)));
+    admin.resume("users", 100);
     assertThat(users().load(ids(100, 101)).codes().get(0)).isEqualTo(101);
+    refused(Kind.HALTED, () -> admin.create("devices"));
     for (int node : ALL) {
       for (Path pack : packs(node)) {
         if (pack.getFileName().toString().startsWith(devices.identity())) {
@@ -276,7 +313,6 @@ class LostHistoryTest {
     admin.create("devices");
   }
 
-  /** No version is lost, so nothing closes the dictionary. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aShardWhoseMoveIsLostIsKept(boolean newestCatalogsExist) throws IOException {
@@ -310,6 +346,8 @@ class LostHistoryTest {
         }
       }
       nodes.start(3);
+      admin.resume("devices", 100);
+      admin.resume("users", 100);
     }
     assertThat(nodes.client().dictionary("devices").load(ids(0, 100)).codes().array())
         .isEqualTo(codes.array());
@@ -375,7 +413,7 @@ class LostHistoryTest {
   }
 
   @Test
-  void theAdviceOnTheNewestCatalogsSaysWhatTheyLack() throws IOException {
+  void anOldCatalogConfirmsNothingThatTheNewestWouldLack() throws IOException {
     admin.create("devices");
     whileStopped(ALL, node -> save(node, "old"));
     users().load(ids(100, 200));
@@ -387,12 +425,11 @@ class LostHistoryTest {
           putBack(node, "old", "catalog");
         });
     awaitProblem("newest catalog folders");
-    String advice = refused(Kind.HALTED, () -> users().latest()).getMessage();
-    nodes.client().dictionary("devices").load(ids(0, 7));
-    LocalNodes.await(() -> nodes.client().dictionary("devices").verify(1).problems().isEmpty());
+    refused(Kind.HALTED, () -> nodes.client().dictionary("devices").load(ids(0, 7)));
+    refused(Kind.HALTED, () -> admin.create("sessions"));
     whileStopped(ALL, node -> putBack(node, "new", "catalog"));
-    awaitProblem("Loads into 'devices' are stopped");
-    assertThat(advice).contains("loses whatever any dictionary has committed since");
+    awaitWhole();
+    assertThat(nodes.client().dictionary("devices").load(ids(0, 7)).result().version()).isOne();
   }
 
   @Test

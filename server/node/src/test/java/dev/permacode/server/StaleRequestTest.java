@@ -26,7 +26,8 @@ class StaleRequestTest extends InlineScheduler {
   private Reply joinAfterWaiting(Duration wait) {
     Address address = SoloNode.ADDRESS;
     CatalogRequest.Join join = new CatalogRequest.Join(Envelope.ANY_NODE, address, "");
-    byte[] identified = Codec.encode(Reply.class, new Reply.Identified(Envelope.ANY_CLUSTER, join));
+    byte[] identified =
+        Codec.encode(Reply.class, new Reply.Identified(Envelope.ANY_CLUSTER, join, List.of()));
     try (Node node =
         new Node(
             NodeOptions.defaults(address, List.of(address)),

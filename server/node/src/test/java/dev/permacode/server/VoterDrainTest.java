@@ -1,6 +1,7 @@
 package dev.permacode.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
@@ -125,6 +126,7 @@ class VoterDrainTest {
 
       try (LocalNodes copies = new LocalNodes(folder.resolve("copy"), 4)) {
         Permacode other = copies.client();
+        assertThat(other.resumeWithNothingLost()).containsOnlyKeys("users");
         assertThat(votersOnceWell(other)).hasSize(3).doesNotContainAnyElementsOf(voters);
         assertThat(other.status().cluster()).isNotEqualTo(client.status().cluster());
         assertThat(load(other.dictionary("users"), "b")).isEqualTo(2);
@@ -132,6 +134,17 @@ class VoterDrainTest {
         assertThat(votersOnceWell(client)).isEqualTo(voters);
         assertThat(load(users, "c")).isEqualTo(2);
       }
+    }
+  }
+
+  @Test
+  void aRefusedDrainOfTheOnlyVoterChangesNothing() {
+    try (LocalNodes nodes = new LocalNodes(folder, 1)) {
+      nodes.add();
+      Permacode client = nodes.client();
+      LocalNodes.await(() -> client.status().nodes().size() == 2);
+      assertThatThrownBy(() -> client.drain(nodes.address(0))).hasMessageContaining("only voter");
+      assertThat(client.status().nodes()).noneMatch(node -> node.draining());
     }
   }
 }

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +123,9 @@ class WitnessTest {
     Tree flat = new Tree(Tree.FAN_OUT, new int[0]);
     LocalNodes.await(
         () -> {
-          send(new NodeRequest.Pulse(List.of(SoloNode.ADDRESS), List.of(lost), flat, List.of()));
+          send(
+              new NodeRequest.Pulse(
+                  List.of(SoloNode.ADDRESS), List.of(lost), flat, List.of(), Optional.empty()));
           return heeded.isDone();
         });
 

@@ -1,6 +1,7 @@
 package dev.permacode.client.routing;
 
 import dev.permacode.client.ClientOptions;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Disk;
@@ -25,8 +26,22 @@ public record ClientContext(
     ClientOptions options,
     int fanOut) {
 
+  /** A change that gets no answer is not withdrawn, so its outcome is unknown. */
   public <R extends Reply> R ask(CatalogRequest<R> request) {
-    return catalog.call(request, options.timeout());
+    try {
+      return catalog.call(request, options.timeout());
+    } catch (PermacodeException e) {
+      boolean isChange =
+          request instanceof CatalogRequest.Alter || request instanceof CatalogRequest.Drain;
+      if (isChange && e.kind() == PermacodeException.Kind.UNAVAILABLE) {
+        throw new PermacodeException(
+            PermacodeException.Kind.OUTCOME_UNKNOWN,
+            "The change may have taken effect, or may yet. Run it again to settle that. "
+                + e.getMessage(),
+            e);
+      }
+      throw e;
+    }
   }
 
   /** The memory that a run may fill with what it keeps for later. */

@@ -1,6 +1,7 @@
 package dev.permacode.client.routing;
 
 import dev.permacode.client.routing.StateFile.Sighting;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import java.time.Duration;
@@ -34,6 +35,13 @@ public final class SeenHistory {
     this.newest = new AtomicReference<>(empty);
     this.file = context.state().map(disk -> new StateFile(context.scheduler(), disk, dictionary));
     this.addresses = context.addresses().stream().map(Object::toString).toList();
+  }
+
+  /** The version with the highest code that the state folder tells of, and this history lacks. */
+  public static Optional<Head> highestLost(
+      ClientContext context, DictionarySpec spec, Lineage history) {
+    return history.highestLostOf(
+        new SeenHistory(context, spec.emptyHead(), spec.identity()).heads());
   }
 
   /** The versions that the cluster must account for. Take them before asking it. */

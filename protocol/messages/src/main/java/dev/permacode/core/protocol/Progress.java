@@ -15,6 +15,10 @@ public record Progress(
     @Tag(4) long[] openAttempts,
     @Tag(5) boolean inDoubt) {
 
+  public Progress doubted() {
+    return new Progress(dictionary, head, lastAttempt, openAttempts, true);
+  }
+
   public boolean isClosedThrough(long attempt) {
     return attempt <= lastAttempt && Arrays.stream(openAttempts).allMatch(id -> id > attempt);
   }

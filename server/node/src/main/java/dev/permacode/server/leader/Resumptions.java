@@ -14,6 +14,7 @@ import dev.permacode.core.protocol.Topology;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.LostHistory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -40,18 +41,16 @@ final class Resumptions {
     Optional<Closure> closure = catalog.closure(dictionary);
     Lineage before = catalog.lineage(dictionary);
     if (closure.isPresent() || !before.isResumedAfter(request.after())) {
-      long highest = closure.map(Closure::highestCode).orElse(0L);
-      if (request.after() < highest) {
-        throw PermacodeException.invalid(
-            "A node has seen codes of '%s' up to %d. Resume after that code, or a higher one."
-                .formatted(request.name(), highest));
-      }
+      long highest =
+          Math.max(
+              closure.map(Closure::highestCode).orElse(0L),
+              pulses.witnesses.highestLostCode(dictionary));
+      LostHistory.requireAbove(highest, request.name(), request.after());
+      requireEveryShard(layout, before.head());
       long token =
           Digests.fold(office.era, dictionary, before.resumptions().size(), closure.hashCode());
       if (request.token() != token) {
-        return Reply.Resumed.askAgainWith(token);
-      } else if (closure.isPresent()) {
-        requireEveryShard(layout, before.head());
+        return Reply.Resumed.askAgainWith(token).about(layout.spec(), before);
       }
       office.propose(new Command.Resume(dictionary, request.after(), office.era));
       pulses.hurry();
@@ -91,7 +90,7 @@ final class Resumptions {
     }
     if (proved.cardinality() < layout.spec().shards()) {
       throw PermacodeException.unavailable(
-          "No running holder of shard %d of '%s' has version %d whole. Start its nodes."
+          "No running holder of shard %d of '%s' has version %d whole. Start its nodes. If they were restored, their data/ must be no older than the voters' catalog/."
               .formatted(proved.nextClearBit(0), layout.spec().name(), head.version()));
     }
   }

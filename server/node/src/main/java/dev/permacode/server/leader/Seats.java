@@ -49,14 +49,17 @@ final class Seats {
     var _ = begin(this::isLeaving);
   }
 
-  /** Returns once the node has no vote. If this throws, a later {@link #tend} may still move it. */
-  void vacate(Address address) {
+  void refuseIfOnlyVoter(Address address) {
     if (wantedCount == 1 && office.consensus.voters().equals(List.of(address))) {
       throw PermacodeException.invalid(
           address
               + " is the catalog's only voter and seed, so its vote can't move. Restart the nodes"
               + " with three seeds first, or stop it and move its folder.");
     }
+  }
+
+  /** Returns once the node has no vote. If this throws, a later {@link #tend} may still move it. */
+  void vacate(Address address) {
     Predicate<Address> leaves = voter -> voter.equals(address) || isLeaving(voter);
     while (office.consensus.voters().contains(address)) {
       office.await(begin(leaves).orElseThrow(this::noSuccessor));
@@ -70,7 +73,7 @@ final class Seats {
     // A spare node may be about to join, or be taking the vote already.
     return office.isNew() || office.consensus.voters().size() > wantedCount
         ? PermacodeException.unavailable(message)
-        : PermacodeException.invalid(message);
+        : new PermacodeException(PermacodeException.Kind.OUTCOME_UNKNOWN, message);
   }
 
   private boolean isLeaving(Address voter) {

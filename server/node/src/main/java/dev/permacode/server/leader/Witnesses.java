@@ -1,23 +1,27 @@
 package dev.permacode.server.leader;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.Milestone;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Reply.Witnessed;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
-import dev.permacode.server.catalog.LostHistory;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * Judges the versions that nodes have seen and the catalog lacks. Each closes its dictionary,
- * unless an operator has given it up already; the nodes are then told to forget it.
+ * Judges what nodes have seen and the catalog lacks. The first sign that the catalog is an old one
+ * closes every dictionary. A lost version closes its own until an operator has given it up; the
+ * nodes are then told to forget it.
  */
 final class Witnesses {
   private static final System.Logger LOG = System.getLogger(Witnesses.class.getName());
 
+  final Milestones milestones;
   private final Office office;
   private final Catalog catalog;
 
@@ -27,21 +31,48 @@ final class Witnesses {
   Witnesses(Office office) {
     this.office = office;
     this.catalog = office.catalog;
+    this.milestones = new Milestones(office);
   }
 
-  void hear(int node, List<Witnessed> seen) {
+  void hear(int node, Reply.Health health) {
     try {
-      List<Witnessed> unknown = lostOf(node, seen);
-      List<Closure> news =
-          unknown.stream().filter(this::isNews).map(version -> closure(node, version)).toList();
-      if (!news.isEmpty()) {
-        news.forEach(closure -> LOG.log(Level.ERROR, closure.evidence()));
-        office.propose(new Command.Close(news));
-      }
+      List<Witnessed> unknown = lostOf(node, health.witnessed());
+      Milestone seen =
+          health.testimony().map(Milestone.Testimony::milestone).orElse(Milestone.NONE);
+      boolean isOld =
+          milestones.isLost(node, seen)
+              || (unknown.stream().anyMatch(this::isNews) && !milestones.isResumedSince(seen));
+      record(catalog.topology().member(node).toString(), isOld, unknown);
       lost.compute(node, (_, _) -> unknown.isEmpty() ? null : unknown);
     } catch (PermacodeException e) {
       // Unable to tell, or to record it: either way this leader must not commit.
       office.leave();
+    }
+  }
+
+  /**
+   * A folder whose id a restored catalog has given to another is refused, but may be the last
+   * witness.
+   */
+  void hearRefused(Address address, List<Witnessed> seen) {
+    office.barrier();
+    List<Witnessed> unknown = unknown(seen);
+    record("the folder at " + address, unknown.stream().anyMatch(this::isNews), unknown);
+  }
+
+  private void record(String who, boolean isOld, List<Witnessed> unknown) {
+    if (isOld && catalog.isAnyOpen()) {
+      String evidence =
+          "The catalog has lost committed history: %s has seen a load, an alter or a move of replicas that it lacks."
+              .formatted(who);
+      LOG.log(Level.ERROR, evidence);
+      office.propose(new Command.Halt(evidence));
+    }
+    List<Closure> news =
+        unknown.stream().filter(this::isNews).map(version -> closure(who, version)).toList();
+    if (!news.isEmpty()) {
+      news.forEach(closure -> LOG.log(Level.ERROR, closure.evidence()));
+      office.propose(new Command.Close(news));
     }
   }
 
@@ -68,17 +99,11 @@ final class Witnesses {
             .isEmpty();
   }
 
-  private Closure closure(int node, Witnessed version) {
+  private static Closure closure(String who, Witnessed version) {
     long size = version.head().size();
     String evidence =
-        ("The catalog has lost committed history: %s has seen a version %d, with codes up to %d."
-                + " If the voters' newest catalog folders still exist, stop the voters and put"
-                + " those back. %s")
-            .formatted(
-                catalog.topology().member(node),
-                version.head().version(),
-                size,
-                LostHistory.PRICE_OF_GOING_BACK);
+        "The catalog has lost committed history: %s has seen a version %d, with codes up to %d."
+            .formatted(who, version.head().version(), size);
     return new Closure(version.dictionary(), evidence, size);
   }
 
@@ -92,7 +117,19 @@ final class Witnesses {
         .flatMap(List::stream)
         .distinct()
         .filter(this::isAbandoned)
+        // A catalog that is stopped may be put aside, along with the word that gave them up.
+        .filter(version -> catalog.closure(version.dictionary()).isEmpty())
         .toList();
+  }
+
+  /** The highest code of any version that a node still has, and the catalog lacks. */
+  long highestLostCode(long dictionary) {
+    return lost.values().stream()
+        .flatMap(List::stream)
+        .filter(version -> version.dictionary() == dictionary)
+        .mapToLong(version -> version.head().size())
+        .max()
+        .orElse(0);
   }
 
   /** A dictionary that the catalog has lost whole can't be closed, nor get more codes. */
@@ -104,11 +141,9 @@ final class Witnesses {
         .filter(dictionary -> !catalog.has(dictionary))
         .map(
             dictionary ->
-                ("The catalog has lost dictionary %1$016x, whose files some nodes keep. If the"
-                        + " voters' newest catalog folders still exist, stop the voters and put"
-                        + " those back. %2$s Failing that, its codes can't be read any more: to give"
+                ("The catalog has lost dictionary %1$016x, whose files some nodes keep.%2$s Without its catalog, its codes can't be read any more: to give"
                         + " it up for good, delete the files data/%1$016x-* on every node.")
-                    .formatted(dictionary, LostHistory.PRICE_OF_GOING_BACK))
+                    .formatted(dictionary, catalog.adviceOnGoingBack()))
         .toList();
   }
 }

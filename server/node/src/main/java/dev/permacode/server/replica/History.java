@@ -125,6 +125,19 @@ final class History {
     return changes;
   }
 
+  /** Returns once this node's disk has a record of that committed version, or of a later one. */
+  void witness(Head version) {
+    Witness witness = machine.witness();
+    if (!lineage.contains(version)) {
+      askAll(new long[] {version.version()}, NO_SHARDS, _ -> {});
+    }
+    witness.saw(dictionary, lineage.head());
+    if (witness.newest(dictionary).filter(it -> it.version() >= version.version()).isEmpty()) {
+      throw forked(version);
+    }
+    witness.save();
+  }
+
   private static long[] numbers(Stream<Head> versions) {
     return versions.mapToLong(Head::version).distinct().sorted().toArray();
   }

@@ -36,7 +36,12 @@ final class Scrub {
     this.machine = machine;
     this.replicas = replicas;
     this.log = log;
-    this.records = List.of(machine.membership().file(), machine.witness().file(), log.file());
+    this.records =
+        List.of(
+            machine.membership().file(),
+            machine.witness().file(),
+            machine.witness().milestones.file(),
+            log.file());
     this.catalogCheck = catalogCheck;
   }
 

@@ -1,6 +1,7 @@
 package dev.permacode.server.replica;
 
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply.Witnessed;
@@ -18,7 +19,9 @@ import java.util.stream.Stream;
  */
 final class Witness {
 
+  final MilestoneKeeper milestones;
   private final RecordFile<WitnessRecord> file;
+  private final Permits saving;
   private final Map<Long, Witnessed> seen = new TreeMap<>();
   private volatile List<Witnessed> saved;
 
@@ -27,6 +30,8 @@ final class Witness {
 
   Witness(Scheduler scheduler, Disk disk) {
     this.file = new RecordFile<>(scheduler, disk, "witness", WitnessRecord.class);
+    this.milestones = new MilestoneKeeper(scheduler, disk);
+    this.saving = new Permits(scheduler, 1);
     this.saved = file.read().map(WitnessRecord::toWitnessed).orElse(List.of());
     saved.forEach(version -> seen.put(version.dictionary(), version));
   }
@@ -77,8 +82,12 @@ final class Witness {
     return !all().equals(saved);
   }
 
-  /** For one thread at a time. Returns whether there was anything to write. */
+  /** Returns whether there was anything to write. */
   boolean save() {
+    return saving.call(this::write);
+  }
+
+  private boolean write() {
     List<Witnessed> now = all();
     if (!now.equals(saved)) {
       file.write(WitnessRecord.of(now));

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.server.NodeOptions;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -19,17 +22,26 @@ import org.junit.jupiter.api.io.TempDir;
 class MembershipTest {
   private static final Address ADDRESS = new Address("node", 1);
 
+  private final List<Address> dialled = new ArrayList<>();
+
   @TempDir Path folder;
 
   /** Starts on the folder, under a leader that answers with this id. */
   private Membership startAndJoinAs(int id) {
-    Topology topology = new Topology(1, 1, List.of(), List.of(), FormatLevel.newest());
+    return startAndJoinAs(id, 1);
+  }
+
+  private Membership startAndJoinAs(int id, long cluster) {
+    Topology topology = new Topology(cluster, 1, List.of(), List.of(), FormatLevel.newest());
     byte[] answer = Codec.encode(Reply.class, new Reply.Joined(id, topology, 0));
     Membership membership =
         new Membership(
             NodeOptions.defaults(ADDRESS, List.of(ADDRESS)),
             new SystemScheduler(),
-            (_, _) -> CompletableFuture.completedFuture(answer),
+            (to, _) -> {
+              dialled.add(to);
+              return CompletableFuture.completedFuture(answer);
+            },
             new LocalDisk(folder));
     membership.join();
     return membership;
@@ -39,6 +51,29 @@ class MembershipTest {
   void aFolderKeepsItsFirstIdWhateverTheLeaderSaysLater() {
     assertThat(startAndJoinAs(3).id()).isEqualTo(3);
     assertThat(startAndJoinAs(6).id()).isEqualTo(3);
-    assertThat(startAndJoinAs(6).identify().join().node()).isEqualTo(3);
+    assertThat(startAndJoinAs(6).identify(List.of()).join().node()).isEqualTo(3);
+  }
+
+  @Test
+  void aCopyDoesNotFollowAPulseThatIsMeantForAnotherNode() {
+    Membership copy = startAndJoinAs(0);
+    Address original = new Address("original", 1);
+    copy.learnVoters(new Envelope(1, 3, 1, new NodeRequest.Probe()), List.of(original));
+    copy.join();
+    assertThat(dialled).doesNotContain(original);
+
+    copy.learnVoters(new Envelope(1, 0, 1, new NodeRequest.Probe()), List.of(original));
+    copy.join();
+    assertThat(dialled).contains(original);
+  }
+
+  @Test
+  void aFolderNamesAMovedClusterOnlyOnceThatIsKnownToBeCurrent() {
+    startAndJoinAs(0, 1);
+    Membership moved = startAndJoinAs(0, 3);
+    IdentityFiles files = new IdentityFiles(new SystemScheduler(), new LocalDisk(folder));
+    assertThat(files.read().cluster()).isOne();
+    moved.settleIn();
+    assertThat(files.read().cluster()).isEqualTo(3);
   }
 }

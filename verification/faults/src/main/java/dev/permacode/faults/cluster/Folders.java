@@ -41,6 +41,21 @@ public final class Folders {
     }
   }
 
+  /**
+   * The same for a stopped node, as a snapshot of its device: nothing shows that the catalog is a
+   * copy. A node never writes to the log that it starts on.
+   */
+  public static void snapshot(Path from, Path to) throws IOException {
+    copy(from, to);
+    for (Path file : files(from)) {
+      if (file.endsWith("log")) {
+        Path twin = to.resolve(from.relativize(file));
+        Files.delete(twin);
+        Files.createLink(twin, file);
+      }
+    }
+  }
+
   public static List<Path> files(Path folder) {
     return walk(folder).stream().filter(Files::isRegularFile).toList();
   }

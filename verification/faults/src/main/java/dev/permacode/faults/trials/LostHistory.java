@@ -57,14 +57,14 @@ record LostHistory(Function<Node, Path> part) implements Trial.Script {
   private void stopAndCopy(List<Node> voters, String copy) throws IOException {
     voters.forEach(Node::kill);
     for (Node voter : voters) {
-      Folders.copy(part.apply(voter), voter.sibling(copy));
+      Folders.snapshot(part.apply(voter), voter.sibling(copy));
     }
   }
 
   private void restartFrom(Trial trial, List<Node> voters, String copy) throws IOException {
     voters.forEach(Node::kill);
     for (Node voter : voters) {
-      Folders.copy(voter.sibling(copy), part.apply(voter));
+      Folders.snapshot(voter.sibling(copy), part.apply(voter));
     }
     trial.cluster.mend();
   }

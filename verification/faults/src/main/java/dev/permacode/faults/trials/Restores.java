@@ -24,9 +24,11 @@ final class Restores {
     CATALOGS,
     /** One node goes back, and the others lose their disks. */
     MAJORITY,
-    /** Every folder goes back, and the operator resumes before any load. */
+    /** Every folder goes back to a copy of its files, and the operator resumes before any load. */
     FOLDERS,
-    /** The same, but new clients load first, and so fork the history. */
+    /**
+     * They go back to snapshots, which don't show. New clients load first, and so fork the history.
+     */
     FOLDERS_UNNOTICED
   }
 
@@ -100,7 +102,7 @@ final class Restores {
     List<Long> kept = subjects.stream().map(Subject::newestSeen).toList();
     trial.cluster.killAll();
     for (Node node : nodes) {
-      Folders.copy(partOf(node), node.sibling(BACKUP));
+      Folders.snapshot(partOf(node), node.sibling(BACKUP));
     }
     trial.cluster.mend();
     if (loss == Loss.MAJORITY) {
@@ -121,8 +123,10 @@ final class Restores {
     for (Node node : nodes) {
       if (loss == Loss.MAJORITY && !node.equals(survivor)) {
         Folders.delete(node.folder);
-      } else {
+      } else if (loss == Loss.FOLDERS) {
         Folders.copy(node.sibling(BACKUP), partOf(node));
+      } else {
+        Folders.snapshot(node.sibling(BACKUP), partOf(node));
       }
       // Random faults must not bring the abandoned history back.
       Folders.delete(node.sibling(".old"));

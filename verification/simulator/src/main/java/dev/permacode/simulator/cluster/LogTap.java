@@ -89,6 +89,11 @@ public final class LogTap {
       }
 
       @Override
+      public byte[] doubt() {
+        return machine.doubt();
+      }
+
+      @Override
       public boolean isDamaged() {
         return machine.isDamaged();
       }

@@ -19,9 +19,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A host's storage. It outlives processes, and keeps only the promises that fsync makes. */
 public final class Drive {
-  /** A copy of the files, as a backup or a power loss leaves them. */
-  public record Image(SortedMap<String, byte[]> files) {
+  /** The files, as a snapshot of the device or a power loss leaves them, and when each was made. */
+  public record Image(SortedMap<String, byte[]> files, Map<String, Long> births) {
     public static final Image EMPTY = new Image(new TreeMap<>());
+
+    public Image(SortedMap<String, byte[]> files) {
+      this(files, Map.of());
+    }
+
+    /** As a program that copies files leaves them. */
+    public Image copied() {
+      Map<String, Long> later = new TreeMap<>(births);
+      later.replaceAll((_, _) -> Long.MAX_VALUE);
+      return new Image(files, later);
+    }
   }
 
   static final long ROOMY_BYTES = 1L << 40;
@@ -135,7 +146,9 @@ public final class Drive {
   private static Image image(SortedMap<String, Inode> inodes, Function<Inode, byte[]> content) {
     SortedMap<String, byte[]> copy = new TreeMap<>();
     inodes.forEach((name, inode) -> copy.put(name, content.apply(inode)));
-    return new Image(copy);
+    Map<String, Long> births = new TreeMap<>();
+    inodes.forEach((name, inode) -> births.put(name, inode.born));
+    return new Image(copy, births);
   }
 
   /** Replaces everything. No process may be using the drive. */
@@ -143,6 +156,7 @@ public final class Drive {
     files.clear();
     unsyncedChanges.clear();
     image.files.forEach((name, bytes) -> files.put(name, Inode.holding(bytes)));
+    files.forEach((name, inode) -> inode.born = image.births.getOrDefault(name, 0L));
     syncedFiles.clear();
     syncedFiles.putAll(files);
   }

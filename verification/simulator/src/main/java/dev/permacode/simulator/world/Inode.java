@@ -15,6 +15,9 @@ final class Inode {
   /** Tells what was written, as a time would. Rot leaves it as it was. */
   long modified;
 
+  /** When it was made, or 0 if that is not known. */
+  long born;
+
   /** Never changed in place, so copies of a disk can share it. */
   byte[] synced = {};
 

@@ -79,12 +79,19 @@ final class MountedDrive implements Disk {
   }
 
   @Override
+  public long born(String name) {
+    begin("stat", name, () -> {});
+    return find(name).born;
+  }
+
+  @Override
   public File create(String name) {
     beginChange("create", name, () -> {});
     if (drive.files.containsKey(folder + name)) {
       throw PermacodeException.unavailable("The file " + name + " exists.");
     }
     Inode inode = new Inode();
+    inode.born = world.nanos() + 1;
     drive.changeDirectory(folder, files -> files.put(folder + name, inode));
     return new OpenFile(name, inode, true);
   }

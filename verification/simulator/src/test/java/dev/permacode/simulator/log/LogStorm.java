@@ -7,6 +7,7 @@ import dev.permacode.simulator.world.Chance;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.Network;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.simulator.world.Violation;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +40,9 @@ final class LogStorm {
     storm.cluster.withhold(world.chance().pickOf(0, 5, 20));
     for (int round = 0; round < 4; round++) {
       storm.round();
+    }
+    if (storm.cluster.history().contains(LogCluster.DOUBT) && storm.cluster.words() == 0) {
+      throw new Violation("Doubt", "copies of a minority needed an operator");
     }
     return storm.cluster;
   }
@@ -181,7 +185,8 @@ final class LogStorm {
     if (kind == 0) {
       node.wipe();
     } else if (kind > 1) {
-      node.stopWith(chance.pick(backups.getOrDefault(node, List.of())));
+      Drive.Image old = chance.pick(backups.getOrDefault(node, List.of()));
+      node.stopWith(kind == 2 ? old.copied() : old);
     } else if (!node.drive.names().isEmpty()) {
       node.rot(chance.pick(node.drive.names()));
     }

@@ -92,7 +92,8 @@ class ReturningDisksTest {
         cluster -> {
           List<LogNode> others = cluster.nodes.subList(0, 2);
           LogNode ahead = cluster.nodes.getLast();
-          List<Drive.Image> old = others.stream().map(it -> it.drive.durableImage()).toList();
+          List<Drive.Image> old =
+              others.stream().map(it -> it.drive.imageAfterPowerLoss()).toList();
           fill(cluster, 3);
           ahead.losePower();
           others.forEach(node -> forget(node, areWiped, old.get(others.indexOf(node))));

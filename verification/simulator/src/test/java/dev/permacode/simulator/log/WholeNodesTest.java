@@ -38,10 +38,14 @@ class WholeNodesTest {
   }
 
   private <T> T ask(Function<Permacode, T> question) {
+    return ask(cluster, question);
+  }
+
+  private static <T> T ask(Cluster cluster, Function<Permacode, T> question) {
     SimProcess operator = cluster.newClient("admin");
     CompletableFuture<T> answer =
         operator.fork(() -> question.apply(cluster.connect(operator, ClientOptions.defaults())));
-    assertThat(world.runUntil(answer::isDone, MINUTE.multipliedBy(2))).isTrue();
+    assertThat(cluster.world.runUntil(answer::isDone, MINUTE.multipliedBy(2))).isTrue();
     operator.kill();
     return answer.join();
   }
@@ -147,5 +151,25 @@ class WholeNodesTest {
     world.runFor(Duration.ofSeconds(30));
     assertThat(place.drive().packs()).isEqualTo(packs);
     return place;
+  }
+
+  @Test
+  void aGiveUpReachesAVoterThatWaitsBesideALeader() {
+    Cluster five =
+        new Cluster(
+            new World(1, null),
+            new Settings(5, 5, 1, 3, 1, 64, 1, 1 << 30, MINUTE, MINUTE, Settings.SELDOM));
+    five.world.runFor(Stories.A_WHILE);
+    Host dead = five.hosts().get(3);
+    Host restarted = five.hosts().get(4);
+    dead.losePower();
+    restarted.losePower();
+    restarted.startIfDown();
+    five.world.runFor(Stories.A_WHILE);
+    assertThat(ask(five, Permacode::status).problems()).anyMatch(it -> it.contains("give-up"));
+
+    assertThat(WholeNodesTest.<Boolean>ask(five, client -> client.giveUp(dead.address()))).isTrue();
+    five.world.runFor(Stories.A_WHILE);
+    assertThat(ask(five, Permacode::status).problems()).noneMatch(it -> it.contains("give-up"));
   }
 }

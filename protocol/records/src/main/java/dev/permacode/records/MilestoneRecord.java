@@ -1,0 +1,29 @@
+package dev.permacode.records;
+
+import dev.permacode.core.protocol.Milestone;
+import dev.permacode.core.wire.Tag;
+import java.util.List;
+
+/** A {@link Milestone} on disk, in a file that earlier releases pass over. */
+public record MilestoneRecord(
+    @Tag(Tag.SKIPPABLE) long term,
+    @Tag(Tag.SKIPPABLE + 1) long index,
+    @Tag(Tag.SKIPPABLE + 2) long digest,
+    @Tag(Tag.SKIPPABLE + 3) List<Resumption> resumptions) {
+  public record Resumption(@Tag(Tag.SKIPPABLE) long id) {}
+
+  public static MilestoneRecord of(Milestone milestone) {
+    return new MilestoneRecord(
+        milestone.at().term(),
+        milestone.at().index(),
+        milestone.digest(),
+        milestone.resumptions().stream().map(it -> new Resumption(it.id())).toList());
+  }
+
+  public Milestone toMilestone() {
+    return new Milestone(
+        new Milestone.Entry(term, index),
+        digest,
+        resumptions.stream().map(it -> new Milestone.Resumption(it.id())).toList());
+  }
+}

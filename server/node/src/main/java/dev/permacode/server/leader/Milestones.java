@@ -1,0 +1,88 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.consensus.Position;
+import dev.permacode.core.protocol.Milestone;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** Names the catalog's {@link Milestone} to the nodes, and judges those that they remember. */
+final class Milestones {
+  private enum Finding {
+    HELD,
+    FORGIVEN,
+    LOST
+  }
+
+  private record Judged(Milestone.Entry at, Finding finding) {}
+
+  private final Office office;
+
+  /** By node. */
+  private final Map<Integer, Judged> judged = new ConcurrentSkipListMap<>();
+
+  private Milestone current = Milestone.NONE;
+
+  Milestones(Office office) {
+    this.office = office;
+  }
+
+  /** It stays the same for as long as its digest does, so that nodes have few to tell of. */
+  synchronized Milestone current() {
+    Milestone now = office.catalog.milestone();
+    if (current.equals(Milestone.NONE) || now.digest() != current.digest()) {
+      Position at = office.consensus.committed();
+      current =
+          new Milestone(
+              new Milestone.Entry(at.term(), at.index()), now.digest(), now.resumptions());
+    }
+    return current;
+  }
+
+  /** Returns whether the node has seen a change that the catalog has lost. */
+  boolean isLost(int node, Milestone seen) {
+    Optional<Judged> before =
+        Optional.ofNullable(judged.get(node)).filter(it -> it.at().equals(seen.at()));
+    if (before.filter(it -> it.finding() != Finding.LOST).isPresent()) {
+      return false;
+    }
+    Finding finding = judge(seen);
+    if (finding == Finding.LOST && before.isEmpty()) {
+      // It may only be from a later leader than this one.
+      office.barrier();
+    }
+    judged.put(node, new Judged(seen.at(), finding));
+    return finding == Finding.LOST;
+  }
+
+  private Finding judge(Milestone seen) {
+    if (office.consensus.mayHold(new Position(seen.at().term(), seen.at().index()))) {
+      return Finding.HELD;
+    }
+    return seen.digest() == current().digest() || isResumedSince(seen)
+        ? Finding.FORGIVEN
+        : Finding.LOST;
+  }
+
+  /** Whether an operator has chosen this history since it parted from the one that was seen. */
+  boolean isResumedSince(Milestone seen) {
+    return !seen.resumptions().containsAll(current().resumptions());
+  }
+
+  /** A catalog in which everything is stopped may yet be put aside, so no node remembers it. */
+  Milestone.Verdict verdict(boolean nodesAreHeard) {
+    return new Milestone.Verdict(
+        nodesAreHeard && office.catalog.isAnyOpen() ? Optional.of(current()) : Optional.empty(),
+        entriesFound(Finding.HELD),
+        entriesFound(Finding.FORGIVEN));
+  }
+
+  private List<Milestone.Entry> entriesFound(Finding finding) {
+    return judged.values().stream()
+        .filter(it -> it.finding() == finding)
+        .map(Judged::at)
+        .distinct()
+        .toList();
+  }
+}

@@ -1,0 +1,201 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.world.Drive;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** A catalog goes back in time, or loses its voters, and an operator deals with that. */
+class OldCatalogTest {
+  private static final Duration A_WHILE = Duration.ofSeconds(8);
+
+  private final Scene scene = new Scene(1, 4, 8, 1 << 30);
+  private final List<Host> hosts = scene.cluster.hosts();
+
+  OldCatalogTest() {
+    scene.world.allowLoggedErrors(true);
+    load();
+    scene.world.runFor(A_WHILE);
+  }
+
+  private static Dictionary open(Permacode client) {
+    return client.dictionary(Cluster.DICTIONARY);
+  }
+
+  private long load() {
+    return scene.new Client().call(it -> scene.load(open(it)));
+  }
+
+  private PermacodeException refused(Kind kind, Function<Permacode, ?> request) {
+    CompletableFuture<?> outcome = scene.finish(scene.new Client().start(request));
+    assertThat(outcome).isCompletedExceptionally();
+    PermacodeException failure = (PermacodeException) outcome.exceptionNow();
+    assertThat(failure.kind()).as(failure.getMessage()).isEqualTo(kind);
+    return failure;
+  }
+
+  /** One image's catalog with another's data. */
+  private static Drive.Image mix(Drive.Image catalog, Drive.Image data) {
+    SortedMap<String, byte[]> files = new TreeMap<>(data.files());
+    files.keySet().removeIf(name -> name.startsWith(Host.CATALOG));
+    for (Map.Entry<String, byte[]> file : catalog.files().entrySet()) {
+      if (file.getKey().startsWith(Host.CATALOG)) {
+        files.put(file.getKey(), file.getValue());
+      }
+    }
+    return new Drive.Image(files, catalog.births());
+  }
+
+  private void restartWith(List<Drive.Image> catalogs, List<Drive.Image> data) {
+    for (int node = 0; node < hosts.size(); node++) {
+      hosts.get(node).stopWith(mix(catalogs.get(node), data.get(node)));
+    }
+    hosts.forEach(Host::startIfDown);
+  }
+
+  private List<Drive.Image> durableDisks() {
+    return hosts.stream().map(host -> host.drive().durableImage()).toList();
+  }
+
+  @Test
+  void aVersionIsOnTheNodesDisksBeforeItIsConfirmed() {
+    List<Drive.Image> old = scene.copyDisks();
+    load();
+    load();
+    restartWith(old, durableDisks());
+
+    assertThat(refused(Kind.HALTED, it -> scene.load(open(it))))
+        .hasMessageContaining("with codes up to 120");
+  }
+
+  @Test
+  void soIsAnAlter() {
+    List<Drive.Image> old = scene.copyDisks();
+    scene.new Client()
+        .call(
+            it -> {
+              open(it).alter(rule -> rule.withMaxNew(1000));
+              return true;
+            });
+    restartWith(old, durableDisks());
+
+    assertThat(refused(Kind.HALTED, it -> scene.load(open(it)))).hasMessageContaining("an alter");
+    assertThat(scene.new Client().call(it -> it.resume(Cluster.DICTIONARY, 0)).retired()).isZero();
+    load();
+    hosts.forEach(Host::losePower);
+    hosts.forEach(Host::startIfDown);
+    load();
+  }
+
+  @Test
+  void electionsAloneAreNotMissed() {
+    List<Drive.Image> old = scene.copyDisks();
+    for (int round = 0; round < 2; round++) {
+      hosts.forEach(Host::handOverLead);
+      scene.world.runFor(A_WHILE);
+    }
+    restartWith(old, durableDisks());
+    assertThat(load()).isEqualTo(2);
+  }
+
+  /** The voters' old folders can prove every shard that has moved off them since. */
+  @Test
+  void nothingIsDeletedOnTheWordOfAnOldCatalog() {
+    List<Drive.Image> old = scene.copyDisks();
+    scene.new Client()
+        .call(
+            it -> {
+              it.drain(hosts.getFirst().address());
+              return true;
+            });
+    scene.awaitStatus(
+        status ->
+            status.nodes().stream().anyMatch(node -> node.draining() && node.replicas() == 0));
+    scene.world.runFor(A_WHILE);
+    List<Drive.Image> newest = scene.copyDisks();
+    Host spare = hosts.getLast();
+    List<String> packs = spare.drive().packs();
+
+    restartWith(old, List.of(old.get(0), old.get(1), old.get(2), newest.get(3)));
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+    assertThat(spare.drive().packs()).containsAll(packs);
+    refused(Kind.HALTED, it -> scene.load(open(it)));
+
+    restartWith(
+        newest, List.of(newest.get(0), newest.get(1), newest.get(2), spare.drive().durableImage()));
+    assertThat(load()).isEqualTo(2);
+  }
+
+  @Test
+  void aRefusedResumeGivesNoVoterUp() {
+    hosts.getFirst().losePower();
+    load();
+    scene.world.runFor(A_WHILE);
+    hosts.forEach(Host::losePower);
+    List.of(hosts.getFirst(), hosts.getLast()).forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+    assertThat(
+            scene.new Client()
+                .<Boolean>call(it -> it.giveUp(hosts.get(1).address(), hosts.get(2).address())))
+        .isFalse();
+
+    refused(Kind.NOT_FOUND, it -> it.resume("mistyped", 1000));
+    assertThat(refused(Kind.INVALID, it -> it.resume(Cluster.DICTIONARY, 40)))
+        .hasMessageContaining("up to 80");
+
+    hosts.forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+    assertThat(load()).isEqualTo(3);
+  }
+
+  @Test
+  void resumeIsRefusedWhileNoNodeHasTheLastVersion() {
+    List<Drive.Image> old = scene.copyDisks();
+    load();
+    scene.world.runFor(A_WHILE);
+    restartWith(scene.copyDisks(), old);
+
+    assertThat(refused(Kind.UNAVAILABLE, it -> it.resume(Cluster.DICTIONARY, 1000)))
+        .hasMessageContaining("No running holder");
+    assertThat(scene.new Client().call(Permacode::status).dictionaries().getFirst().version())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void anAlterThatGetsNoAnswerMayHaveTakenEffect() {
+    hosts.forEach(host -> host.drive().leaveRoomFor(0));
+    refused(Kind.OUTCOME_UNKNOWN, it -> open(it).alter(rule -> rule.withMaxNew(1000)));
+  }
+
+  /** The drill's resume covers the size of the versions that were committed after it. */
+  @Test
+  void aCopyOfACatalogThatWasResumedInADrillGivesNoLaterVersionUp() {
+    List<Drive.Image> real = scene.copyDisks();
+    scene.new Client().call(it -> it.resume(Cluster.DICTIONARY, 1_000_000));
+    scene.world.runFor(A_WHILE);
+    List<Drive.Image> drill = scene.copyDisks().stream().map(Drive.Image::copied).toList();
+    restartWith(real, real);
+    load();
+    scene.world.runFor(A_WHILE);
+    List<Drive.Image> newest = scene.copyDisks();
+
+    restartWith(drill, newest);
+    scene.world.runFor(A_WHILE.multipliedBy(2));
+    refused(Kind.INVALID, Permacode::resumeWithNothingLost);
+    restartWith(newest, durableDisks());
+    assertThat(load()).isEqualTo(3);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.permacode.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.env.Address;
+import dev.permacode.testkit.KnownIssue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A voter starts at a new address, and another fault comes before it is taken back in. */
+class UnfinishedMovesTest {
+  private static final Address ELSEWHERE = new Address("elsewhere", 7000);
+  private static final Duration LONG_ENOUGH = Duration.ofSeconds(20);
+
+  /** Returns at the moment when the voter has given up its log, and no roster names its new one. */
+  private static void moveHalfway(LogCluster cluster) {
+    cluster.withhold(0);
+    LogNode voter = Stories.followers(cluster).getFirst();
+    voter.moveTo(ELSEWHERE, voter.seeds());
+    voter.start();
+    cluster.await("its start", () -> voter.log().isPresent());
+    cluster.world.runUntil(
+        () -> voter.drive.names().stream().anyMatch(name -> name.startsWith("set-aside-")),
+        LONG_ENOUGH);
+    Stories.detain(cluster, "Append");
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.network.setDetainer((_, _, _) -> false);
+  }
+
+  @Test
+  void fiveVotersNeedNoOperatorAfterAPowerCut() {
+    Stories.tell(
+        5,
+        0,
+        cluster -> {
+          moveHalfway(cluster);
+          cluster.nodes.forEach(LogNode::losePower);
+          cluster.nodes.forEach(LogNode::start);
+          cluster.commit(1);
+        });
+  }
+
+  @Test
+  void threeGoOnWhenTheLeaderDies() throws Exception {
+    List<Boolean> wentOn = new ArrayList<>();
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode leader = cluster.leader();
+          moveHalfway(cluster);
+          leader.losePower();
+          wentOn.add(cluster.tryToCommit(LONG_ENOUGH));
+        });
+    KnownIssue.expectFailure(
+        "lost-leader-during-a-move-needs-resume", () -> assertThat(wentOn).containsOnly(true));
+  }
+
+  @Test
+  void threeGoOnWhenTheOneWithTheLongestLogMovesInAFullStop() throws Exception {
+    List<Boolean> wentOn = new ArrayList<>();
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          cluster.withhold(0);
+          LogNode leader = cluster.leader();
+          cluster.cutOff(leader);
+          var _ = leader.log().orElseThrow().submit(new byte[] {'?'});
+          cluster.world.runFor(Duration.ofMillis(200));
+          cluster.nodes.forEach(LogNode::losePower);
+          cluster.network.mendAll();
+          leader.moveTo(ELSEWHERE, leader.seeds());
+          cluster.nodes.forEach(LogNode::start);
+          wentOn.add(cluster.tryToCommit(LONG_ENOUGH));
+        });
+    KnownIssue.expectFailure(
+        "move-in-a-full-stop-needs-give-up", () -> assertThat(wentOn).containsOnly(true));
+  }
+}

@@ -9,7 +9,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(description = "Move a node's replicas to other nodes, so that it can leave.")
 final class DrainCommand extends ClientCommand {
-  @Parameters(paramLabel = "HOST:PORT", description = "The node, as 'status' shows it.")
+  @Parameters(
+      paramLabel = "HOST:PORT",
+      converter = ListedAddress.class,
+      description = "The node, as 'status' shows it.")
   @Nullable Address node;
 
   record Report(Address draining) {}

@@ -5,7 +5,6 @@ import dev.permacode.core.env.Address;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -17,21 +16,11 @@ final class GiveUpCommand extends ClientCommand {
   @Parameters(
       paramLabel = "HOST:PORT",
       arity = "1..*",
-      converter = Voter.class,
+      converter = ListedAddress.class,
       description = "As 'status' says.")
   List<Address> voters = new ArrayList<>();
 
   record Report(List<Address> givenUp, boolean hasLeader) {}
-
-  /** A voter that was missing when its cluster moved is listed with port 0. */
-  static final class Voter implements ITypeConverter<Address> {
-    @Override
-    public Address convert(String text) {
-      return text.endsWith(":0")
-          ? new Address(Address.parse(text + "1").host(), 0)
-          : Address.parse(text);
-    }
-  }
 
   @Override
   void run(Permacode permacode) {

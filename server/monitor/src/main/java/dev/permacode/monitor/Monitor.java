@@ -71,8 +71,10 @@ public final class Monitor {
       return String.join(" ", "Loads can't commit.", String.join(" ", status.problems())).strip();
     }
     for (ClusterStatus.NodeStatus node : status.nodes()) {
-      if (node.voter() && !(node.up() && node.trouble().isEmpty())) {
-        return "The voter " + node.address() + (node.up() ? ": " + node.trouble() : " is down.");
+      if (node.voter() && !node.up()) {
+        return "The voter " + node.address() + " is down.";
+      } else if ((node.voter() || node.replicas() > 0) && !node.trouble().isEmpty()) {
+        return "Node " + node.address() + ": " + node.trouble();
       }
     }
     int degraded =

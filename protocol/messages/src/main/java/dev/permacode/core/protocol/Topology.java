@@ -7,6 +7,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -32,8 +33,11 @@ public record Topology(
     return members.get(id);
   }
 
+  /** Members that are nowhere share port 0 of their host. Those that are draining come last. */
   public Optional<Member> memberAt(Address address) {
-    return members.stream().filter(member -> member.address().equals(address)).findAny();
+    return members.stream()
+        .filter(member -> member.address().equals(address))
+        .min(Comparator.comparing(Member::draining));
   }
 
   public Edition edition(long dictionary) {

@@ -10,11 +10,20 @@ import java.util.function.Predicate;
 
 /** Raises the cluster's format level, once no node would be left behind. */
 final class Upgrades {
+  /** A node that has been silent for less may be starting, or unknown to a new leader. */
+  private static final long SECONDS_TO_START = 10;
+
   private Upgrades() {}
 
   /** The status must be fresh. */
   static Reply.Upgraded raise(Office office, ClusterStatus status) {
     int target = status.newestFormatLevel();
+    List<NodeStatus> down = status.nodes().stream().filter(node -> !node.up()).toList();
+    if (!down.isEmpty() && down.stream().allMatch(n -> n.silentSeconds() < SECONDS_TO_START)) {
+      throw PermacodeException.unavailable(
+          "These nodes have yet to answer: %s."
+              .formatted(StatusReport.names(down.stream().map(NodeStatus::address).toList())));
+    }
     refuseIfAny(
         status,
         node -> !node.up(),

@@ -1,0 +1,58 @@
+package dev.permacode.server.leader;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Member;
+import dev.permacode.core.protocol.Topology;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds the racks that a dictionary can't do without. */
+final class Racks {
+  private Racks() {}
+
+  /** None if the nodes are not spread over racks, or for layouts that are about to change. */
+  static Optional<String> warning(Topology topology, List<Layout> settled) {
+    if (topology.members().stream().filter(m -> !m.draining()).map(Member::rack).distinct().count()
+        < 2) {
+      return Optional.empty();
+    }
+    List<String> vital =
+        settled.stream()
+            .filter(layout -> spare(layout) > 0)
+            .flatMap(
+                layout ->
+                    IntStream.range(0, layout.spec().shards())
+                        .boxed()
+                        .flatMap(shard -> vitalTo(topology, layout, shard)))
+            .distinct()
+            .sorted()
+            .toList();
+    return vital.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Loads would stop with the loss of any one of these racks, since each has too many of a shard's replicas: %s. Add nodes in other racks."
+                .formatted(StatusReport.names(vital)));
+  }
+
+  private static int spare(Layout layout) {
+    return layout.spec().replicas() - layout.spec().majority();
+  }
+
+  private static Stream<String> vitalTo(Topology topology, Layout layout, int shard) {
+    Map<String, Long> replicas =
+        Arrays.stream(layout.holdersOf(shard))
+            .mapToObj(node -> topology.member(node).rack())
+            .filter(rack -> !rack.isEmpty())
+            .collect(groupingBy(rack -> rack, counting()));
+    return replicas.entrySet().stream()
+        .filter(rack -> rack.getValue() > spare(layout))
+        .map(Map.Entry::getKey);
+  }
+}

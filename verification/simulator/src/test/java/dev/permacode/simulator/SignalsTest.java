@@ -1,0 +1,53 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.simulator.cluster.Host;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What status and upgrade say, held against what loads meet. */
+class SignalsTest {
+  private final Scene scene = new Scene(1, 4, 4, 64 << 20);
+  private final Scene.Client client = scene.new Client();
+  private final Dictionary ids = client.open();
+
+  private ClusterStatus status() {
+    return client.call(Permacode::status);
+  }
+
+  @Test
+  void aLoadThatHasJustBegunIsNotSaidToLackAWriter() {
+    LoadOptions half = LoadOptions.defaults().withId("hour").withPart(0, 2);
+    Load _ = client.call(_ -> ids.begin(half));
+    scene.awaitStatus(status -> !status.loads().isEmpty());
+    assertThat(status().loads().getFirst().waitingFor()).isEmpty();
+
+    scene.awaitStatus(status -> status.loads().getFirst().waitingFor().contains("part 1 of 2"));
+  }
+
+  @Test
+  void upgradeWaitsForANodeThatIsAboutToAnswer() {
+    scene.world.runFor(Duration.ofSeconds(20));
+    Host late = scene.host(3);
+    late.losePower();
+    scene.awaitStatus(status -> !status.problems().isEmpty());
+    scene.world.after(Duration.ofSeconds(2), late::startIfDown);
+
+    assertThat(scene.finish(client.start(Permacode::upgrade))).isCompleted();
+  }
+
+  @Test
+  void upgradeNamesANodeThatStaysDown() {
+    scene.host(3).losePower();
+    scene.awaitStatus(status -> !status.problems().isEmpty());
+
+    assertThat(scene.finish(client.start(Permacode::upgrade)).exceptionNow())
+        .hasMessageContainingAll("n3:7000", "drain");
+  }
+}

@@ -18,6 +18,7 @@ import dev.permacode.server.SoloConsensus;
 import dev.permacode.server.catalog.Catalog;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,7 +69,8 @@ class StatusReportTest {
   }
 
   private static Reply.Health sound() {
-    return new Reply.Health(0, 0, List.of(), List.of(), "", true, 0, 0, Reply.Start.DONE);
+    return new Reply.Health(
+        0, 0, List.of(), List.of(), "", true, 0, 0, Reply.Start.DONE, Optional.empty());
   }
 
   @Test

@@ -1,4 +1,4 @@
-# lost-executor-floods-nodes, parallel-loads-flood-nodes
+# lost-executor-floods-nodes, parallel-loads-flood-nodes, cancelled-query-breaks-loaded-frame
 
 Found by an independent tester (a model), reading the code.
 

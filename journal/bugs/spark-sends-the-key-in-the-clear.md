@@ -1,4 +1,4 @@
-# spark-sends-the-key-in-the-clear
+# spark-sends-the-key-in-the-clear, spark-timeout-rounds-to-zero
 
 Found by an independent tester (a model), reading the code.
 

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /** One writer's run of a load: fill streams, {@link #commit}, then read their codes. */
@@ -43,6 +44,7 @@ public final class Load implements AutoCloseable {
   private final Intake intake;
   private final boolean committedBefore;
   private final Map<String, Duration> phases = new LinkedHashMap<>();
+  private final LongAdder batches = new LongAdder();
   private long phaseStartNanos;
   private boolean withdrawn;
 
@@ -60,6 +62,7 @@ public final class Load implements AutoCloseable {
     this.run =
         new Run(shardMap, router, shardMap.context.newSpool(), start, participation::attempt);
     this.waves = run.waves;
+    participation.reportWork(() -> 1 + batches.sum() + run.framesSent());
     try {
       this.base =
           new Snapshot(
@@ -107,7 +110,7 @@ public final class Load implements AutoCloseable {
   }
 
   public RowStream newStream(Origin origin) {
-    return new RowStream(waves, intake, origin);
+    return new RowStream(waves, intake, origin, batches::increment);
   }
 
   /**
@@ -122,6 +125,8 @@ public final class Load implements AutoCloseable {
 
   /** What other processes need to {@linkplain Dictionary#contribute contribute} to this part. */
   public Ticket ticket() {
+    // Others now read for this part, and how far they are is not known here.
+    participation.reportWork(() -> 0);
 
     LoadState open =
         new LoadState.Open(

@@ -20,6 +20,7 @@ public final class RowStream {
   private static final int MAX_GATHERED_BYTES = 1 << 20;
 
   private final Waves waves;
+  private final Runnable onBatch;
   private final Intake.Source source;
   private final Queue<Chunk> chunks = new ArrayDeque<>();
 
@@ -36,7 +37,12 @@ public final class RowStream {
   private boolean ended;
 
   RowStream(Waves waves, Intake intake, Origin origin) {
+    this(waves, intake, origin, () -> {});
+  }
+
+  RowStream(Waves waves, Intake intake, Origin origin, Runnable onBatch) {
     this.waves = waves;
+    this.onBatch = onBatch;
     waves.streamOpened();
     this.source = intake.open(origin);
   }
@@ -47,6 +53,7 @@ public final class RowStream {
       throw new IllegalStateException("The stream has ended.");
     }
     rows += cells.count();
+    onBatch.run();
     Strings batch = source.read(cells);
     nulls += batch.nullCount();
     if (gathered.count() == 0 && batch.count() >= Strings.STRIDE) {

@@ -12,11 +12,28 @@ import org.jspecify.annotations.Nullable;
 public final class Chain {
   private final List<Link> links;
   private final Head through;
+  private final long seal;
   private volatile long soundAtMarkings = -1;
 
   Chain(List<Link> links, Head through) {
+    this(links, through, Link.sealOf(digestOf(links), through));
+  }
+
+  private Chain(List<Link> links, Head through, long seal) {
     this.links = List.copyOf(links);
     this.through = through;
+    this.seal = seal;
+  }
+
+  /** The same strings in other slabs. */
+  Chain withLinks(List<Link> others) {
+    return new Chain(others, through, seal);
+  }
+
+  /** The same links, at a version that added nothing to the shard. A broken seal stays broken. */
+  Chain through(Head later) {
+    return new Chain(
+        links, later, seal - Link.sealOf(digest(), through) + Link.sealOf(digest(), later));
   }
 
   public Head through() {
@@ -24,6 +41,10 @@ public final class Chain {
   }
 
   public long digest() {
+    return digestOf(links);
+  }
+
+  private static long digestOf(List<Link> links) {
     return links.isEmpty() ? 0 : links.getLast().digest();
   }
 
@@ -31,13 +52,29 @@ public final class Chain {
     return links;
   }
 
-  /** How many links come before the first damaged one. */
+  /** How many links come before the first that is damaged, or has changed in memory. */
   int soundLinks() {
     int sound = 0;
-    while (sound < links.size() && !links.get(sound).slab().isDamaged()) {
+    while (sound < links.size() && !links.get(sound).slab().isDamaged() && isInPlace(sound)) {
       sound++;
     }
     return sound;
+  }
+
+  private boolean isInPlace(int index) {
+    Link link = links.get(index);
+    return link.isIntact()
+        && link.parentDigest() == (index == 0 ? 0 : links.get(index - 1).digest());
+  }
+
+  /** Whether this list is as it was made. Both searches for a string go by it. */
+  boolean isIntact() {
+    for (int index = 0; index < links.size(); index++) {
+      if (!isInPlace(index)) {
+        return false;
+      }
+    }
+    return seal == Link.sealOf(digest(), through);
   }
 
   /** Every request asks, so the links are looked at only when some slab has been marked since. */

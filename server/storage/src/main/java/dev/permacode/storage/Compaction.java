@@ -2,57 +2,104 @@ package dev.permacode.storage;
 
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
-import dev.permacode.core.protocol.DictionarySpec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /** Merges a dictionary's pack files, checking the result before it replaces them (R8). */
 public final class Compaction {
-  private static final long MAX_FILE_BYTES = 32L << 30;
+  public static final long MAX_FILE_BYTES = 32L << 30;
 
   /** So many files at once mean that merging has fallen behind, which slows every lookup. */
   private static final int OVERDUE_FILES = 16;
 
-  private Compaction() {}
+  private final Disk disk;
+  private final Holdings holdings;
+  private final Set<PackFile> inputs;
+  private final List<List<Link>> merges;
+
+  private Compaction(Disk disk, Holdings holdings, Set<PackFile> inputs, List<Chain> chains) {
+    this.disk = disk;
+    this.holdings = holdings;
+    this.inputs = inputs;
+    this.merges = chains.stream().flatMap(chain -> linksIn(chain, inputs).stream()).toList();
+  }
 
   /**
-   * Does one merge, if one is due, and returns whether it did.
-   *
-   * @param pace hears how many bytes a thread is about to go through, and may hold it back
+   * Claims a merge that is due, of files that are newer than those of any running one. It must then
+   * be run.
    */
-  public static boolean step(Scheduler scheduler, Disk disk, Holdings holdings, LongConsumer pace) {
-    // Shards that are behind count too, or a moment's lag would make the largest file look unused.
-    List<Chain> chains = holdings.shards().stream().map(ShardHolding::chain).toList();
-    long room = Math.min(MAX_FILE_BYTES, disk.freeBytes() / 2);
-    Set<PackFile> chosen =
-        choose(filesOf(chains), room).stream()
-            .map(MergePolicy.Candidate::file)
-            .collect(Collectors.toSet());
-    List<List<Link>> merges =
-        chains.stream().flatMap(chain -> linksIn(chain, chosen).stream()).toList();
-    if (merges.isEmpty()) {
-      return false;
+  public static Optional<Compaction> claim(Disk disk, Holdings holdings, long maxBytes) {
+    long free = disk.freeBytes();
+    synchronized (holdings.merging) {
+      // Shards that are behind count too, or a moment's lag would make the largest file look
+      // unused.
+      List<Chain> chains = holdings.shards().stream().map(ShardHolding::chain).toList();
+      List<MergePolicy.Candidate<PackFile>> files =
+          filesOf(chains).reversed().stream()
+              .takeWhile(file -> !holdings.merging.contains(file.file()))
+              .toList()
+              .reversed();
+      List<MergePolicy.Candidate<PackFile>> chosen = choose(files, Math.min(maxBytes, free / 2));
+      if (chosen.isEmpty() && free < holdings.bytes()) {
+        chosen = MergePolicy.toShrink(files, Math.min(maxBytes, roomToShrink(free)));
+      }
+      if (chosen.isEmpty()) {
+        return Optional.empty();
+      }
+      Set<PackFile> inputs =
+          chosen.stream().map(MergePolicy.Candidate::file).collect(Collectors.toSet());
+      holdings.merging.addAll(inputs);
+      return Optional.of(new Compaction(disk, holdings, inputs, chains));
     }
-    DictionarySpec spec = holdings.spec();
-    int threads = PackWriter.threads(scheduler);
-    LongConsumer beforeWork = chosen.size() < OVERDUE_FILES ? pace : _ -> {};
-    try (PackWriter pack = new PackWriter(scheduler, disk, spec)) {
+  }
+
+  private static long roomToShrink(long freeBytes) {
+    return freeBytes - freeBytes / 8;
+  }
+
+  /** The smallest of the wasteful files, if no merge is running and none has room to begin. */
+  static Optional<PackFile> tooLargeToShrink(Holdings holdings, long freeBytes) {
+    synchronized (holdings.merging) {
+      return filesOf(holdings.shards().stream().map(ShardHolding::chain).toList()).stream()
+          .filter(MergePolicy::isWasteful)
+          .min(Comparator.comparingLong(MergePolicy.Candidate::liveBytes))
+          .filter(file -> holdings.merging.isEmpty() && file.liveBytes() > roomToShrink(freeBytes))
+          .map(MergePolicy.Candidate::file);
+    }
+  }
+
+  public long bytes() {
+    return merges.stream().mapToLong(Compaction::bytesOf).sum();
+  }
+
+  private static long bytesOf(List<Link> links) {
+    return links.stream().mapToLong(Link::liveBytes).sum();
+  }
+
+  /** {@code pace} hears how many bytes a thread is about to go through, and may hold it back. */
+  public void run(Scheduler scheduler, LongConsumer pace) {
+    LongConsumer beforeWork = inputs.size() < OVERDUE_FILES ? pace : _ -> {};
+    try (PackWriter pack = new PackWriter(scheduler, disk, holdings.spec())) {
       scheduler.parallel(
           merges.size(),
-          threads,
+          PackWriter.threads(scheduler),
           i -> {
-            beforeWork.accept(merges.get(i).stream().mapToLong(Link::liveBytes).sum());
+            beforeWork.accept(bytesOf(merges.get(i)));
             SlabMerger.merge(pack, merges.get(i));
           });
       holdings.addMerged(pack.seal(file -> pack.checkMerged(file, beforeWork)).orElseThrow());
+    } finally {
+      synchronized (holdings.merging) {
+        holdings.merging.removeAll(inputs);
+      }
     }
-    return true;
   }
 
   /** A file with a damaged slab goes first: a restart would forget the damage, and might use it. */

@@ -5,14 +5,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.WorkQueue;
 import dev.permacode.storage.BlockPool.Block;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +27,7 @@ final class DirectFile implements Disk.File {
   private final BlockPool pool;
   private final Map<Long, Block> blocks = new HashMap<>();
   private final Semaphore backlog;
-  private final ExecutorService storing =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store").daemon().factory());
+  private final WorkQueue storing;
   private @Nullable FileChannel direct;
   private long size;
   private long storedBlocks;
@@ -45,6 +43,7 @@ final class DirectFile implements Disk.File {
     this.ordinary = ordinary;
     this.pool = pool;
     this.backlog = new Semaphore(pool.backlog);
+    this.storing = new WorkQueue(disk.threads, 1);
   }
 
   private interface Piece {
@@ -91,7 +90,7 @@ final class DirectFile implements Disk.File {
     boolean queued = false;
     try {
       if (!closed) {
-        storing.execute(() -> store(number, block));
+        var _ = storing.submit(() -> store(number, block));
         queued = true;
       }
     } finally {
@@ -106,15 +105,17 @@ final class DirectFile implements Disk.File {
     backlog.release();
   }
 
-  private void store(long number, Block block) {
+  private boolean store(long number, Block block) {
     try {
       ByteBuffer memory = block.memory();
       while (memory.hasRemaining()) {
         disk.io(() -> direct().write(memory, number * pool.blockBytes + memory.position()));
       }
       noteStored(number, block);
+      return true;
     } catch (PermacodeException e) {
       failure = e;
+      return false;
     } finally {
       leaveBacklog();
     }
@@ -185,7 +186,6 @@ final class DirectFile implements Disk.File {
   public void sync() {
     backlog.acquireUninterruptibly(pool.backlog);
     backlog.release(pool.backlog);
-    storing.shutdown();
     throwAnyFailure();
     long whole = size() / pool.blockBytes;
     byte[] rest = new byte[(int) (size() % pool.blockBytes)];
@@ -232,7 +232,6 @@ final class DirectFile implements Disk.File {
   @Override
   public synchronized void close() {
     closed = true;
-    storing.shutdown();
     releaseBlocks();
     try (ordinary) {
       FileChannel channel = direct;

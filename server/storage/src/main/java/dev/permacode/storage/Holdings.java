@@ -1,6 +1,7 @@
 package dev.permacode.storage;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
@@ -8,35 +9,40 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Progress;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One dictionary's pack files on this node, and the shards that they make up. */
 public final class Holdings implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Holdings.class.getName());
 
-  /** How long a deleted file stays open. A read that takes longer fails and is tried again. */
-  private static final Duration READERS_GRACE = Duration.ofSeconds(5);
+  /** A deleted file stays open at least this long, for replicas that are still copying its load. */
+  private static final Duration LINGER = Duration.ofSeconds(5);
+
+  public final Readers readers = new Readers();
+
+  /** The inputs of the merges that are running, and the lock for choosing more. */
+  final Set<PackFile> merging = new HashSet<>();
 
   private final Scheduler scheduler;
   private final Disk disk;
   private final DictionarySpec spec;
   private final List<PackFile> files = new ArrayList<>();
   private final Set<String> unreadable = new TreeSet<>();
-  private final Queue<Retired> retired = new ArrayDeque<>();
+  private final List<Retired> retired = new ArrayList<>();
 
   /** Merged slabs found on disk, which count for nothing until the catalog confirms them. */
   private final List<Slab> unconfirmed = new ArrayList<>();
@@ -46,7 +52,7 @@ public final class Holdings implements AutoCloseable {
 
   private volatile Map<Integer, ShardHolding> shards = Map.of();
 
-  private record Retired(PackFile file, Deadline grace) {}
+  private record Retired(PackFile file, long number, Deadline linger) {}
 
   /** Slabs with the same start can stand in for each other. */
   private record Start(int shard, Object stagingOrDigest) {
@@ -72,7 +78,7 @@ public final class Holdings implements AutoCloseable {
           open(name);
         }
       }
-      takeInSlabs(files);
+      takeInSlabs(files.stream().flatMap(file -> file.slabs().stream()).toList());
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -88,7 +94,7 @@ public final class Holdings implements AutoCloseable {
       }
       if (files.size() > known) {
         unreadable.remove(name);
-        takeInSlabs(List.of(files.getLast()));
+        takeInSlabs(files.getLast().slabs());
       }
     }
   }
@@ -97,20 +103,32 @@ public final class Holdings implements AutoCloseable {
     try {
       files.add(PackFile.open(disk, name, spec));
     } catch (PermacodeException e) {
-      if (e.kind() != PermacodeException.Kind.DAMAGED) {
+      if (e.kind() != Kind.DAMAGED && e.kind() != Kind.UNAVAILABLE) {
         throw e;
       }
       if (unreadable.add(name)) {
+        // It may hold any shard that was ever here.
+        IntStream.range(0, spec.shards()).forEach(this::noteIfDeparted);
         LOG.log(Level.WARNING, "{0} Its strings will be copied from other nodes.", e.getMessage());
       }
     }
   }
 
-  private void takeInSlabs(List<PackFile> opened) {
-    opened.stream().flatMap(file -> file.slabs().stream()).forEach(this::keepIfDeparted);
+  /** A shard that is placed here again starts from what it left, which may be the only copy. */
+  public synchronized void takeBackDeparted() {
+    for (int shard : departed()) {
+      List<Slab> left = departed.get(shard);
+      if (left != null && shards.containsKey(shard)) {
+        takeInSlabs(left);
+        departed.remove(shard);
+      }
+    }
+  }
+
+  private void takeInSlabs(List<Slab> found) {
+    found.forEach(this::keepIfDeparted);
     Map<Start, List<Slab>> byStart =
-        opened.stream()
-            .flatMap(file -> file.slabs().stream())
+        found.stream()
             .filter(slab -> shards.containsKey(slab.header().shard()))
             .collect(Collectors.groupingBy(Start::of, LinkedHashMap::new, Collectors.toList()));
     // Only one will be kept, and another may have been written because this one is damaged.
@@ -136,7 +154,9 @@ public final class Holdings implements AutoCloseable {
 
   /** Sets the shards that belong here. What this node had of any other is kept until released. */
   public synchronized void place(int[] placed) {
-    List<Slab> before = slabsInUse();
+    Set<Integer> held = shards.keySet();
+    List<Slab> before =
+        Stream.concat(slabsInUse().stream(), unconfirmed.stream()).distinct().toList();
     Map<Integer, ShardHolding> next = new TreeMap<>();
     Arrays.stream(placed)
         .forEach(
@@ -146,6 +166,15 @@ public final class Holdings implements AutoCloseable {
     // Hashed, since every lookup asks, and still in order.
     shards = new LinkedHashMap<>(next);
     before.forEach(this::keepIfDeparted);
+    if (!unreadable.isEmpty()) {
+      held.forEach(this::noteIfDeparted);
+    }
+  }
+
+  private void noteIfDeparted(int shard) {
+    if (!shards.containsKey(shard)) {
+      departed.putIfAbsent(shard, new ArrayList<>());
+    }
   }
 
   private void keepIfDeparted(Slab slab) {
@@ -198,9 +227,11 @@ public final class Holdings implements AutoCloseable {
     unconfirmed.removeIf(slab -> chosen.test(slab.header()));
   }
 
+  /** Merged slabs that the catalog has not vouched for, such as those of a shard that has left. */
   synchronized List<Link> unconfirmedOf(int shard) {
-    return unconfirmed.stream()
+    return Stream.concat(unconfirmed.stream(), departed.getOrDefault(shard, List.of()).stream())
         .filter(slab -> slab.header().shard() == shard)
+        .filter(slab -> slab.header().origin() instanceof SlabHeader.Merged)
         .map(Link::merged)
         .toList();
   }
@@ -236,17 +267,17 @@ public final class Holdings implements AutoCloseable {
   }
 
   private synchronized List<String> retireUnused(Progress progress, long lastAttemptFound) {
-    while (!retired.isEmpty() && retired.element().grace().passed()) {
-      retired.remove().file().close();
-    }
+    closeRetired();
     List<String> unused = new ArrayList<>();
     if (!unconfirmed.isEmpty()) {
       return unused;
     }
     if (shards().stream().filter(shard -> shard.prune(progress)).count() == shards.size()
-        && progress.isClosedThrough(lastAttemptFound)) {
-      unused.addAll(unreadable);
-      unreadable.clear();
+        && !unreadable.isEmpty()
+        && departed.isEmpty()
+        && progress.isClosedThrough(lastAttemptFound)
+        && shards().stream().filter(ShardHolding::hasBeenRead).count() == shards.size()) {
+      unused.addAll(takeUnreadable(unreadable(), shards.keySet()));
     }
     Set<PackFile> used =
         Stream.concat(slabsInUse().stream(), departed.values().stream().flatMap(List::stream))
@@ -255,11 +286,57 @@ public final class Holdings implements AutoCloseable {
     for (PackFile file : files) {
       if (!used.contains(file)) {
         unused.add(file.name());
-        retired.add(new Retired(file, new Deadline(scheduler, READERS_GRACE)));
+        retired.add(new Retired(file, readers.retire(), new Deadline(scheduler, LINGER)));
       }
     }
     files.retainAll(used);
     return unused;
+  }
+
+  private void closeRetired() {
+    List<Retired> done =
+        retired.stream()
+            .filter(old -> old.linger().passed() && !readers.mayRead(old.file(), old.number()))
+            .toList();
+    retired.removeAll(new HashSet<>(done));
+    done.forEach(old -> old.file().close());
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  synchronized List<String> unreadable() {
+    return List.copyOf(unreadable);
+  }
+
+  /** Deletes files that can't be read, unless they may hold other shards than these. */
+  void dropUnreadable(List<String> names, Set<Integer> proved) {
+    takeUnreadable(names, proved).forEach(disk::delete);
+  }
+
+  private synchronized List<String> takeUnreadable(List<String> names, Set<Integer> proved) {
+    return departed.isEmpty() && proved.containsAll(shards.keySet())
+        ? names.stream().filter(unreadable::remove).toList()
+        : List.of();
+  }
+
+  List<Link> replacementsToRead() {
+    return shards().stream().flatMap(shard -> shard.toRead().stream()).toList();
+  }
+
+  public boolean hasReplacementsToRead() {
+    return !replacementsToRead().isEmpty();
+  }
+
+  /** Throws if the files were sealed under another seed, with which every search would miss. */
+  public void requireOwnSeed() {
+    List<SlabHeader> sealed = headers().filter(header -> header.seal() != 0).toList();
+    if (sealed.size() > 1 && sealed.stream().noneMatch(header -> header.hasSealOf(spec))) {
+      throw PermacodeException.damaged(
+          "The seed of '%s' is not that of its files. Restart this node, and test its memory."
+              .formatted(spec.name()));
+    }
   }
 
   /** Checks the indexes that have yet to be, before a miss has to wait for that (R4). */
@@ -282,6 +359,14 @@ public final class Holdings implements AutoCloseable {
 
   public synchronized List<PackFile> files() {
     return List.copyOf(files);
+  }
+
+  public List<Integer> shardsInFiles() {
+    return headers().map(SlabHeader::shard).distinct().toList();
+  }
+
+  private Stream<SlabHeader> headers() {
+    return files().stream().flatMap(file -> file.slabs().stream()).map(Slab::header);
   }
 
   public long bytes() {

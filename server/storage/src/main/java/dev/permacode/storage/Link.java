@@ -11,8 +11,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param last the newest version whose strings it holds
  * @param adopted the codes of a staged slab; a merged one holds its own
+ * @param seal a digest of its place, since it stays in memory for months
  */
-record Link(Slab slab, long parentDigest, long digest, Head last, @Nullable Numbering adopted) {
+record Link(
+    Slab slab, long parentDigest, long digest, Head last, @Nullable Numbering adopted, long seal) {
+  Link(Slab slab, long parentDigest, long digest, Head last, @Nullable Numbering adopted) {
+    this(slab, parentDigest, digest, last, adopted, sealOf(digest, last));
+  }
+
+  static long sealOf(long digest, Head version) {
+    return Digests.mix(digest ^ version.size()) + version.version();
+  }
+
+  boolean isIntact() {
+    return seal == sealOf(digest, last);
+  }
+
   static Link merged(Slab slab) {
     SlabHeader.Merged origin = (SlabHeader.Merged) slab.header().origin();
     return new Link(slab, origin.parentDigest(), origin.digest(), origin.last(), null);

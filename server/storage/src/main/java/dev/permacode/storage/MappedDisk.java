@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.LocalDisk;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.SystemScheduler;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.lang.foreign.Arena;
@@ -30,6 +32,9 @@ public final class MappedDisk extends LocalDisk {
   /** The blocks that may wait for the disk in all files: enough for a load and a merge (R12). */
   final Semaphore sharedBacklog;
 
+  /** It waits out a short limit on threads. */
+  final Scheduler threads;
+
   private final PageCache cache;
 
   private final long memoryBytes;
@@ -38,7 +43,12 @@ public final class MappedDisk extends LocalDisk {
   private final AtomicBoolean warned = new AtomicBoolean();
 
   public MappedDisk(Path folder, long memoryBytes) {
+    this(folder, memoryBytes, new SystemScheduler());
+  }
+
+  MappedDisk(Path folder, long memoryBytes, Scheduler threads) {
     super(folder);
+    this.threads = threads;
     this.cache = new PageCache(memoryBytes);
     this.memoryBytes = memoryBytes;
     this.fileSystemBlockBytes = io(() -> Files.getFileStore(folder).getBlockSize());
@@ -94,7 +104,7 @@ public final class MappedDisk extends LocalDisk {
         () -> {
           try (FileChannel file = FileChannel.open(folder.resolve(name))) {
             if (file.size() <= memoryBytes) {
-              cache.fill(file);
+              cache.fill(file, threads);
             }
           }
         });

@@ -1,5 +1,6 @@
 package dev.permacode.storage;
 
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -36,6 +37,19 @@ final class MergePolicy {
         .filter(file -> file.liveBytes() <= maxBytes)
         .limit(1)
         .toList();
+  }
+
+  /** For a disk that is short of room: the largest file that fits, and is a quarter unused. */
+  static <F> List<Candidate<F>> toShrink(List<Candidate<F>> files, long maxBytes) {
+    return files.stream()
+        .filter(file -> isWasteful(file) && file.liveBytes() <= maxBytes)
+        .max(Comparator.comparingLong(Candidate::bytes))
+        .stream()
+        .toList();
+  }
+
+  static boolean isWasteful(Candidate<?> file) {
+    return file.bytes() > SMALLEST_SIZE + file.liveBytes() + file.liveBytes() / 3;
   }
 
   /** The whole tier once it has enough large files, and otherwise small ones left between them. */

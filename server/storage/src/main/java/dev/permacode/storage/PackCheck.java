@@ -24,23 +24,32 @@ public final class PackCheck {
     }
   }
 
-  /** Throws if the file is there but can't be opened, which says nothing of what it holds. */
+  /** Throws if nothing in the folder can be opened, which says nothing of what this file holds. */
   private PackCheck(PackFile pack, String name, List<Slab> slabs, LongConsumer pace) {
-    if (slabs.isEmpty()) {
+    if (slabs.isEmpty() || readIfItOpens(pack, name, slabs, pace)) {
       return;
     }
+    boolean listed = pack.disk().list().contains(name);
+    if (!readIfItOpens(pack, name, slabs, pace)) {
+      blameAll(pack, listed ? "can't be opened" : "is lost");
+    }
+  }
+
+  private boolean readIfItOpens(PackFile pack, String name, List<Slab> slabs, LongConsumer pace) {
+    boolean opened = false;
     try (Disk.File stored = pack.disk().openUncached(name)) {
+      opened = true;
       if (pack.hasDirectoryOf(stored)) {
         inFileOrder(slabs).forEach(extent -> read(stored, extent, pace));
       } else {
         blameAll(pack, "has a damaged directory");
       }
     } catch (PermacodeException e) {
-      if (pack.disk().size(name).isPresent()) {
+      if (opened) {
         throw e;
       }
-      blameAll(pack, "is lost");
     }
+    return opened;
   }
 
   /**
@@ -58,6 +67,24 @@ public final class PackCheck {
   /** Marks those of a file's slabs that are damaged. */
   static void markDamaged(PackFile pack, List<Slab> slabs) {
     new PackCheck(pack, pack.name(), slabs, _ -> {}).markFaults();
+  }
+
+  /** Reads the slabs that other files are waiting to make way for (R8), and marks any damage. */
+  public static void readReplacements(Holdings holdings) {
+    Map<PackFile, List<Link>> byFile = new LinkedHashMap<>();
+    for (Link link : holdings.replacementsToRead()) {
+      byFile.computeIfAbsent(link.slab().file(), _ -> new ArrayList<>()).add(link);
+    }
+    byFile.forEach(
+        (pack, links) -> {
+          markDamaged(pack, links.stream().map(Link::slab).toList());
+          for (Link link : links) {
+            if (!link.slab().isDamaged()) {
+              SlabCheck.require(holdings.spec(), link);
+              link.slab().setUnread(false);
+            }
+          }
+        });
   }
 
   /** Throws unless a file that has yet to get its name reads back whole. */

@@ -46,7 +46,8 @@ public final class PackFile {
       }
       directory
           .entries()
-          .forEach(entry -> pack.add(SlabHeader.of(entry.header()), entry.extents()));
+          .forEach(
+              entry -> pack.add(SlabHeader.of(entry.header()), entry.extents()).setUnread(true));
       return pack;
     } catch (PermacodeException e) {
       pack.close();
@@ -88,9 +89,13 @@ public final class PackFile {
     return size;
   }
 
-  /** Whether its name now stands for a file of another size, or for none. */
+  /** Whether its name now stands for a file of another size, or for none that can be looked at. */
   public boolean hasChangedSize() {
-    return !disk.size(name).equals(OptionalLong.of(size));
+    try {
+      return !disk.size(name).equals(OptionalLong.of(size));
+    } catch (PermacodeException e) {
+      return true;
+    }
   }
 
   public synchronized boolean hasDamagedSlab() {

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.permacode.core.env.Scheduler;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -135,10 +136,10 @@ final class PageCache {
 
   /** Starts reading a whole file, into huge pages, which are the cheapest to fill and to map. */
   @SuppressWarnings("MustBeClosedChecker") // The thread closes the arena.
-  void fill(FileChannel file) throws IOException {
+  void fill(FileChannel file, Scheduler threads) throws IOException {
     Arena arena = Arena.ofShared();
     MemorySegment mapping = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
-    Thread.ofPlatform().name("read-back").daemon().start(() -> fill(mapping, arena));
+    threads.execute(() -> fill(mapping, arena));
   }
 
   private void fill(MemorySegment mapping, Arena arena) {

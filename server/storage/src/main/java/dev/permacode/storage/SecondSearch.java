@@ -26,6 +26,9 @@ public final class SecondSearch {
     if (chain.through().size() < size) {
       throw PermacodeException.unavailable("Shard " + holding.shard() + " is still catching up.");
     }
+    if (!chain.isIntact()) {
+      throw doubt(spec, holding, "The list of slabs of shard %d of '%s' has changed in memory.");
+    }
     this.spec = spec;
     this.holding = holding;
     this.links = chain.between(0, size);
@@ -60,14 +63,16 @@ public final class SecondSearch {
         throw link.slab().markChanged();
       }
       if (found) {
-        holding.doubt();
-        String fault =
-            "Two searches of shard %d of '%s' disagree. Test this machine's memory."
-                .formatted(holding.shard(), spec.name());
-        LOG.log(Level.WARNING, fault);
-        throw PermacodeException.damaged(fault);
+        throw doubt(spec, holding, "Two searches of shard %d of '%s' disagree.");
       }
     }
+  }
+
+  private static PermacodeException doubt(DictionarySpec spec, ShardHolding holding, String form) {
+    holding.doubt();
+    String fault = form.formatted(holding.shard(), spec.name()) + " Test this machine's memory.";
+    LOG.log(Level.WARNING, fault);
+    return PermacodeException.damaged(fault);
   }
 
   private boolean holdsAny(

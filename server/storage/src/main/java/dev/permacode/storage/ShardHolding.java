@@ -7,11 +7,13 @@ import dev.permacode.core.protocol.StagingId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,9 @@ public final class ShardHolding {
   private final List<Link> spares = new ArrayList<>();
 
   private final Map<StagingId, StagedSegment> staged = new LinkedHashMap<>();
+
+  /** The links that were found on disk, and must be read before what they replace may go (R8). */
+  private final Set<Link> toRead = new LinkedHashSet<>();
 
   ShardHolding(int shard, Head empty) {
     this.shard = shard;
@@ -120,7 +125,10 @@ public final class ShardHolding {
       List<Link> spliced = new ArrayList<>(links.subList(0, from));
       spliced.add(merged);
       spliced.addAll(links.subList(to + 1, links.size()));
-      chain = new Chain(spliced, chain.through());
+      chain = chain.withLinks(spliced);
+      if (merged.slab().isUnread()) {
+        spares.addAll(links.subList(from, to + 1));
+      }
     } else {
       spares.add(merged);
     }
@@ -143,7 +151,7 @@ public final class ShardHolding {
   }
 
   private Stream<Link> soundSpares() {
-    return spares.stream().filter(spare -> !spare.slab().isDamaged());
+    return spares.stream().filter(spare -> !spare.slab().isDamaged() && spare.isIntact());
   }
 
   /**
@@ -167,7 +175,7 @@ public final class ShardHolding {
       }
       Head unchangedThrough = next < steps.size() ? steps.get(next).parent() : to;
       if (reached < unchangedThrough.version()) {
-        replace(current, new Chain(current.links(), unchangedThrough), behind);
+        replace(current, current.through(unchangedThrough), behind);
       } else if (next == steps.size()) {
         if (replace(current, current, false)) {
           return true;
@@ -208,16 +216,29 @@ public final class ShardHolding {
   }
 
   private Optional<Link> adopt(Chain current, Step step) {
-    Optional<StagedSegment> segment = staged(step.staging());
+    StagedSegment segment = usable(step.staging());
+    if (segment == null) {
+      return Optional.empty();
+    }
     try {
-      Optional<Link> link = segment.flatMap(candidate -> candidate.adopt(current, step));
-      if (segment.isPresent() && link.isEmpty()) {
+      Optional<Link> link = segment.adopt(current, step);
+      if (segment.isDamaged()) {
+        // Now that its strings have their codes, a repair can read those that are sound.
+        link.ifPresent(this::add);
+        return Optional.empty();
+      } else if (link.isEmpty()) {
         doubt();
       }
       return link;
     } catch (PermacodeException unreadable) {
       return Optional.empty();
     }
+  }
+
+  /** A staged segment, unless it is damaged and has already given what it has. */
+  private synchronized @Nullable StagedSegment usable(StagingId id) {
+    StagedSegment segment = staged.get(id);
+    return segment == null || (segment.isDamaged() && segment.isAdopted()) ? null : segment;
   }
 
   /** The next segments to fetch, which stop where this disk can take over again. */
@@ -231,8 +252,7 @@ public final class ShardHolding {
       }
       count += step.segment().count();
       if (!missing.isEmpty()
-          && (count > RepairWriter.Gap.MAX_SORTED_IN_MEMORY
-              || staged(step.staging()).isPresent())) {
+          && (count > RepairWriter.Gap.MAX_SORTED_IN_MEMORY || usable(step.staging()) != null)) {
         break;
       }
       missing.add(step);
@@ -253,12 +273,45 @@ public final class ShardHolding {
   /** Forgets what the catalog's record makes needless (R8), and returns whether all is here. */
   synchronized boolean prune(Progress progress) {
     long reached = chain().through().version();
-    spares.removeIf(spare -> spare.last().version() <= reached);
+    spares.removeIf(spare -> spare.last().version() <= reached && haveBeenRead(replacing(spare)));
     if (reached < progress.head().version() || behind) {
       return false;
     }
-    staged.keySet().removeIf(id -> progress.isClosed(id.attempt()));
+    forgetStaged(id -> progress.isClosed(id.attempt()));
     return true;
+  }
+
+  /** The links of the chain that may have a spare's strings. */
+  private List<Link> replacing(Link spare) {
+    List<Link> links = chain.between(0, spare.last().size());
+    int first = links.stream().map(Link::parentDigest).toList().indexOf(spare.parentDigest());
+    return links.subList(Math.max(0, first), links.size());
+  }
+
+  private boolean isNeedless(StagedSegment segment) {
+    Slab slab = segment.slab().orElse(null);
+    return slab == null
+        || Stream.concat(chain.links().stream(), spares.stream())
+            .anyMatch(link -> link.slab() == slab)
+        || haveBeenRead(chain.between(segment.origin().checkedSize(), Long.MAX_VALUE));
+  }
+
+  /** A restart forgets damage, so a link proves nothing by being there. Asks for those not read. */
+  private boolean haveBeenRead(List<Link> links) {
+    List<Link> unread = links.stream().filter(link -> link.slab().isUnread()).toList();
+    toRead.addAll(unread);
+    return unread.isEmpty();
+  }
+
+  synchronized boolean hasBeenRead() {
+    return haveBeenRead(chain.links());
+  }
+
+  synchronized List<Link> toRead() {
+    if (!toRead.isEmpty()) {
+      toRead.removeIf(link -> !link.slab().isUnread() || !chain().links().contains(link));
+    }
+    return List.copyOf(toRead);
   }
 
   /** The staged segments whose attempts have ended, in a commit or not. */
@@ -270,8 +323,15 @@ public final class ShardHolding {
   }
 
   /** Forgets staged segments that the catalog has closed without using them (R8). */
-  public synchronized void forgetStaged(Set<StagingId> unused) {
-    staged.keySet().removeAll(unused);
+  public synchronized void forgetStaged(Predicate<StagingId> unused) {
+    staged.values().removeIf(segment -> unused.test(segment.origin().id()) && isNeedless(segment));
+  }
+
+  /** Forgets the slabs of a file, which must all be marked as damaged. */
+  synchronized void forget(PackFile file) {
+    cutAtDamage();
+    spares.removeIf(spare -> spare.slab().file() == file);
+    staged.values().removeIf(each -> each.slab().filter(slab -> slab.file() == file).isPresent());
   }
 
   synchronized Stream<Slab> slabs() {

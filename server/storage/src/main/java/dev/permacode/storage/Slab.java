@@ -29,6 +29,9 @@ public final class Slab {
   /** Whether it has passed a {@link SlabCheck}, here or on the node that it was copied from. */
   private volatile boolean checked;
 
+  /** Set for a slab that was found on disk, until this process has read all of its pages. */
+  private volatile boolean unread;
+
   private final Cache cache = new Cache();
   private final Cache secondCache = new Cache();
 
@@ -79,6 +82,14 @@ public final class Slab {
 
   void markChecked() {
     checked = true;
+  }
+
+  boolean isUnread() {
+    return unread;
+  }
+
+  void setUnread(boolean value) {
+    unread = value;
   }
 
   /** While this stays the same, no slab anywhere has been found damaged. */

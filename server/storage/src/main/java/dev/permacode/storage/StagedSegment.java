@@ -24,6 +24,10 @@ public final class StagedSegment {
   private final SlabHeader header;
   private final @Nullable Slab slab;
   private final BitSet dropped = new BitSet(0);
+
+  /** A digest of the dropped ordinals, since no other covers the codes that they decide. */
+  private long droppedDigest;
+
   private int count;
   private long digest;
   private volatile @Nullable Numbering adopted;
@@ -76,12 +80,24 @@ public final class StagedSegment {
     return slab != null && slab.isDamaged();
   }
 
+  boolean isAdopted() {
+    return adopted != null;
+  }
+
   public boolean needsRebase(long size) {
     return slab != null && size > origin().checkedSize();
   }
 
   /** Drops every string that has a code up to {@code size}, and describes what is left. */
   public synchronized Acknowledgement rebase(Chain chain, long size) {
+    dropThrough(chain, size);
+    if (isDamaged()) {
+      throw PermacodeException.damaged("A segment of shard " + header.shard() + " is damaged.");
+    }
+    return new Acknowledgement(header.shard(), count, digest);
+  }
+
+  private void dropThrough(Chain chain, long size) {
     if (size < attemptedSize || size > chain.through().size()) {
       throw PermacodeException.unavailable("Shard " + header.shard() + " is at another version.");
     }
@@ -94,7 +110,6 @@ public final class StagedSegment {
       dropRivals(slab, chain.between(checkedSize, size), size);
     }
     checkedSize = size;
-    return new Acknowledgement(header.shard(), count, digest);
   }
 
   /**
@@ -107,17 +122,30 @@ public final class StagedSegment {
         || Link.countThrough(chain.between(0, size), size) == origin().checkedCount();
   }
 
-  /** Scans the smaller side and probes the larger, so a backfill pays little for a small rival. */
+  /**
+   * Scans the smaller side and probes the larger, so a backfill pays little for a small rival. One
+   * way needs this slab's index and the other its strings, so each stands in for the other.
+   */
   private void dropRivals(Slab staged, List<Link> rivals, long size) {
     KeyedHash hash = spec.hash();
     long rivalCount = 0;
     for (Link rival : rivals) {
       rivalCount += rival.numbering().endThrough(size) - rival.numbering().endThrough(checkedSize);
     }
-    if (rivalCount < header.count()) {
-      rivals.forEach(rival -> dropStringsOf(rival, staged, hash, size));
-      return;
+    Runnable probe = () -> rivals.forEach(rival -> dropStringsOf(rival, staged, hash, size));
+    Runnable scan = () -> dropStringsIn(rivals, staged, hash, size);
+    boolean probeFirst = rivalCount < header.count() && staged.isChecked();
+    try {
+      (probeFirst ? probe : scan).run();
+    } catch (PermacodeException e) {
+      if (!staged.isDamaged()) {
+        throw e;
+      }
+      (probeFirst ? scan : probe).run();
     }
+  }
+
+  private void dropStringsIn(List<Link> rivals, Slab staged, KeyedHash hash, long size) {
     ChainReader reader = new ChainReader(spec.shards());
     SlabScan.all(
         staged,
@@ -156,20 +184,28 @@ public final class StagedSegment {
   private void drop(int ordinal, long digestTerm) {
     if (!dropped.get(ordinal)) {
       dropped.set(ordinal);
+      droppedDigest += termOf(ordinal);
       count--;
       digest -= digestTerm;
     }
   }
 
+  private static long termOf(int ordinal) {
+    return Digests.mix(ordinal + 1L);
+  }
+
   /** Makes this the chain's next link, if its content is what the catalog committed. */
   synchronized Optional<Link> adopt(Chain chain, Step step) {
     Change.Segment committed = step.segment();
-    rebase(chain, step.parent().size());
+    dropThrough(chain, step.parent().size());
     long extended = Digests.extendShard(chain.digest(), committed.firstCode(), count, digest);
     if (slab == null || extended != committed.shardDigest()) {
       return Optional.empty();
     }
     Numbering numbering = Numbering.skipping(dropped, header.count(), committed.firstCode());
+    if (dropped.stream().mapToLong(StagedSegment::termOf).sum() != droppedDigest) {
+      return Optional.empty();
+    }
     adopted = numbering;
     return Optional.of(new Link(slab, chain.digest(), extended, step.head(), numbering));
   }

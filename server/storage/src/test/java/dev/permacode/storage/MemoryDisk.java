@@ -24,6 +24,7 @@ final class MemoryDisk implements Disk {
   private int askedIfCold;
   Boolean cold;
   int openFiles;
+  long freeBytes = Long.MAX_VALUE;
   long bytesWritten;
   int longestRead;
 
@@ -113,7 +114,7 @@ final class MemoryDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return Long.MAX_VALUE;
+    return freeBytes;
   }
 
   private final class Handle implements File {

@@ -98,10 +98,14 @@ final class TestReplica {
   }
 
   boolean merge() {
-    return Compaction.step(scheduler, disk, holdings, _ -> {});
+    Optional<Compaction> due = Compaction.claim(disk, holdings, Compaction.MAX_FILE_BYTES);
+    due.ifPresent(merge -> merge.run(scheduler, _ -> {}));
+    return due.isPresent();
   }
 
   void sweep() {
+    holdings.sweep(reference.progress(), reference.progress().lastAttempt());
+    PackCheck.readReplacements(holdings);
     holdings.sweep(reference.progress(), reference.progress().lastAttempt());
     scheduler.sleep(Duration.ofMinutes(1));
     holdings.sweep(reference.progress(), reference.progress().lastAttempt());

@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Strikes;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -28,6 +29,7 @@ public final class Run {
   private final boolean wantCodes;
   private final boolean committedBefore;
   private volatile Optional<Head> committedMeanwhile = Optional.empty();
+  private final LongAdder framesSent = new LongAdder();
 
   /**
    * The start of a run.
@@ -62,6 +64,11 @@ public final class Run {
           version -> waves.encode(frame, version), () -> offer(frame));
       frame.forEach(piece -> piece.retain(waves.spool));
     }
+    framesSent.increment();
+  }
+
+  public long framesSent() {
+    return framesSent.sum();
   }
 
   /** The load has committed as this version, so what has yet to be sent can't be offered. */

@@ -21,8 +21,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Walks each dictionary toward the {@link Placer}'s target, one replica of a shard at a time. The
@@ -36,7 +38,7 @@ final class Mover {
   /** How many of a node's shards may be being copied, from it or from their other holders. */
   private static final int MOVES_FROM_A_NODE = 48;
 
-  private static final Duration PROOF_TIMEOUT = Duration.ofMillis(700);
+  private static final Duration PROOF_TIMEOUT = Call.HOLD.plusMillis(300);
 
   /** Kept while the members stay the same, since a shard half way there looks like neither end. */
   private record Target(List<Member> members, Layout layout, int copies) {}
@@ -50,6 +52,7 @@ final class Mover {
   private final Duration repairAfter;
   private final Map<Long, Target> targets = new ConcurrentHashMap<>();
   private final Map<Long, Lull> lulls = new HashMap<>();
+  private final Map<Long, Chase> chases = new HashMap<>();
 
   Mover(Office office, Pulses pulses, Loads loads, Duration repairAfter) {
     this.office = office;
@@ -66,21 +69,38 @@ final class Mover {
         .toList();
   }
 
+  /** Leaves out the members that are down or full and not {@code kept}, if enough remain. */
+  List<Member> fitAmong(List<Member> members, int replicas, IntPredicate kept) {
+    List<Member> fit = members.stream().filter(m -> hasRoom(m.id()) || kept.test(m.id())).toList();
+    List<Member> up =
+        members.stream().filter(m -> pulses.isUp(m.id()) || kept.test(m.id())).toList();
+    return Stream.of(fit, up).filter(some -> some.size() >= replicas).findFirst().orElse(members);
+  }
+
+  /** Whether the node is up, and its disk is not full. */
+  private boolean hasRoom(int node) {
+    return pulses.health(node).filter(health -> !health.full()).isPresent();
+  }
+
   void step(long dictionary) {
-    List<Move> copied = copied(office.catalog.topology(), dictionary);
+    Chase chase = chases.computeIfAbsent(dictionary, _ -> new Chase(office.scheduler));
+    List<Move> copied =
+        chase.isResting() ? List.of() : copied(office.catalog.topology(), dictionary);
     if (!copied.isEmpty()) {
       if (!isLull(dictionary)) {
         return;
       }
-      office.turn(dictionary).run(() -> replaceHolders(dictionary));
+      office.turn(dictionary).run(() -> replaceHolders(dictionary, chase));
     }
     Topology topology = office.catalog.topology();
     Layout layout = topology.layout(dictionary);
-    List<Member> eligible = eligible();
-    if (eligible.size() < layout.spec().replicas()) {
+    List<Member> eligible =
+        fitAmong(eligible(), layout.spec().replicas(), involvedIn(layout)::contains);
+    List<Member> members = filledUp(eligible, layout);
+    if (eligible.size() < layout.spec().majority() || members.size() < layout.spec().replicas()) {
       return;
     }
-    Layout target = target(layout, eligible);
+    Layout target = target(layout, members);
     int[] holders = reordered(layout, target.holders());
     List<Move> moves = plan(layout, target.holders(), eligible);
     if (!Arrays.equals(holders, layout.holders()) && (!copied.isEmpty() || isLull(dictionary))) {
@@ -92,6 +112,28 @@ final class Mover {
           office.catalog.head(dictionary),
           new Layout(layout.spec(), layout.epoch(), layout.holders(), moves, target.ring()));
     }
+  }
+
+  /** With too few nodes, dead ones keep the spare places, and each shard still gets a majority. */
+  private List<Member> filledUp(List<Member> eligible, Layout layout) {
+    int wanted = layout.spec().replicas() - eligible.size();
+    if (wanted <= 0) {
+      return eligible;
+    }
+    Stream<Member> dead =
+        office.catalog.topology().members().stream()
+            .filter(member -> !member.draining() && !eligible.contains(member))
+            .sorted(Comparator.comparingInt(member -> -layout.shardsOf(member.id()).length))
+            .limit(wanted);
+    return Stream.concat(eligible.stream(), dead)
+        .sorted(Comparator.comparingInt(Member::id))
+        .toList();
+  }
+
+  private static Set<Integer> involvedIn(Layout layout) {
+    return Stream.concat(
+            Arrays.stream(layout.nodes()).boxed(), layout.moves().stream().map(Move::to))
+        .collect(Collectors.toSet());
   }
 
   private boolean isLull(long dictionary) {
@@ -122,7 +164,9 @@ final class Mover {
         .sum();
   }
 
-  /** The moves whose new node says that it has caught up, and is not about to be stopped. */
+  /**
+   * The moves whose new node says that it has all but caught up, and is not about to be stopped.
+   */
   private List<Move> copied(Topology topology, long dictionary) {
     return topology.layout(dictionary).moves().stream()
         .filter(move -> !topology.member(move.to()).draining())
@@ -139,27 +183,28 @@ final class Mover {
   /**
    * Goes by one topology throughout, so that any change to it, such as a drain, voids the result.
    */
-  private void replaceHolders(long dictionary) {
+  private void replaceHolders(long dictionary, Chase chase) {
     Topology topology = office.catalog.topology();
     Layout layout = topology.layout(dictionary);
     Head head = office.catalog.head(dictionary);
-    Map<Integer, List<Move>> byNode =
-        copied(topology, dictionary).stream()
-            .collect(Collectors.groupingBy(Move::to, TreeMap::new, Collectors.toList()));
-    Map<Integer, Call<Reply.Proved>> calls = new TreeMap<>();
-    byNode.forEach(
-        (node, moves) -> {
-          int[] shards = moves.stream().mapToInt(Move::shard).toArray();
-          calls.put(
-              node, office.call(topology, node, new NodeRequest.Prove(dictionary, head, shards)));
+    Set<Move> proved = new HashSet<>();
+    List<Move> copied = copied(topology, dictionary);
+    chase.run(
+        () -> {
+          proved.addAll(
+              prove(
+                  topology,
+                  dictionary,
+                  head,
+                  copied.stream().filter(move -> !proved.contains(move)).toList()));
+          return proved.size() == copied.size();
         });
-    Map<Integer, Set<Integer>> proved = new HashMap<>();
-    calls.forEach((node, call) -> proved.put(node, provedShards(call)));
+
     int[] holders = layout.holders().clone();
     List<Move> unfinished = new ArrayList<>();
     int replicas = layout.spec().replicas();
     for (Move move : layout.moves()) {
-      if (!proved.getOrDefault(move.to(), Set.of()).contains(move.shard())) {
+      if (!proved.contains(move)) {
         unfinished.add(move);
         continue;
       }
@@ -173,6 +218,25 @@ final class Mover {
           head,
           new Layout(layout.spec(), layout.epoch() + 1, holders, unfinished, layout.ring()));
     }
+  }
+
+  /** The moves whose new node has the head. It waits a moment for a repair that is under way. */
+  private List<Move> prove(Topology topology, long dictionary, Head head, List<Move> asked) {
+    Map<Integer, Call<Reply.Proved>> calls = new TreeMap<>();
+    asked.stream()
+        .collect(Collectors.groupingBy(Move::to, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (node, moves) -> {
+              int[] shards = moves.stream().mapToInt(Move::shard).toArray();
+              calls.put(
+                  node,
+                  office.call(topology, node, new NodeRequest.Prove(dictionary, head, shards)));
+            });
+    Map<Integer, Set<Integer>> proved = new HashMap<>();
+    calls.forEach((node, call) -> proved.put(node, provedShards(call)));
+    return asked.stream()
+        .filter(move -> proved.getOrDefault(move.to(), Set.of()).contains(move.shard()))
+        .toList();
   }
 
   private static Set<Integer> provedShards(Call<Reply.Proved> call) {
@@ -209,7 +273,13 @@ final class Mover {
     Set<Integer> staying = eligible.stream().map(Member::id).collect(Collectors.toSet());
     List<Move> possible = new ArrayList<>();
     for (int shard = 0; shard < layout.spec().shards(); shard++) {
-      possible.addAll(movesOf(layout, target, shard));
+      for (Move move : movesOf(layout, target, shard)) {
+        if (staying.contains(move.from()) || !isFull(move.to())) {
+          possible.add(move);
+        } else {
+          standIns(layout, move, eligible).forEach(possible::add);
+        }
+      }
     }
     Set<Move> begun = Set.copyOf(layout.moves());
     possible.sort(
@@ -223,7 +293,7 @@ final class Mover {
       int[] sources = layout.holdersOf(move.shard());
       if (incoming[move.to()] < MOVES_TO_A_NODE
           && Arrays.stream(sources).allMatch(node -> outgoing[node] < MOVES_FROM_A_NODE)
-          && (pulses.isUp(move.to()) || begun.contains(move))
+          && (hasRoom(move.to()) || begun.contains(move))
           && moving.add(move.shard())) {
         incoming[move.to()]++;
         Arrays.stream(sources).filter(pulses::isUp).forEach(node -> outgoing[node]++);
@@ -232,6 +302,23 @@ final class Mover {
     }
     moves.sort(Comparator.comparingInt(Move::shard));
     return moves;
+  }
+
+  private boolean isFull(int node) {
+    return pulses.health(node).filter(Reply.Health::full).isPresent();
+  }
+
+  /** Other homes for a replica that must move and whose own is full, in a new rack if possible. */
+  private Stream<Move> standIns(Layout layout, Move move, List<Member> eligible) {
+    Set<String> racks =
+        eligible.stream()
+            .filter(member -> layout.holds(member.id(), move.shard()))
+            .map(Member::rack)
+            .collect(Collectors.toSet());
+    return eligible.stream()
+        .filter(member -> hasRoom(member.id()) && !layout.holds(member.id(), move.shard()))
+        .sorted(Comparator.comparing(member -> racks.contains(member.rack())))
+        .map(member -> new Move(move.shard(), move.from(), member.id()));
   }
 
   private static List<Move> movesOf(Layout layout, int[] target, int shard) {

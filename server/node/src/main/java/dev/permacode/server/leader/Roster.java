@@ -28,7 +28,7 @@ final class Roster {
 
   private static final int PARTS_NAMED = 8;
 
-  private record Heard(Report report, long atNanos) {
+  private record Heard(Report report, long atNanos, long workedAtNanos) {
     LongStream runs() {
       return LongStream.concat(LongStream.of(report.writer().run()), LongStream.of(report.crew()));
     }
@@ -39,6 +39,7 @@ final class Roster {
   private final Map<Integer, Heard> byPart = new TreeMap<>();
   private Strikes strikes;
   private long lastHeardNanos;
+  private long lastWorkNanos;
   private long signsOfWork;
 
   Roster(Scheduler scheduler, int parts, Strikes strikes) {
@@ -46,6 +47,7 @@ final class Roster {
     this.parts = parts;
     this.strikes = strikes;
     this.lastHeardNanos = scheduler.nanoTime();
+    this.lastWorkNanos = lastHeardNanos;
   }
 
   synchronized void hear(Report report, Layout layout) {
@@ -55,10 +57,25 @@ final class Roster {
     lastHeardNanos = scheduler.nanoTime();
     strikes = strikes.merge(report.strikes());
     Heard current = byPart.get(report.writer().part());
-    if (current == null || supersedes(report, current, layout)) {
-      byPart.put(report.writer().part(), new Heard(report, lastHeardNanos));
+    if (current != null && !supersedes(report, current, layout)) {
+      return;
+    }
+    if (current != null && onlyLives(report, current.report())) {
+      byPart.put(
+          report.writer().part(), new Heard(report, lastHeardNanos, current.workedAtNanos()));
+    } else {
+      byPart.put(report.writer().part(), new Heard(report, lastHeardNanos, lastHeardNanos));
+      lastWorkNanos = lastHeardNanos;
       signsOfWork += report.phase() == Phase.DELIVERED ? 0 : 1;
     }
+  }
+
+  /** Heartbeats go on while a writer waits for its input. */
+  private static boolean onlyLives(Report report, Report before) {
+    return report.phase() == Phase.READING
+        && report.writer().run() == before.writer().run()
+        && report.work() != 0
+        && report.work() == before.work();
   }
 
   private boolean supersedes(Report report, Heard current, Layout layout) {
@@ -135,8 +152,13 @@ final class Roster {
     return silence().compareTo(PRESUMED_DEAD) <= 0;
   }
 
-  synchronized Duration silence() {
+  private synchronized Duration silence() {
     return scheduler.since(lastHeardNanos);
+  }
+
+  /** How long every writer has been dead, or has had no input. */
+  synchronized Duration idleness() {
+    return scheduler.since(lastWorkNanos);
   }
 
   /** Rises while any writer is still reading or sending. */
@@ -144,7 +166,7 @@ final class Roster {
     return signsOfWork;
   }
 
-  /** Names the parts that have no living writer and are still needed; empty if there are none. */
+  /** Names the parts that are still needed and have no living writer, or else a stalled one. */
   synchronized String absentParts(long routing) {
     int[] absent =
         IntStream.range(0, parts)
@@ -156,7 +178,7 @@ final class Roster {
                 })
             .toArray();
     if (absent.length == 0) {
-      return "";
+      return stalledPart();
     }
     return "No writer is running for part %s%s of %d. Run each again with the same id."
         .formatted(
@@ -166,5 +188,24 @@ final class Roster {
                 .collect(Collectors.joining(", ")),
             absent.length > PARTS_NAMED ? " and more" : "",
             parts);
+  }
+
+  /** Empty unless another part is waiting for it. */
+  private String stalledPart() {
+    if (all(report -> report.phase() == Phase.READING)) {
+      return "";
+    }
+    return byPart.values().stream()
+        .filter(heard -> heard.report().phase() == Phase.READING)
+        .filter(heard -> scheduler.since(heard.workedAtNanos()).compareTo(PRESUMED_DEAD) > 0)
+        .findFirst()
+        .map(
+            heard ->
+                "The writer of part %d of %d is running, but has read nothing for %d s. Check its input."
+                    .formatted(
+                        heard.report().writer().part(),
+                        parts,
+                        scheduler.since(heard.workedAtNanos()).toSeconds()))
+        .orElse("");
   }
 }

@@ -1,5 +1,6 @@
 package dev.permacode.server.replica;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.records.CheckTimes;
@@ -36,10 +37,19 @@ final class CheckLog {
     this.scheduler = scheduler;
     this.period = period;
     this.file = new RecordFile<>(scheduler, disk, "checks", CheckTimes.class);
-    CheckTimes saved = file.read().orElse(new CheckTimes(NEVER, List.of(), List.of()));
+    CheckTimes saved = readIfPossible(file).orElse(new CheckTimes(NEVER, List.of(), List.of()));
     this.whole = saved.whole();
     saved.indexed().forEach(each -> indexed.put(each.name(), each));
     saved.files().forEach(each -> checked.put(each.name(), each.at()));
+  }
+
+  private static Optional<CheckTimes> readIfPossible(RecordFile<CheckTimes> file) {
+    try {
+      return file.read();
+    } catch (PermacodeException e) {
+      e.rethrowUnless(PermacodeException.Kind.UNAVAILABLE);
+      return Optional.empty();
+    }
   }
 
   RecordFile<?> file() {

@@ -1,32 +1,41 @@
 package dev.permacode.server.replica;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.NodeIdentity;
+import dev.permacode.storage.Holdings;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.RecordFile;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Whose folder it is. Under a wrong id a node would delete its replicas, so the id is never
- * guessed, and is kept twice: in a record, and in the name of an empty file, which has nothing to
- * damage.
+ * Whose folder it is. Under a wrong id a node would have to copy all its replicas again, so the id
+ * is kept twice: in a record, and in the name of an empty file, which has nothing to damage.
  */
 final class IdentityFiles {
   private static final String RECORD = "identity";
   private static final Pattern LABEL = Pattern.compile("member-([0-9]{1,9})-of-([0-9a-f]{16})");
 
   final RecordFile<NodeIdentity> record;
+  private final Scheduler scheduler;
   private final Disk disk;
+  private final Permits labelling;
 
   IdentityFiles(Scheduler scheduler, Disk disk) {
+    this.scheduler = scheduler;
     this.disk = disk;
+    this.labelling = new Permits(scheduler, 1);
     this.record = new RecordFile<>(scheduler, disk, RECORD, NodeIdentity.class);
   }
 
@@ -60,6 +69,22 @@ final class IdentityFiles {
     return Optional.of(new NodeIdentity(cluster, node, FormatLevel.OLDEST));
   }
 
+  /** A folder that has lost its id takes one only if no other member's shards suit it better. */
+  void requireFit(Topology topology, int id) {
+    int[] matches = new int[topology.members().size()];
+    for (Layout layout : topology.layouts()) {
+      try (Holdings found = new Holdings(scheduler, disk, layout.spec(), new int[0])) {
+        for (int shard : found.shardsInFiles()) {
+          Arrays.stream(layout.holdersOf(shard)).forEach(holder -> matches[holder]++);
+        }
+      }
+    }
+    if (Arrays.stream(matches).anyMatch(count -> count > matches[id])) {
+      throw PermacodeException.invalid(
+          "This node's folder has no identity, and its strings are not those of the node that had this address. Start it at the address that it had, or put its 'identity' back. Or, once 'permacode verify' passes without it, empty the folder.");
+    }
+  }
+
   /** Writes whichever of the two says something else. */
   void write(NodeIdentity identity) {
     record.writeIfChanged(identity);
@@ -68,6 +93,10 @@ final class IdentityFiles {
 
   /** Returns whether it had to. */
   boolean writeLabel(NodeIdentity identity) {
+    return labelling.call(() -> replaceLabel(identity));
+  }
+
+  private boolean replaceLabel(NodeIdentity identity) {
     String label = "member-%d-of-%016x".formatted(identity.node(), identity.cluster());
     List<String> present = labels(disk).stream().map(Matcher::group).toList();
     if (present.equals(List.of(label))) {

@@ -100,9 +100,19 @@ final class OpenLoad implements AutoCloseable {
     }
     news.await(current::isDone, hold.left());
     int[] durable = Arrays.stream(held).filter(shard -> durable(id, shard).isPresent()).toArray();
-    return current.isFor(id, routing)
-        ? current.report(durable, durable.length == held.length)
-        : new Reply.Staged(durable.length == held.length, durable, new int[0], 0, 0, false, "");
+    boolean complete = durable.length == held.length;
+    if (current.isFor(id, routing)) {
+      return current.report(durable, complete);
+    }
+    // The last pass has yet to end, and never will if the disk hangs.
+    int self = shards.machine.membership().id();
+    int toBuild =
+        (int)
+            Arrays.stream(held)
+                .filter(
+                    s -> request.strikes().serverOf(layout, s) == self && durable(id, s).isEmpty())
+                .count();
+    return new Reply.Staged(complete, durable, new int[0], toBuild, toBuild, false, "", 0);
   }
 
   /** The pass that is running, or else a new one for what is still lacking. */

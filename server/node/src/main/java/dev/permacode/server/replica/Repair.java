@@ -7,7 +7,6 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.storage.Chain;
 import dev.permacode.storage.PackCheck;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.PackWriter;
@@ -17,10 +16,12 @@ import dev.permacode.storage.SlabCheck;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -39,24 +40,34 @@ final class Repair {
 
   private final Shards shards;
   private final Machine machine;
+  private final boolean asksEveryNode;
   private final Set<Integer> unreachable = ConcurrentHashMap.newKeySet();
+
+  /** The nodes that had strings which no holder had, and so are asked before the rest. */
+  private final Set<Integer> strays = new ConcurrentSkipListSet<>();
+
   private final AtomicLong fetched = new AtomicLong();
   private volatile String trouble = "";
 
-  private Repair(Shards shards) {
+  private Repair(Shards shards, boolean asksEveryNode) {
     this.shards = shards;
+    this.asksEveryNode = asksEveryNode;
     this.machine = shards.machine;
   }
 
-  /** Repairs until nothing more can be had. Throws, saying why, if a shard is still behind. */
-  static void run(Shards shards) {
+  /**
+   * Repairs until nothing more can be had. Throws, saying why, if a shard is still behind.
+   *
+   * @param asksEveryNode in the last resort, since a restored catalog may have forgotten a move
+   */
+  static void run(Shards shards, boolean asksEveryNode) {
     shards.holdings.shards().stream()
         .filter(ShardHolding::isDoubted)
         .forEach(shard -> settleDoubt(shards, shard));
     Repair repair;
     do {
       shards.retryBehind();
-      repair = new Repair(shards);
+      repair = new Repair(shards, asksEveryNode);
     } while (repair.pass());
     if (!repair.trouble.isEmpty()) {
       PackCheck.reconsider(shards.holdings);
@@ -67,8 +78,8 @@ final class Repair {
   /** The fault was in the shard's files, which are then marked for repair, or else in memory. */
   private static void settleDoubt(Shards shards, ShardHolding shard) {
     try {
-      Chain chain = shard.chain();
-      SlabCheck.verify(shards.spec, chain, chain.through().size());
+      shards.holdings.readers.over(
+          shard::chain, chain -> SlabCheck.verify(shards.spec, chain, chain.through().size()));
     } catch (PermacodeException e) {
       e.rethrowUnless(Kind.DAMAGED);
     }
@@ -174,11 +185,19 @@ final class Repair {
   }
 
   private Strings readUnconfirmed(List<Integer> sources, int shard, RepairWriter writer) {
-    return sources.stream()
-        .map(node -> read(node, shard, writer, true))
-        .filter(strings -> strings.count() > 0)
-        .findFirst()
-        .orElseGet(Strings::new);
+    Set<Integer> asked = new LinkedHashSet<>(sources);
+    if (asksEveryNode) {
+      asked.addAll(strays);
+      machine.membership().topology().members().forEach(member -> asked.add(member.id()));
+    }
+    for (int node : asked) {
+      Strings strings = read(node, shard, writer, true);
+      if (strings.count() > 0) {
+        strays.add(node);
+        return strings;
+      }
+    }
+    return new Strings();
   }
 
   private Strings read(int node, int shard, RepairWriter writer, boolean unconfirmed) {
@@ -186,7 +205,7 @@ final class Repair {
         new NodeRequest.Salvage(
             shards.spec.id(), shard, writer.wantedFirstCodes(), writer.wantedCounts(), unconfirmed);
     if (node == machine.membership().id()) {
-      return shards.salvage(request);
+      return shards.holdings.readers.during(() -> shards.salvage(request));
     }
     if (!unreachable.contains(node)) {
       try {

@@ -1,8 +1,10 @@
 package dev.permacode.server.replica;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply.Witnessed;
+import dev.permacode.storage.Holdings;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -13,11 +15,17 @@ import java.util.stream.Collectors;
 
 /** This node's replica of each dictionary, opened when it is first needed. */
 final class Replicas implements AutoCloseable {
+  /** A disk is full once it has less free than this, or than this share of what the node stores. */
+  private static final long LEAST_FREE_BYTES = 1 << 20;
+
+  private static final int STORED_PER_FREE_BYTE = 16;
+
   private final Machine machine;
   private final CheckLog checks;
   private final Map<Long, Replica> open = new ConcurrentSkipListMap<>();
   private final Permits opening;
   private volatile boolean stopping;
+  private volatile boolean diskFull;
 
   Replicas(Machine machine, CheckLog checks) {
     this.checks = checks;
@@ -64,6 +72,12 @@ final class Replicas implements AutoCloseable {
   }
 
   private Replica open(long dictionary) {
+    Membership membership = machine.membership();
+    if (!membership.hasJoined()
+        && membership.topology().layouts().stream().noneMatch(l -> l.spec().id() == dictionary)) {
+      // The placement that it has borrowed may be older than the dictionary.
+      throw PermacodeException.unavailable("It is starting, and waits for the catalog's leader.");
+    }
     ifOpen(dictionary).filter(this::isOutdated).ifPresent(this::close);
     Replica opened = open.computeIfAbsent(dictionary, id -> new Replica(machine, checks, id));
     if (stopping) {
@@ -80,10 +94,36 @@ final class Replicas implements AutoCloseable {
     return open.values();
   }
 
+  List<Holdings> holdings() {
+    return allOpen().stream().map(replica -> replica.shards.holdings).toList();
+  }
+
+  List<Holdings> writableHoldings() {
+    return allOpen().stream()
+        .filter(replica -> !replica.provisional)
+        .map(replica -> replica.shards.holdings)
+        .toList();
+  }
+
   boolean areAllOpen() {
     Membership membership = machine.membership();
     return membership.hasJoined()
         && membership.topology().layouts().stream().allMatch(l -> open.containsKey(l.spec().id()));
+  }
+
+  /** In the background, since a disk may hang. */
+  void measureRoom() {
+    long stored = holdings().stream().mapToLong(Holdings::bytes).sum();
+    diskFull =
+        machine.disk().freeBytes() < Math.max(LEAST_FREE_BYTES, stored / STORED_PER_FREE_BYTE);
+  }
+
+  boolean isDiskFull() {
+    return diskFull;
+  }
+
+  boolean needsRoom() {
+    return diskFull || allOpen().stream().anyMatch(replica -> replica.shards.outOfRoom);
   }
 
   boolean isServingALoad() {

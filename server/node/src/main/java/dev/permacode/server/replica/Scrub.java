@@ -67,10 +67,13 @@ final class Scrub {
 
   /** Cheap enough for every second: checks the files that have vanished or changed their size. */
   void watch() {
+    replicas.measureRoom();
     Chore.forEach(
-        Stream.concat(
+        Stream.of(
                 records.stream().filter(RecordFile::hasVanished).map(Scrub::itemOf),
+                Stream.of(label()),
                 holdings().flatMap(each -> itemsOf(each, PackFile::hasChangedSize)))
+            .flatMap(Function.identity())
             .toList(),
         item -> item.check().apply(Scrub::atFullSpeed).ifPresent(Scrub::report));
     holdings().forEach(log::noteIndexes);
@@ -116,7 +119,7 @@ final class Scrub {
   }
 
   private Stream<Holdings> holdings() {
-    return replicas.allOpen().stream().map(replica -> replica.shards.holdings);
+    return replicas.holdings().stream();
   }
 
   private List<Item> allItems() {
@@ -126,9 +129,13 @@ final class Scrub {
 
   private List<Item> sharedItems() {
     List<Item> items = new ArrayList<>(records.stream().map(Scrub::itemOf).toList());
-    items.add(new Item("member", 0, _ -> machine.membership().mendLabel()));
+    items.add(label());
     items.add(new Item("catalog", 0, _ -> catalogCheck.get()));
     return items;
+  }
+
+  private Item label() {
+    return new Item("member", 0, _ -> machine.membership().mendLabel());
   }
 
   private static Item itemOf(RecordFile<?> file) {

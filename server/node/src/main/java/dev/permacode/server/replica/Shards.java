@@ -58,6 +58,9 @@ final class Shards {
    */
   private final Map<StagingId, Long> committed = new HashMap<>();
 
+  /** Whether the last staging failed for want of room. */
+  volatile boolean outOfRoom;
+
   private long revision;
   private volatile Layout layout;
 
@@ -96,9 +99,10 @@ final class Shards {
         .toArray();
   }
 
-  /** Takes in files that could not be read at the start, if they now can be. */
+  /** Takes in files that could not be read at the start, and shards that have come back. */
   void retryUnreadable() {
     holdings.retryUnreadable();
+    holdings.takeBackDeparted();
     if (!holdings.unconfirmed().isEmpty() || isInDoubt()) {
       confirmWhatWasFound(placed(layout, machine.membership().id()));
     }
@@ -203,8 +207,11 @@ final class Shards {
 
   private void rebaseEarly(StagedSegment segment) {
     try {
-      Chain chain = holdings.shard(segment.header().shard()).chain();
-      segment.rebase(chain, chain.through().size());
+      holdings.readers.during(
+          () -> {
+            Chain chain = holdings.shard(segment.header().shard()).chain();
+            return segment.rebase(chain, chain.through().size());
+          });
     } catch (PermacodeException theTurnTriesAgain) {
       // Nothing is acknowledged here.
     }
@@ -228,7 +235,7 @@ final class Shards {
       long size = Collections.min(checkedSizes.values());
       committed.putAll(history.versionsOf(checkedSizes.keySet(), size, progress.head()));
     }
-    behind.forEach(shard -> shard.forgetStaged(needless(closed, shard)));
+    behind.forEach(shard -> shard.forgetStaged(needless(closed, shard)::contains));
     holdings.sweep(progress, machine.membership().lastAttemptAtJoin());
   }
 
@@ -267,7 +274,10 @@ final class Shards {
               window.to().size() - from.size() > 100_000 ? machine.workers() : 1,
               i -> {
                 ShardHolding shard = walking.get(i);
-                followed[i] = shard.follow(window.from(), window.to(), window.steps(shard.shard()));
+                followed[i] =
+                    holdings.readers.during(
+                        () ->
+                            shard.follow(window.from(), window.to(), window.steps(shard.shard())));
               });
       shards =
           IntStream.range(0, followed.length)

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -52,6 +53,7 @@ final class StagingPass {
   private final Map<Integer, StagedSegment> written = new ConcurrentSkipListMap<>();
   private final Set<Integer> failed = new ConcurrentSkipListSet<>();
   private final AtomicInteger toBuild = new AtomicInteger();
+  private final AtomicLong extentsCopied = new AtomicLong();
   private final CompletableFuture<Boolean> cancelled = new CompletableFuture<>();
   private volatile boolean delivered;
   private volatile boolean done;
@@ -110,7 +112,14 @@ final class StagingPass {
   Reply.Staged report(int[] durable, boolean complete) {
     int[] gaveUp = failed.stream().mapToInt(Integer::intValue).toArray();
     return new Reply.Staged(
-        complete, durable, gaveUp, toServe.size(), toBuild.get(), diskFull, trouble);
+        complete,
+        durable,
+        gaveUp,
+        toServe.size(),
+        toBuild.get(),
+        diskFull,
+        trouble,
+        extentsCopied.get());
   }
 
   void run() {
@@ -127,6 +136,7 @@ final class StagingPass {
       toCopy.values().forEach(failed::addAll);
       fail(toServe, e);
     }
+    shards.outOfRoom = diskFull;
     try {
       // The load may have committed on the other replicas meanwhile.
       if (!written.isEmpty()) {
@@ -196,7 +206,8 @@ final class StagingPass {
       if (!cancelled.isDone()) {
         BuiltExtents.Keeper keeper = load.built.newKeeper();
         SegmentWriter writer = new SegmentWriter(pack, shard, keeper);
-        StagedSegment segment = merge.stage(id, writer, shards.holdings.shard(shard));
+        StagedSegment segment =
+            merge.stage(id, writer, shards.holdings.shard(shard), shards.holdings.readers);
         keeper.finish(segment.header());
         written.put(shard, segment);
         toBuild.decrementAndGet();
@@ -252,6 +263,7 @@ final class StagingPass {
     }
     Reply.Extents reply = call.result();
     reply.extents().forEach(store);
+    extentsCopied.addAndGet(reply.extents().size());
     if (!reply.extents().isEmpty()) {
       return Catch.SOME;
     }

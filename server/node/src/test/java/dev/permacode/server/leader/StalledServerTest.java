@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.records.Attempt;
+import dev.permacode.records.Command;
 import dev.permacode.server.ManualClock;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -21,8 +23,10 @@ class StalledServerTest {
   private final ManualClock clock = new ManualClock();
   private final Roster roster = new Roster(clock, 1, Strikes.NONE);
 
+  private Office office;
+
   private static Reply building(int serving, long toBuild) {
-    return new Reply.Staged(false, new int[0], new int[0], serving, (int) toBuild, false, "");
+    return new Reply.Staged(false, new int[0], new int[0], serving, (int) toBuild, false, "", 0);
   }
 
   private Strikes stageForAMinute(IntFunction<Reply> answers) {
@@ -40,7 +44,7 @@ class StalledServerTest {
 
   /** Starts staging on three nodes that give these answers. */
   private StageRound begin(int replicas, IntFunction<Reply> answers) {
-    Office office = FakeNodes.office(clock, folder, (_, request) -> answers.apply(request.node()));
+    office = FakeNodes.office(clock, folder, (_, request) -> answers.apply(request.node()));
     Layout layout = FakeNodes.createOnThree(office, 300, replicas);
     CatalogRequest.Writer writer = new CatalogRequest.Writer(1, "id", 1, 0, 7);
     long routing = Strikes.NONE.routing(layout);
@@ -55,7 +59,8 @@ class StalledServerTest {
             false,
             0,
             0,
-            Optional.empty()),
+            Optional.empty(),
+            0),
         layout);
     Attempt attempt = new Attempt(1, 1, "id", 1);
     return new StageRound(office, new Signal(clock), attempt, roster, new long[] {7});
@@ -72,8 +77,36 @@ class StalledServerTest {
   }
 
   @Test
+  void copyingIsProgressButCopyingAgainIsNot() {
+    try (StageRound round =
+        begin(
+            3,
+            _ ->
+                new Reply.Staged(
+                    false, new int[0], new int[0], 0, 0, false, "", clock.seconds % 20))) {
+      advanceUntil(10, round);
+      long early = round.signsOfWork();
+      advanceUntil(25, round);
+      long signs = round.signsOfWork();
+      advanceUntil(60, round);
+      assertThat(round.signsOfWork()).isGreaterThan(early).isEqualTo(signs);
+    }
+  }
+
+  @Test
+  void aChangeToAnotherDictionaryLeavesItsTimeRunning() {
+    try (StageRound round = begin(3, _ -> building(1, 1))) {
+      DictionarySpec other = new DictionarySpec(2, "other", 1, 1, 3, 64, 1);
+      office.propose(
+          new Command.Create(Placer.initial(other, office.catalog.topology().members())));
+
+      assertThat(round.isOutdated()).isFalse();
+    }
+  }
+
+  @Test
   void fullDisksAreNotToBeBroughtBack() {
-    Reply full = new Reply.Staged(false, new int[0], new int[0], 100, 0, true, "It is full.");
+    Reply full = new Reply.Staged(false, new int[0], new int[0], 100, 0, true, "It is full.", 0);
     try (StageRound round = begin(3, _ -> full)) {
       advanceUntil(2, round);
       assertThat(round.outOfRoom().orElseThrow())

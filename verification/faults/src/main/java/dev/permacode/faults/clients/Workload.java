@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /** All the clients of one cluster. */
 public final class Workload {
   private static final int WRITERS = 3;
+  private static final int STEADY_WRITERS = 8;
 
   public final Audit audit;
 
@@ -89,6 +90,15 @@ public final class Workload {
     SplittableRandom own = random.split();
     Writer writer = new Writer(loaders, 1, 120, recorder, own);
     repeat(own, 200, () -> writer.step(busySubject(own)));
+  }
+
+  /** Adds writers of small loads that never rest, so that one dictionary is never quiet. */
+  public void addSteadyLoads(Library library) {
+    for (int i = 0; i < STEADY_WRITERS; i++) {
+      SplittableRandom own = random.split();
+      Writer writer = new Writer(List.of(library), 300, 500, recorder, own);
+      repeat(own, 1, () -> writer.step(subjects.getFirst()));
+    }
   }
 
   /** Adds a writer whose runs are mostly made of contributions through these clients. */

@@ -9,6 +9,7 @@ import dev.permacode.faults.cluster.Cluster;
 import dev.permacode.faults.cluster.Folders;
 import dev.permacode.faults.cluster.Node;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -75,6 +76,21 @@ final class Maintenance {
       cluster.nodes.remove(leaving);
       Folders.delete(leaving.folder);
     }
+  }
+
+  /** One node dies and another is drained. Both must be emptied with no pause in the loads. */
+  static void moveUnderSteadyLoads(Trial trial) throws IOException {
+    trial.workload.addSteadyLoads(trial.cluster.connect(0, Duration.ofSeconds(15)));
+    trial.audit.awaitProgress();
+    Node dead = trial.cluster.nodes.getLast();
+    trial.recorder.fault("kill", dead);
+    dead.kill();
+    awaitNode(trial, "replicas are rebuilt beside small loads", dead, it -> it.replicas() == 0);
+    Node leaving = trial.cluster.nodes.get(1);
+    dead.mend();
+    trial.recorder.fault("drain", leaving);
+    trial.recorder.expectSoon("a drain is accepted", () -> drain(trial, leaving));
+    awaitNode(trial, "a drain ends beside small loads", leaving, it -> it.replicas() == 0);
   }
 
   private static String drain(Trial trial, Node node) {

@@ -43,7 +43,8 @@ public record Plan(
     return Stream.of(
             general().stream().map(Plan::withColdStarts),
             ofDisksAndMessages().stream(),
-            ofOperators().stream().map(Plan::withColdStarts))
+            ofOperators().stream().map(Plan::withColdStarts),
+            Stream.of(new Plan("steady-loads", 5, HASTY, Maintenance::moveUnderSteadyLoads)))
         .flatMap(plans -> plans)
         .toList();
   }

@@ -1,0 +1,12 @@
+# What a shard left on a node was deleted, or never used (also moved-shard-is-stranded-by-a-restore)
+
+- **Found by:** An independent tester (a model), reading the code.
+- **Showed as:** A file that could not be read was deleted although it might hold the only copy of a shard that had left. A shard that was
+  placed on the node again started empty. After a restored catalog forgot a move, the shard's holders never asked the node that had it.
+- **Cause:** `Holdings` judged such a file by the placed shards alone, and nothing read departed slabs.
+- **Fix:** While a file can't be read, every shard that is not placed here counts as departed until a holder proves it. A shard that returns
+  takes its slabs back. A repair that has been stuck for 5 s asks every node for merged slabs, and checks them against the catalog's digests
+  as always. Staged slabs of a departed shard are not offered, since they have no codes.
+- **Test:** `OnlyCopyTest`: `aFileThatCannotBeReadOutlastsTheShardsThatHaveLeft`, `aShardThatComesBackHasWhatItLeft`,
+  `aShardThatHasLeftStillServesARepair`.
+- **Cost:** A stuck repair asks every node once in 5 s.

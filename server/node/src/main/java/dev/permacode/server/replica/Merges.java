@@ -1,0 +1,89 @@
+package dev.permacode.server.replica;
+
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.storage.Compaction;
+import dev.permacode.storage.Holdings;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * A node's merges. One runs at a time, unless it is large: smaller ones then run beside it, or the
+ * files of small loads would pile up for as long as it took (R12).
+ */
+final class Merges {
+  private static final List<Long> LANE_BYTES =
+      List.of(Compaction.MAX_FILE_BYTES, 1L << 30, 32L << 20);
+  private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
+
+  private final Scheduler scheduler;
+  private final Disk disk;
+  private final Supplier<List<Holdings>> dictionaries;
+  private final LongConsumer pace;
+  private final List<Lane> lanes;
+  private volatile boolean stopped;
+
+  Merges(Scheduler scheduler, Disk disk, Supplier<List<Holdings>> dictionaries, LongConsumer pace) {
+    this.scheduler = scheduler;
+    this.disk = disk;
+    this.dictionaries = dictionaries;
+    this.pace = pace;
+    this.lanes = LANE_BYTES.stream().map(Lane::new).toList();
+  }
+
+  /** Doesn't wait for them. */
+  void start() {
+    lanes.stream()
+        .filter(lane -> lane.isOpen() || !lane.chore.trouble().isEmpty())
+        .forEach(lane -> lane.chore.start());
+  }
+
+  Stream<Chore> chores() {
+    return lanes.stream().map(lane -> lane.chore);
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private final class Lane {
+    final long maxBytes;
+    final Chore chore = new Chore(scheduler, AFTER_FAILURE, this::run);
+    volatile long runningBytes;
+    private boolean hasMerged;
+
+    Lane(long maxBytes) {
+      this.maxBytes = maxBytes;
+    }
+
+    boolean isOpen() {
+      return !stopped
+          && (maxBytes == Compaction.MAX_FILE_BYTES
+              || lanes.stream().anyMatch(lane -> lane.runningBytes > maxBytes));
+    }
+
+    /** Dictionaries take turns, so that a busy one starves no other. */
+    private void run() {
+      do {
+        hasMerged = false;
+        Chore.forEach(dictionaries.get(), this::mergeOnce);
+      } while (hasMerged);
+    }
+
+    private void mergeOnce(Holdings holdings) {
+      Compaction merge = isOpen() ? Compaction.claim(disk, holdings, maxBytes).orElse(null) : null;
+      if (merge != null) {
+        runningBytes = merge.bytes();
+        try {
+          merge.run(scheduler, pace);
+          hasMerged = true;
+        } finally {
+          runningBytes = 0;
+        }
+      }
+    }
+  }
+}

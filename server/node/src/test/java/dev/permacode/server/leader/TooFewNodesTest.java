@@ -1,0 +1,57 @@
+package dev.permacode.server.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.records.Command;
+import dev.permacode.server.ManualClock;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TooFewNodesTest {
+  @Test
+  void twoLivingNodesOfFourGetEveryShard(@TempDir Path folder) {
+    ManualClock clock = new ManualClock();
+    Office office =
+        FakeNodes.office(
+            clock,
+            folder,
+            (_, call) -> new Reply.Proved(((NodeRequest.Prove) call.request()).shards()));
+    FakeNodes.createOnThree(office, 12, 3);
+    office.propose(new Command.Admit(Envelope.ANY_NODE, FakeNodes.address(3), ""));
+    Pulses pulses = new Pulses(office);
+    Mover mover = new Mover(office, pulses, new Loads(office, pulses), Duration.ofSeconds(5));
+
+    for (clock.seconds = 10; clock.seconds < 20; clock.seconds++) {
+      long revision = office.catalog.topology().revision();
+      for (int node : new int[] {0, 3}) {
+        pulses.answered(
+            node,
+            new Reply.Health(
+                revision,
+                0,
+                List.of(),
+                List.of(),
+                "",
+                true,
+                0,
+                0,
+                Reply.Start.DONE,
+                Optional.empty(),
+                false));
+      }
+      mover.step(1);
+    }
+
+    Layout layout = office.catalog.topology().layout(1);
+    assertThat(layout.shardsOf(0)).hasSize(12);
+    assertThat(layout.shardsOf(3)).hasSize(12);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.permacode.storage;
+
+import static dev.permacode.storage.Reference.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.env.Disk;
+import dev.permacode.testkit.InlineScheduler;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Long reads and merges, while small loads go on. */
+class BusyFilesTest {
+  private final Reference reference = new Reference(1, 64, 1);
+  private final TestReplica replica = new TestReplica(reference, 1);
+  private int loaded;
+
+  private void load(int versions) {
+    for (int version = 0; version < versions; version++) {
+      TestReplica.load(numbered(loaded, loaded += 10), replica);
+    }
+  }
+
+  private Compaction claim() {
+    return Compaction.claim(replica.disk, replica.holdings, Long.MAX_VALUE).orElseThrow();
+  }
+
+  @Test
+  void aReaderKeepsItsOwnFilesOpenForAsLongAsItTakes() {
+    load(1);
+    long checked =
+        replica.holdings.readers.over(
+            replica.holdings.shard(0)::chain,
+            chain -> {
+              load(7);
+              replica.tidy();
+              assertThat(replica.holdings.files()).hasSize(1);
+              assertThat(replica.disk.openFiles).as("two handles for each file").isEqualTo(4);
+              return SlabCheck.verify(reference.spec, chain, 10);
+            });
+
+    replica.sweep();
+    assertThat(checked).isEqualTo(10);
+    assertThat(replica.disk.openFiles).isEqualTo(2);
+  }
+
+  @Test
+  void newerFilesAreMergedBesideARunningMerge() {
+    load(8);
+    Compaction slow = claim();
+    assertThat(replica.merge()).isFalse();
+
+    load(8);
+    replica.tidy();
+    assertThat(replica.disk.list()).hasSize(9);
+
+    slow.run(new InlineScheduler(2), _ -> {});
+    replica.sweep();
+    assertThat(replica.disk.list()).hasSize(2);
+    replica.assertAnswers(reference.head());
+  }
+
+  /** The scheduler waits out a limit on threads, and a bare thread would end the node. */
+  @Test
+  void aBulkFileTakesItsThreadsFromTheScheduler(@TempDir Path folder) {
+    AtomicInteger started = new AtomicInteger();
+    InlineScheduler threads =
+        new InlineScheduler() {
+          @Override
+          public void execute(Runnable task) {
+            started.incrementAndGet();
+            task.run();
+          }
+        };
+    byte[] bytes = new byte[9 << 20];
+    try (Disk.File file = new MappedDisk(folder, 64 << 20, threads).createBulk("a")) {
+      file.write(0, bytes, 0, bytes.length);
+      assertThat(started.getAndSet(0)).as("to store blocks").isPositive();
+      file.sync();
+      assertThat(started.get()).as("to read them back").isOne();
+    }
+  }
+}

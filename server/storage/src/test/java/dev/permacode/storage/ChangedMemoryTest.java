@@ -1,0 +1,89 @@
+package dev.permacode.storage;
+
+import static dev.permacode.storage.Reference.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.testkit.InlineScheduler;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A flipped bit in what a node keeps about its slabs gives no wrong code and no false miss. */
+class ChangedMemoryTest {
+  private final Reference reference = new Reference(1, 64, 1);
+  private final TestReplica replica = new TestReplica(reference, 1);
+  private final ShardHolding shard = replica.holdings.shard(0);
+
+  private static Field field(Class<?> type, String name) throws NoSuchFieldException {
+    Field field = type.getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
+  private void assertHeals() {
+    assertThat(shard.isDoubted()).isTrue();
+    shard.forgetRebases();
+    assertThat(replica.repairFrom(replica)).isTrue();
+    replica.assertAnswers(reference.head());
+  }
+
+  @Test
+  void inTheDropsOfASegmentThatIsAboutToGetItsCodes() throws ReflectiveOperationException {
+    Reference.Load load = reference.begin(numbered(0, 100));
+    replica.stage(load);
+    TestReplica.load(numbered(50, 120), replica);
+    replica.rebase(load, 0);
+    reference.commit(load);
+    ((BitSet) field(StagedSegment.class, "dropped").get(shard.staged(load.id()).orElseThrow()))
+        .flip(3);
+
+    assertThat(replica.follow()).isFalse();
+    assertHeals();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first lost", "last lost", "wrong size"})
+  void inTheListOfSlabs(String change) throws ReflectiveOperationException {
+    for (int version = 0; version < 3; version++) {
+      TestReplica.load(numbered(10 * version, 10 * version + 10), replica);
+    }
+    replica.tidy();
+    List<Link> links = new ArrayList<>(shard.chain().links());
+    Link first = links.getFirst();
+    Head wrong = new Head(1, first.last().size() ^ 64, first.last().digest());
+    switch (change) {
+      case "first lost" -> links.removeFirst();
+      case "last lost" -> links.removeLast();
+      default ->
+          links.set(
+              0, new Link(first.slab(), 0, first.digest(), wrong, first.adopted(), first.seal()));
+    }
+    field(Chain.class, "links").set(shard.chain(), links);
+
+    assertThatThrownBy(() -> replica.secondSearch(0, reference.head()))
+        .hasMessageContaining("changed in memory");
+    replica.restart();
+    replica.assertAnswers(reference.head());
+  }
+
+  @Test
+  void inTheSeed() {
+    TestReplica.load(numbered(0, 10), replica);
+    TestReplica.load(numbered(10, 20), replica);
+    DictionarySpec spec = reference.spec;
+    DictionarySpec wrong = new DictionarySpec(spec.id(), "test", spec.seed() ^ 4, 1, 3, 64, 1);
+
+    replica.holdings.requireOwnSeed();
+    try (Holdings misled =
+        new Holdings(new InlineScheduler(), replica.disk, wrong, new int[] {0})) {
+      assertThatThrownBy(misled::requireOwnSeed).hasMessageContaining("seed");
+    }
+  }
+}

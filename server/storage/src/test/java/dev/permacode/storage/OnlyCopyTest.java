@@ -1,0 +1,160 @@
+package dev.permacode.storage;
+
+import static dev.permacode.storage.Reference.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.strings.Strings;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What may be the only copy of some strings is kept, and used (R8). */
+class OnlyCopyTest {
+  private final Reference reference = new Reference(2, 64, 1);
+  private final TestReplica replica = new TestReplica(reference, 1);
+
+  private void loadVersions(int from, int to) {
+    for (int version = from; version < to; version++) {
+      TestReplica.load(numbered(version * 100, version * 100 + 100), replica);
+      replica.tidy();
+    }
+  }
+
+  /** The backup has staged files, or a merged one too. Both have since been merged again. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 10})
+  void aBackupsOlderFilesMendADamagedMerge(int versionsInBackup) {
+    // Enough for blocks of their own, so that the damage spares what the backup lacks.
+    TestReplica.load(numbered(10_000, 20_000), replica);
+    loadVersions(1, versionsInBackup);
+    Map<String, byte[]> backup =
+        replica.disk.list().stream().collect(Collectors.toMap(name -> name, replica.disk::bytesOf));
+    loadVersions(versionsInBackup, 15);
+    assertThat(replica.disk.list()).hasSize(1);
+    replica.disk.flip(replica.disk.list().getFirst(), 8 * 100);
+    backup.forEach(replica.disk::put);
+
+    replica.restart();
+    replica.sweep();
+    replica.scrub();
+
+    assertThat(replica.repairFrom(replica)).isTrue();
+    replica.assertAnswers(reference.head());
+    replica.tidy();
+    assertThat(replica.scrub()).isEmpty();
+  }
+
+  @Test
+  void theInputsOfASoundMergeGoAfterARestart() {
+    loadVersions(0, 7);
+    TestReplica.load(numbered(700, 800), replica);
+    assertThat(replica.merge()).isTrue();
+
+    replica.restart();
+    replica.sweep();
+
+    assertThat(replica.disk.list()).hasSize(1);
+    replica.assertAnswers(reference.head());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBadIndexLosesNothingOfALoadThatOverlappedASmallerOne(boolean foundBeforeTheRebase) {
+    Reference.Load large = reference.begin(numbered(0, 2000));
+    replica.stage(large);
+    String file = replica.disk.list().getFirst();
+    Slab slab = replica.holdings.slabsInUse().getFirst();
+    IndexBlock index = slab.open().contents().index().getFirst();
+    TestReplica.load(numbered(1500, 2100), replica);
+    reference.commit(large);
+    long page = (index.offset() + index.length() / 2) >>> Pages.SHIFT;
+    replica.disk.flip(file, 8 * slab.positionOf(page));
+
+    if (foundBeforeTheRebase) {
+      assertThat(replica.scrub()).hasSize(1);
+    } else {
+      replica.restart();
+      replica.scrub();
+    }
+
+    assertThat(replica.repairFrom(replica)).isTrue();
+    replica.assertAnswers(reference.head());
+  }
+
+  @Test
+  void aFileThatCannotBeReadOutlastsTheShardsThatHaveLeft() {
+    loadVersions(0, 1);
+    String file = replica.disk.list().getFirst();
+    replica.disk.put(file, new byte[0]);
+    replica.restart();
+    replica.holdings.place(new int[0]);
+
+    replica.sweep();
+    assertThat(replica.disk.list()).containsExactly(file);
+
+    replica.holdings.departed().forEach(replica.holdings::release);
+    replica.sweep();
+    assertThat(replica.disk.list()).isEmpty();
+  }
+
+  @Test
+  void aShardThatComesBackHasWhatItLeft() {
+    loadVersions(0, 10);
+    replica.holdings.place(new int[] {0});
+    replica.sweep();
+    replica.holdings.place(new int[] {0, 1});
+
+    replica.holdings.takeBackDeparted();
+    replica.holdings.confirm(_ -> true, _ -> true);
+
+    assertThat(replica.follow()).isTrue();
+    assertThat(replica.holdings.departed()).isEmpty();
+    replica.assertAnswers(reference.head());
+  }
+
+  @Test
+  void aShardThatHasLeftStillServesARepair() {
+    loadVersions(0, 8);
+    replica.holdings.place(new int[] {1});
+
+    Strings found = Salvage.readUnconfirmed(replica.holdings, 0, new long[] {1}, new int[] {5});
+
+    assertThat(found.count()).isEqualTo(5);
+  }
+
+  private List<String> wastefulFiles() {
+    TestReplica.load(numbered(0, 30_000), replica);
+    replica.holdings.place(new int[] {0});
+    replica.holdings.release(1);
+    return replica.disk.list();
+  }
+
+  @Test
+  void aWastefulFileIsOutOfUseWhileOthersAreAskedAndStaysUnlessTheyHaveIt() {
+    List<String> files = wastefulFiles();
+    Ballast ballast = new Ballast(replica.holdings, reference.progress());
+
+    ballast.dropWasteful(0, _ -> true, _ -> !replica.holdings.shard(0).isBehind());
+    assertThat(replica.follow()).isTrue();
+    replica.sweep();
+    assertThat(replica.disk.list()).isEqualTo(files);
+
+    ballast.dropWasteful(0, _ -> true, _ -> true);
+    replica.sweep();
+    assertThat(replica.disk.list()).isEmpty();
+  }
+
+  @Test
+  void aWastefulFileIsRewrittenOnADiskWithLittleRoom() {
+    wastefulFiles();
+    long before = replica.holdings.bytes();
+    replica.disk.freeBytes = before * 3 / 4;
+
+    replica.tidy();
+
+    assertThat(replica.holdings.bytes()).isLessThan(before * 2 / 3);
+  }
+}

@@ -136,6 +136,20 @@ final class RestatingTest extends Workbench {
   }
 
   @Test
+  void aPartThatIsRunAgainExceedsTheShareOfInvalidRowsOnlyWhereItDidBefore() throws Exception {
+    run("alter", "--as", "integer", "--max-invalid", "25%").succeeded();
+    List<String> first =
+        List.of(write("0.csv", "id,name\n1,ann\nx,bob\n"), "--id", "hour", "--part", "0/2");
+    try (Cli.Running other =
+        start("load", write("1.txt", "2\n3\n"), "--id", "hour", "--part", "1/2")) {
+      run("load", first, "--column", "id", "--out", "out").succeeded();
+      other.await().succeeded();
+    }
+    run("load", first, "--column", "id", "--out", "out").succeeded();
+    run("load", first, "--column", "name", "--out", "wrong").failed(1, "invalid values in 2 of 2");
+  }
+
+  @Test
   void aManifestDeletesNothingThroughALink() throws Exception {
     load("old", "--id", "hour").succeeded();
     write("other/ledger.txt", "x\n");

@@ -7,6 +7,7 @@ import dev.permacode.formats.store.LocalFile;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.output.Forgetting;
+import dev.permacode.pipeline.output.LostParts;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ final class ForgetCommand implements Callable<Integer> {
         claims += Forgetting.dropClaim(location) ? 1 : 0;
       } else {
         files += Forgetting.forgetMissing(location);
-        parts += Forgetting.forgetLostParts(location);
+        parts += LostParts.forget(location);
       }
     }
     printer.print(

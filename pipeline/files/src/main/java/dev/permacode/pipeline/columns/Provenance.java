@@ -38,6 +38,9 @@ public final class Provenance {
   private static Origins of(String what, List<Column> columns, Consumer<Column> unmarked) {
     Origins origins = new Origins(what);
     for (Column column : columns) {
+      if (isEmptyBucket(column)) {
+        continue;
+      }
       Origin origin = originOf(column);
       if (origin == null) {
         unmarked.accept(column);
@@ -52,6 +55,11 @@ public final class Provenance {
       }
     }
     return origins;
+  }
+
+  /** It has no columns, to say which of its table's hold codes, or whose. */
+  private static boolean isEmptyBucket(Column column) {
+    return column.source().sizeBytes() == 0;
   }
 
   private static boolean mayHaveCells(Column column) {
@@ -149,7 +157,7 @@ public final class Provenance {
 
   /** Refuses a column of codes, whose digits would get codes of their own for ever. */
   public static void checkHoldsValues(Column column) {
-    Origin origin = originOf(column);
+    Origin origin = isEmptyBucket(column) ? null : originOf(column);
     if (origin != null) {
       String name = column.input().columnName();
       throw column

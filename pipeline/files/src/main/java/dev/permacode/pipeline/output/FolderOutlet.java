@@ -254,7 +254,7 @@ public final class FolderOutlet implements Outlet, Closeable {
       }
       return new FolderOutput(this, plan, cores);
     } catch (PermacodeException e) {
-      refused = e.kind() == PermacodeException.Kind.INVALID;
+      refuse();
       throw e;
     } catch (IOException e) {
       throw unwritable(e);

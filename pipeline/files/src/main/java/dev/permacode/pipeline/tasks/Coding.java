@@ -41,10 +41,7 @@ public record Coding(
       throws IOException, InterruptedException {
     ReadOptions options = new ReadOptions(framing, kind, reading.exact());
     List<Column> columns = Column.open(share.checked(), target().column(), options);
-    // An empty bucket's output has no column to say which of its table's hold codes.
-    columns.stream()
-        .filter(column -> column.source().sizeBytes() > 0)
-        .forEach(Provenance::checkHoldsValues);
+    columns.forEach(Provenance::checkHoldsValues);
     return columns;
   }
 

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import static dev.permacode.pipeline.output.FolderOutlet.Option.REPLACE_PARTITIONS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.env.SystemScheduler;
@@ -185,6 +186,11 @@ final class BitmapFoldersTest {
         .draft("draft", new Audience(0600, 0), false, _ -> {})
         .publish(false);
     assertThat(List.of(modeOf("day=1"), modeOf("day=1/customer=acme"))).containsOnly("rwx------");
+  }
+
+  @Test
+  void aFolderThatCannotBeFlushedFailsNoRun() {
+    assertThatCode(new LocalFile(Path.of("/proc/self"))::flush).doesNotThrowAnyException();
   }
 
   @Test

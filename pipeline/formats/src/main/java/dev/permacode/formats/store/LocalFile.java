@@ -210,6 +210,11 @@ public record LocalFile(Path path) implements Location {
   public void flush() throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
+    } catch (IOException e) {
+      // EINVAL: the file system has no way to flush a folder, as autofs has none.
+      if (!"Invalid argument".equals(e.getMessage())) {
+        throw e;
+      }
     }
   }
 

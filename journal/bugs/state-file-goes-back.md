@@ -3,6 +3,7 @@
 **Found by:** an independent tester (a model), reading the code.
 
 **How it showed:** After loads from eight threads, the file held an older version than one that had been confirmed.
+In `other-address-erases-a-sighting`, a slow command did the same to another.
 
 **Cause:** Writers read, changed and replaced the file with no order among them.
 

@@ -241,6 +241,7 @@ public final class Load implements AutoCloseable {
     endPhase("join");
     Deadline deadline = shardMap.context.newDeadline();
     long steps = 0;
+    int resendings = 0;
     String waitingFor = "";
     while (participation.committed().isEmpty()) {
       if (deadline.passed()) {
@@ -260,8 +261,11 @@ public final class Load implements AutoCloseable {
       long startNanos = scheduler.nanoTime();
       boolean resent = run.resendAstray(attempt, strikes, layout);
       if (deliverAstray(crew, attempt, strikes.routing(layout)) || resent) {
-        // Sending again is no progress, but a large load must be given the time for it.
-        deadline.extend(scheduler.since(startNanos).dividedBy(2));
+        // Sending again is no progress, but a large load must be given the time for it: all
+        // of it for each replica that may fail, and then half, so that nodes that fail in turn end
+        // it.
+        boolean isFree = ++resendings <= shardMap.spec.replicas();
+        deadline.extend(scheduler.since(startNanos).dividedBy(isFree ? 1 : 2));
         continue;
       }
       Duration timeout = Collections.max(List.of(deadline.left(), LEAST_REPORT_TIMEOUT));

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Contribution;
+import dev.permacode.client.Crew;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.Receipt;
 import dev.permacode.client.RowStream;
+import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.SystemScheduler;
@@ -209,6 +212,39 @@ class WatchedClientTest {
       task.deliver(load.ticket());
     }
     assertThat(queued.get()).isGreaterThanOrEqualTo(16);
+  }
+
+  @Test
+  void theTimeThatADeliveryTakesAgainIsNoWaitWithoutProgress() {
+    Duration timeout = Duration.ofSeconds(5);
+    Dictionary users = create(2);
+    Dictionary impatient =
+        nodes.client(ClientOptions.defaults().withTimeout(timeout)).dictionary(users.name());
+    try (Load load = impatient.begin(LoadOptions.defaults());
+        Contribution task = users.contribute(load.ticket(), false)) {
+      RowStream stream = task.newStream();
+      stream.add(Strings.of(List.of("ann")));
+      stream.end();
+      Crew slowTheSecondTime =
+          new Crew() {
+            private Receipt receipt = task.promise();
+            private int deliveries;
+
+            @Override
+            public List<Receipt> receipts() {
+              return List.of(receipt);
+            }
+
+            @Override
+            public void deliver(List<Receipt> astray, Ticket ticket) {
+              if (++deliveries == 2) {
+                new SystemScheduler().sleep(timeout.multipliedBy(2));
+              }
+              receipt = deliveries == 1 ? receipt : task.deliver(ticket);
+            }
+          };
+      assertThat(load.commit(slowTheSecondTime).added()).isOne();
+    }
   }
 
   @Test

@@ -25,6 +25,7 @@ import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -204,6 +205,15 @@ class RuleTest {
       fill(encoder.newStream(), of(upper(1)));
       assertRefused(encoder::finish, "holds a UUID in lower case");
     }
+  }
+
+  @Test
+  void aHundredJunkIdsEndNoGuard() throws Exception {
+    Dictionary numbers = create(Rule.DEFAULT);
+    numbers.load(ids(0, 10_000, Integer::toString));
+    numbers.load(ids(100, 200, n -> n + "x"));
+    KnownIssue.expectFailure(
+        "one-odd-row-ends-a-guard", () -> assertRefused(() -> numbers.load(of("NULL")), "null"));
   }
 
   @Test

@@ -30,6 +30,7 @@ import dev.permacode.core.values.Spelling;
 import dev.permacode.core.values.Spellings;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.net.NettyTransport;
+import dev.permacode.testkit.KnownIssue;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -245,6 +246,31 @@ class WatchedClientTest {
           };
       assertThat(load.commit(slowTheSecondTime).added()).isOne();
     }
+  }
+
+  @Test
+  void oneVersionIsReadAlikeAfterAnAlterThatWasCutShort() throws Exception {
+    Dictionary numbers = create(2);
+    numbers.load(Strings.of(List.of("7")));
+    Dictionary cutShort =
+        watched(
+            numbers,
+            ClientOptions.defaults(),
+            request -> {
+              if (request instanceof CatalogRequest.Begin) {
+                throw new PermacodeException(PermacodeException.Kind.DENIED, "Not now.");
+              }
+            });
+    assertThatThrownBy(() -> cutShort.alter(ValueKind.INTEGER))
+        .hasMessageContaining("same alter again");
+    Strings padded = Strings.of(List.of("007"));
+    long[] latest = numbers.latest().find(padded).array();
+    long[] pinned = numbers.at(1).find(padded).array();
+    numbers.alter(ValueKind.INTEGER);
+    assertThat(numbers.at(2).encode(padded).get(0)).isOne();
+
+    KnownIssue.expectFailure(
+        "one-version-read-under-two-rules", () -> assertThat(latest).isEqualTo(pinned));
   }
 
   @Test

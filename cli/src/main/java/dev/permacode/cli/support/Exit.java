@@ -134,7 +134,8 @@ public final class Exit {
       return FAILED;
     }
     String cause = interruptible && Signals.askedToStop() ? "Interrupted." : describe(failure);
-    System.err.println("permacode: " + cause + (unsettled == null ? "" : " " + unsettled));
+    System.err.println(
+        "permacode: " + Terminal.message(cause + (unsettled == null ? "" : " " + unsettled)));
     if (failure instanceof PermacodeException e
         && e.kind() == PermacodeException.Kind.OUTCOME_UNKNOWN) {
       return UNSETTLED;
@@ -142,7 +143,13 @@ public final class Exit {
     return unsettled == null && failure instanceof UsageException ? WRONG_USAGE : failedStatus();
   }
 
-  private static String describe(Throwable failure) {
+  private static boolean lacksDescriptors(@Nullable Throwable failure) {
+    return failure != null
+        && (String.valueOf(failure.getMessage()).contains("Too many open files")
+            || lacksDescriptors(failure.getCause()));
+  }
+
+  static String describe(Throwable failure) {
     return switch (failure) {
       case PermacodeException e when e.kind() != PermacodeException.Kind.INTERNAL -> e.getMessage();
       case UsageException _, StandardOutputException _ -> String.valueOf(failure.getMessage());
@@ -151,6 +158,8 @@ public final class Exit {
       case OutOfMemoryError e when String.valueOf(e.getMessage()).contains("native thread") ->
           "No more threads can be started. Raise the system's or the container's limit on tasks.";
       case OutOfMemoryError _ -> OUT_OF_MEMORY;
+      case Throwable _ when lacksDescriptors(failure) ->
+          "Too many open files. Raise the limit (ulimit -n).";
       default -> {
         failure.printStackTrace();
         yield "This is a bug in Permacode. Please report it, with the trace above.";

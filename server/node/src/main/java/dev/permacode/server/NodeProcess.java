@@ -104,7 +104,7 @@ public final class NodeProcess implements AutoCloseable {
     AutoCloseable consensus = started.pop();
     started.push(node);
     started.push(consensus);
-    services.put(Envelope.SERVICE, (caller, request) -> node.handle(caller.role(), request));
+    services.put(Envelope.SERVICE, node::handle);
     node.start();
     running = node;
   }

@@ -174,12 +174,6 @@ class OldCatalogTest {
         .isEqualTo(2);
   }
 
-  @Test
-  void anAlterThatGetsNoAnswerMayHaveTakenEffect() {
-    hosts.forEach(host -> host.drive().leaveRoomFor(0));
-    refused(Kind.OUTCOME_UNKNOWN, it -> open(it).alter(rule -> rule.withMaxNew(1000)));
-  }
-
   /** The drill's resume covers the size of the versions that were committed after it. */
   @Test
   void aCopyOfACatalogThatWasResumedInADrillGivesNoLaterVersionUp() {

@@ -11,7 +11,7 @@ public final class LostHistory {
       "That loses whatever any dictionary has committed since they were last in use, so first stop all loads, and check 'permacode versions' for such. After a 'resume' it is too late.";
 
   static final String PUT_BACK =
-      "If the voters' newest catalog folders still exist, stop the voters and put those back. "
+      "If the voters' newest catalog folders still exist, stop the voters and put those back, and restart the other nodes too. "
           + PRICE_OF_GOING_BACK;
 
   static final String ON_COPIES =

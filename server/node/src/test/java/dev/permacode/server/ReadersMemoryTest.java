@@ -59,6 +59,10 @@ class ReadersMemoryTest {
   }
 
   private Snapshot reader(Path spill) {
+    return client(spill).dictionary("users").latest();
+  }
+
+  private Permacode client(Path spill) {
     Transport counting =
         (to, bytes) -> {
           if (Envelope.decode(bytes).request() instanceof CatalogRequest.Locate) {
@@ -68,13 +72,7 @@ class ReadersMemoryTest {
         };
     ClientOptions little = ClientOptions.defaults().withMemoryBytes(64 << 10);
     return Permacode.over(
-            new SystemScheduler(),
-            counting,
-            new LocalDisk(spill),
-            List.of(nodes.address(0)),
-            little)
-        .dictionary("users")
-        .latest();
+        new SystemScheduler(), counting, new LocalDisk(spill), List.of(nodes.address(0)), little);
   }
 
   /** Returns how often it asked the catalog. */
@@ -89,6 +87,22 @@ class ReadersMemoryTest {
     Snapshot reader = reader(folder);
     assertThat(decodeAll(reader)).isPositive();
     assertThat(decodeAll(reader)).isZero();
+  }
+
+  @Test
+  void allOfItsDictionariesShareThatMemory() {
+    Permacode client = client(folder);
+    Snapshot reader = client.dictionary("users").latest();
+    decodeAll(reader);
+    // Each version takes a page. There is room for these, or for those above, but not for both.
+    Dictionary other =
+        nodes.client().create("other", DictionaryOptions.defaults().withShards(1).withReplicas(1));
+    for (String value : values.subList(0, 40)) {
+      other.load(Strings.of(List.of(value)));
+    }
+    client.dictionary("other").latest().decode(new Codes(other.latest().codes(0, 40).toArray()));
+    questions.set(0);
+    assertThat(decodeAll(reader)).isPositive();
   }
 
   @Test

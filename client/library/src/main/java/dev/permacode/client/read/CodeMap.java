@@ -1,9 +1,7 @@
 package dev.permacode.client.read;
 
-import dev.permacode.client.routing.ClientContext;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
@@ -15,9 +13,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,23 +35,14 @@ final class CodeMap {
    *
    * @param entries for each shard, its last code less {@code firstCode}, above its number
    */
-  private record Page(Head version, long firstCode, long lastCode, Supplier<long[]> entries) {}
-
-  /** Its files have no name, and go at the latest when it is collected. */
-  private record Cache(NavigableMap<Long, Page> pages, Spool spool, AtomicLong freeForPages) {}
+  record Page(Head version, long firstCode, long lastCode, Supplier<long[]> entries) {}
 
   private final ShardMap shardMap;
-  private final AtomicReference<Cache> cache;
+  private final PageCache cache;
 
-  CodeMap(ShardMap shardMap) {
+  CodeMap(ShardMap shardMap, PageCache cache) {
     this.shardMap = shardMap;
-    this.cache = new AtomicReference<>(newCache(shardMap.context));
-  }
-
-  private static Cache newCache(ClientContext context) {
-    long share = context.options().memoryBytes() / 8;
-    Spool spool = new Spool(context.scheduler(), context.spill(), new AtomicLong(share));
-    return new Cache(new ConcurrentSkipListMap<>(), spool, new AtomicLong(share));
+    this.cache = cache;
   }
 
   /** Cuts rising, committed codes into stretches by shard. */
@@ -94,8 +80,8 @@ final class CodeMap {
 
   /** The code's page, in memory, if it is cached. */
   private @Nullable Page recall(Lineage history, long code) {
-    Cache current = cache.get();
-    Page page = find(current.pages, history, code);
+    PageCache.Contents current = cache.get();
+    Page page = find(current.pagesOf(shardMap.spec.id()), history, code);
     if (page == null) {
       return null;
     }
@@ -104,14 +90,14 @@ final class CodeMap {
       return new Page(page.version, page.firstCode, page.lastCode, () -> entries);
     } catch (PermacodeException unreadable) {
       // Any caller's interrupt closes the file for all. The catalog can be asked again.
-      forget(current);
+      cache.forget(current);
       return null;
     }
   }
 
   /** Gets the version of the code at {@code from}, and some later ones that aren't cached. */
   private NavigableMap<Long, Page> fetch(Lineage history, long[] codes, int from, int count) {
-    NavigableMap<Long, Page> cached = cache.get().pages;
+    NavigableMap<Long, Page> cached = cache.get().pagesOf(shardMap.spec.id());
     long[] unknown =
         IntStream.range(from, count)
             .filter(i -> i == from || find(cached, history, codes[i]) == null)
@@ -144,31 +130,25 @@ final class CodeMap {
   }
 
   private void remember(Lineage history, Map<Long, Page> pages) {
-    Cache current = cache.get();
+    PageCache.Contents current = cache.get();
+    NavigableMap<Long, Page> cached = current.pagesOf(shardMap.spec.id());
     try {
       for (Page page : pages.values()) {
-        if (find(current.pages, history, page.firstCode) != null) {
+        if (find(cached, history, page.firstCode) != null) {
           continue;
         }
-        if (current.freeForPages.addAndGet(-BYTES_PER_PAGE) < 0) {
-          forget(current);
+        if (current.freeForPages().addAndGet(-BYTES_PER_PAGE) < 0) {
+          cache.forget(current);
           return;
         }
-        Supplier<long[]> kept = current.spool.keep(page.entries.get());
+        Supplier<long[]> kept = current.spool().keep(page.entries.get());
         // Another history's pages would hide this one's later codes.
-        current.pages.subMap(page.firstCode, true, page.lastCode, true).clear();
-        current.pages.put(
-            page.firstCode, new Page(page.version, page.firstCode, page.lastCode, kept));
+        cached.subMap(page.firstCode, true, page.lastCode, true).clear();
+        cached.put(page.firstCode, new Page(page.version, page.firstCode, page.lastCode, kept));
       }
     } catch (PermacodeException unwritable) {
       // A full or read-only temporary folder only costs time.
-      forget(current);
-    }
-  }
-
-  private void forget(Cache old) {
-    if (cache.compareAndSet(old, newCache(shardMap.context))) {
-      old.spool.close();
+      cache.forget(current);
     }
   }
 }

@@ -31,10 +31,10 @@ public final class Lookups {
   /** From the last answer, so that the next one's list need not grow. */
   private volatile int usualStringBytes;
 
-  public Lookups(ShardMap shardMap, Router router) {
+  public Lookups(ShardMap shardMap, Router router, PageCache pages) {
     this.shardMap = shardMap;
     this.router = router;
-    this.codeMap = new CodeMap(shardMap);
+    this.codeMap = new CodeMap(shardMap, pages);
   }
 
   public Codes encode(Head version, Strings values) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
@@ -65,8 +66,34 @@ public final class Snapshot {
    * first reads the strings whose spellings are not known, since it would miss those in another.
    */
   public Snapshot reading(Reading options) {
+    return reading(options, this::shareIfAble);
+  }
+
+  /**
+   * Like {@link #reading}, but tells the cluster nothing of the spellings that it finds, for a
+   * process that reads for callers with fewer rights. It takes over what {@code earlier} knew, if
+   * that is of this version or one before.
+   */
+  public Snapshot readingPrivately(Reading options, Snapshot earlier) {
+    RuleState told = state;
+    RuleState kept = earlier.state;
+    long known = Math.min(surveyed(kept), earlier.count());
+    if (earlier.shardMap.spec.id() == shardMap.spec.id()
+        && lineage.contains(earlier.head)
+        && known > surveyed(told)) {
+      Spellings all = told.spellings().plus(kept.spellings().all());
+      state = new RuleState(told.rule(), told.revision(), all, known);
+    }
+    return reading(options, unshared -> {});
+  }
+
+  private static long surveyed(RuleState state) {
+    return state.spellings().areCurrent() ? state.surveyed() : 0;
+  }
+
+  private Snapshot reading(Reading options, Consumer<CatalogRequest.Survey> share) {
     if (state.rule().with(options).kind() != state.rule().kind()) {
-      survey().ifPresent(this::shareIfAble);
+      survey().ifPresent(share);
     }
     Snapshot changed = new Snapshot(shardMap, lookups, lineage, state, options);
     changed.check(changed.newIntake(false).tally());
@@ -109,7 +136,7 @@ public final class Snapshot {
   /** Finds the spellings of the strings that the catalog knows nothing about, if there are any. */
   Optional<CatalogRequest.Survey> survey() {
     RuleState before = state;
-    long known = before.spellings().areCurrent() ? before.surveyed() : 0;
+    long known = surveyed(before);
     if (known >= count()) {
       return Optional.empty();
     }

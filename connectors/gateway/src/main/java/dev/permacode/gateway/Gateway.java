@@ -26,8 +26,11 @@ import java.util.function.Consumer;
 public final class Gateway {
   private static final Duration TIME_TO_FINISH = Duration.ofSeconds(20);
 
-  /** Each may fill its window. JSON calls hold nothing, so only connections limit those. */
+  /** Each may fill its window. */
   private static final int MOST_WAITING_FLIGHT_CALLS = 128;
+
+  /** Each holds one of the server's 2,048 connections, and health checks need some too. */
+  private static final int MOST_WAITING_JSON_CALLS = 1024;
 
   /** The HTTP server hangs up on a request whose body is unread after 30 s. */
   private static final Duration LONGEST_JSON_WAIT = Duration.ofSeconds(20);
@@ -46,11 +49,11 @@ public final class Gateway {
             .withCredential(settings.security().credential().orElse(null));
     Scheduler clock = new SystemScheduler();
     Meter meter = new Meter(clock);
-    Turns flightTurns = new Turns(budget.calls(), MOST_WAITING_FLIGHT_CALLS, options.timeout());
+    Turns flightTurns = new Turns(budget, MOST_WAITING_FLIGHT_CALLS, options.timeout());
     Turns jsonTurns =
         new Turns(
-            budget.calls(),
-            Integer.MAX_VALUE,
+            budget,
+            MOST_WAITING_JSON_CALLS,
             Collections.min(List.of(options.timeout(), LONGEST_JSON_WAIT)));
     try (Permacode cluster = Permacode.connect(settings.cluster(), options)) {
       Dictionaries dictionaries = new Dictionaries(cluster);

@@ -7,8 +7,15 @@ public interface Gate {
 
   Pass enter();
 
-  /** Closing it makes room for another. */
+  /** It is closed once the answer has left, which makes room for another. */
   interface Pass extends AutoCloseable {
+    /**
+     * The work is done. Lets another in now, if the answer can be counted apart until it leaves.
+     */
+    default boolean tradeForRoom(int answerBytes) {
+      return false;
+    }
+
     @Override
     void close();
   }

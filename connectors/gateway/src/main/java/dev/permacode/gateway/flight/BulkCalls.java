@@ -87,7 +87,7 @@ public final class BulkCalls {
   }
 
   private void encode(Request.Encode request, Exchange exchange) {
-    Snapshot snapshot = dictionaries.at(request.pin()).reading(request.reading());
+    Snapshot snapshot = dictionaries.at(request);
     try (BulkEncoder encoder = snapshot.bulkEncoder()) {
       ValueRows rows = new ValueRows(scheduler, lanes);
       rows.read(column(exchange, BulkCalls::refuseCodes), encoder::newStream);

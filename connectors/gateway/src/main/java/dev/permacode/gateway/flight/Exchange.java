@@ -5,6 +5,7 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import com.google.protobuf.ByteString;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.gateway.arrow.IpcMessage;
+import dev.permacode.gateway.service.Budget;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -28,13 +29,18 @@ final class Exchange extends ServerCall.Listener<FlightData> {
 
   private final ServerCall<FlightData, FlightData> call;
   private final Duration idleLimit;
+  private final Runnable checkCaller;
   private final Queue<FlightData> received = new ArrayDeque<>();
   private boolean ended;
   private boolean cancelled;
   private boolean commitAsked;
   private boolean answering;
+  private boolean finished;
+  private int mostUnreadBytes;
 
-  Exchange(ServerCall<FlightData, FlightData> call, Duration idleLimit) {
+  /** {@code checkCaller} throws once the caller may do no more, and runs at every step. */
+  Exchange(ServerCall<FlightData, FlightData> call, Duration idleLimit, Runnable checkCaller) {
+    this.checkCaller = checkCaller;
     this.call = call;
     this.idleLimit = idleLimit;
     call.setOnReadyThreshold(WRITE_AHEAD_BYTES);
@@ -52,6 +58,12 @@ final class Exchange extends ServerCall.Listener<FlightData> {
     if (first == null || first.getFlightDescriptor().getCmd().isEmpty()) {
       throw PermacodeException.invalid(
           "The descriptor must be a command, such as {\"op\": \"encode\", \"dictionary\": \"d\"}.");
+    }
+    if (first.getFlightDescriptor().getCmd().size() > Budget.JSON_BYTES) {
+      throw failure(
+          Status.RESOURCE_EXHAUSTED,
+          "The command is over %d MiB. Send the rows as the table."
+              .formatted(Budget.JSON_BYTES >> 20));
     }
     return first.getFlightDescriptor().getCmd().toByteArray();
   }
@@ -88,7 +100,7 @@ final class Exchange extends ServerCall.Listener<FlightData> {
 
   /** An end is not enough: a client that fails halfway also ends its stream, as it cleans up. */
   synchronized void checkCommitAsked() {
-    checkNotCancelled();
+    checkMayGoOn();
     if (!commitAsked) {
       throw PermacodeException.invalid(
           "The stream ended without the metadata \"commit\", so nothing was loaded. Send that after"
@@ -103,21 +115,48 @@ final class Exchange extends ServerCall.Listener<FlightData> {
       answering = true;
     }
     await(call::isReady, "read nothing");
-    call.sendMessage(
+    FlightData data =
         FlightData.newBuilder()
             .setDataHeader(unsafeWrap(message.header()))
             .setDataBody(unsafeWrap(message.body()))
-            .build());
+            .build();
+    mostUnreadBytes = Math.min(mostUnreadBytes, WRITE_AHEAD_BYTES) + data.getSerializedSize();
+    call.sendMessage(data);
   }
 
-  private synchronized void await(BooleanSupplier condition, String otherwise) {
+  /** Drops what was read ahead, and returns the most that gRPC may still hold of the answer. */
+  synchronized int finish() {
+    finished = true;
+    received.clear();
+    return mostUnreadBytes;
+  }
+
+  /** Waits for the answer to leave. Once the call is closed, nothing could take the rest back. */
+  void deliverOrReset(Duration time) {
+    call.setOnReadyThreshold(1);
+    if (answering && !comesTrue(call::isReady, time)) {
+      call.sendMessage(FlightDataMarshaller.RESET);
+      comesTrue(() -> cancelled, idleLimit);
+      throw failure(Status.CANCELLED, "The client did not read its answer.");
+    }
+  }
+
+  private void await(BooleanSupplier condition, String otherwise) {
+    if (!comesTrue(condition, idleLimit)) {
+      throw failure(
+          Status.DEADLINE_EXCEEDED,
+          "The client %s for %d s.".formatted(otherwise, idleLimit.toSeconds()));
+    }
+    checkMayGoOn();
+  }
+
+  /** It also counts as true if the call is cancelled. */
+  private synchronized boolean comesTrue(BooleanSupplier condition, Duration time) {
     long start = System.nanoTime();
     while (!cancelled && !condition.getAsBoolean()) {
-      long left = idleLimit.toNanos() - (System.nanoTime() - start);
+      long left = time.toNanos() - (System.nanoTime() - start);
       if (left <= 0) {
-        throw failure(
-            Status.DEADLINE_EXCEEDED,
-            "The client %s for %d s.".formatted(otherwise, idleLimit.toSeconds()));
+        return false;
       }
       try {
         TimeUnit.NANOSECONDS.timedWait(this, left);
@@ -125,13 +164,14 @@ final class Exchange extends ServerCall.Listener<FlightData> {
         throw failure(Status.UNAVAILABLE, "The gateway is stopping.");
       }
     }
-    checkNotCancelled();
+    return true;
   }
 
-  private synchronized void checkNotCancelled() {
+  private synchronized void checkMayGoOn() {
     if (cancelled) {
       throw failure(Status.CANCELLED, "The call was cancelled.");
     }
+    checkCaller.run();
   }
 
   private static StatusRuntimeException failure(Status status, String sentence) {
@@ -140,7 +180,9 @@ final class Exchange extends ServerCall.Listener<FlightData> {
 
   @Override
   public synchronized void onMessage(FlightData message) {
-    received.add(message);
+    if (!finished) {
+      received.add(message);
+    }
     notifyAll();
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.protobuf.lite.ProtoLiteUtils;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,11 +19,17 @@ final class FlightDataMarshaller implements MethodDescriptor.Marshaller<FlightDa
   private static final FlightData UNREADABLE =
       FlightData.newBuilder().setDataBody(ByteString.copyFromUtf8("?")).build();
 
+  /** gRPC resets a stream whose message can't be written, and gives a server no other way to. */
+  static final FlightData RESET = FlightData.getDefaultInstance();
+
   private static final MethodDescriptor.Marshaller<FlightData> STOCK =
       ProtoLiteUtils.marshaller(FlightData.getDefaultInstance());
 
   @Override
   public InputStream stream(FlightData message) {
+    if (message.equals(RESET)) {
+      throw Status.CANCELLED.asRuntimeException();
+    }
     return STOCK.stream(message);
   }
 

@@ -10,10 +10,10 @@ import dev.permacode.core.security.Role;
 import dev.permacode.gateway.Settings;
 import dev.permacode.gateway.service.Budget;
 import dev.permacode.gateway.service.Turns;
+import dev.permacode.web.Gate;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Grpc;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCall;
@@ -58,6 +58,7 @@ public final class FlightPort implements AutoCloseable {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(settings.security().resolve(settings.flight()))
             .executor(threads)
+            .addStreamTracerFactory(CallEnd.FOR_EACH_CALL)
             .maxInboundMessageSize(budget.messageBytes())
             // Every open call, even one that waits for its turn, may fill its window.
             .flowControlWindow(budget.messageBytes() / 32)
@@ -104,20 +105,40 @@ public final class FlightPort implements AutoCloseable {
   }
 
   private Exchange accept(ServerCall<FlightData, FlightData> call) {
-    Exchange exchange = new Exchange(call, settings.idleLimit());
-    threads.execute(() -> call.close(serve(call, exchange), new Metadata()));
+    Exchange exchange = new Exchange(call, settings.idleLimit(), () -> checkDates(call));
+    CallEnd end = CallEnd.current();
+    threads.execute(() -> end.close(call, serve(call, exchange, end)));
     return exchange;
   }
 
-  private Status serve(ServerCall<?, ?> call, Exchange exchange) {
+  private Status serve(ServerCall<?, ?> call, Exchange exchange, CallEnd end) {
     try {
       Role caller = roleOf(call);
-      try (var _ = turns.enter()) {
-        calls.answer(exchange, caller);
+      try (Gate.Pass turn = end.enter(turns)) {
+        Status status = answer(exchange, caller);
+        boolean keepsTurn = !turn.tradeForRoom(exchange.finish());
+        boolean hadItsTime = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
+        exchange.deliverOrReset(keepsTurn && hadItsTime ? Duration.ZERO : settings.idleLimit());
+        return status;
       }
+    } catch (RuntimeException | Error e) {
+      return Statuses.of(e);
+    }
+  }
+
+  private Status answer(Exchange exchange, Role caller) {
+    try {
+      calls.answer(exchange, caller);
       return Status.OK;
     } catch (RuntimeException | Error e) {
       return Statuses.of(e);
+    }
+  }
+
+  /** A call may last longer than its caller's credential. */
+  private void checkDates(ServerCall<?, ?> call) {
+    if (settings.security().credential().isPresent()) {
+      roleOf(call);
     }
   }
 

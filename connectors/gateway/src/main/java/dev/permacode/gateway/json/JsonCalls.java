@@ -24,8 +24,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Load, encode and decode of a few rows, each in one request and one answer. */
 public final class JsonCalls {
-  private static final int MOST_REQUEST_BYTES = 1 << 20;
-
   /** JSON may spell one byte with six. */
   private static final int MOST_DECODED_BYTES = Budget.DECODED_BYTES / 4;
 
@@ -48,7 +46,7 @@ public final class JsonCalls {
     return Route.post(
         "/v1/" + op,
         role,
-        MOST_REQUEST_BYTES,
+        Budget.JSON_BYTES,
         body -> meter.measure("json_" + op, () -> line(call.apply(new Fields(body)))));
   }
 
@@ -71,7 +69,7 @@ public final class JsonCalls {
   private Map<String, Object> encode(Fields fields) {
     Strings values = JsonRows.values(fields.requiredArray("values"), fields.binary());
     Request.Encode request = fields.whole(Request.Encode::of);
-    Snapshot snapshot = dictionaries.at(request.pin()).reading(request.reading());
+    Snapshot snapshot = dictionaries.at(request);
     LongAdder invalid = new LongAdder();
     Codes codes =
         request.missesAreNull()

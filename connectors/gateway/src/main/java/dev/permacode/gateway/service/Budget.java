@@ -7,6 +7,9 @@ public record Budget(int calls, long bytesPerCall) {
   /** The most that is decoded in one piece. A few copies of it exist for a moment. */
   public static final int DECODED_BYTES = 16 << 20;
 
+  /** The most JSON in a request, whose tree takes many times as much. */
+  public static final int JSON_BYTES = 1 << 20;
+
   private static final long LEAST_BYTES_PER_CALL = 128L << 20;
   private static final long BYTES_PER_LANE = 128L << 20;
   private static final int MOST_USUAL_CALLS = 8;
@@ -33,6 +36,11 @@ public record Budget(int calls, long bytesPerCall) {
   /** A call holds three messages, and the categories of a dictionary-encoded column. */
   public int messageBytes() {
     return (int) Math.min(MOST_MESSAGE_BYTES, bytesPerCall / 16);
+  }
+
+  /** What a port may hold of answers that are made, and that their callers have yet to read. */
+  public int unreadBytes() {
+    return (int) Math.min(Integer.MAX_VALUE, calls * bytesPerCall / 16);
   }
 
   /** The cores that one call's rows are spread over. */

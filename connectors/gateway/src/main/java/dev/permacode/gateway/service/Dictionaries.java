@@ -16,6 +16,9 @@ public final class Dictionaries {
   private final Permacode cluster;
   private final Map<String, Dictionary> opened = new ConcurrentHashMap<>();
 
+  /** The last version of each that was read as another kind, which knows its spellings. */
+  private final Map<String, Snapshot> surveyed = new ConcurrentHashMap<>();
+
   public Dictionaries(Permacode cluster) {
     this.cluster = cluster;
   }
@@ -50,6 +53,18 @@ public final class Dictionaries {
 
   public Snapshot at(Request.Pin pin) {
     return in(pin.dictionary(), pin::in);
+  }
+
+  /** An encode stores nothing in the cluster, since its caller may have no right to. */
+  public Snapshot at(Request.Encode encode) {
+    String name = encode.pin().dictionary();
+    Snapshot version = at(encode.pin());
+    Snapshot reading =
+        version.readingPrivately(encode.reading(), surveyed.getOrDefault(name, version));
+    if (reading.rule().kind() != version.rule().kind()) {
+      surveyed.put(name, reading);
+    }
+    return reading;
   }
 
   /** What an answer says beside its rows, under the names that the command line's JSON has. */

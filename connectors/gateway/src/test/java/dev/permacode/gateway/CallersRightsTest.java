@@ -1,0 +1,109 @@
+package dev.permacode.gateway;
+
+import static dev.permacode.gateway.RawFlight.batch;
+import static dev.permacode.gateway.RawFlight.command;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.authority.CredentialFolder;
+import dev.permacode.core.security.Credential;
+import dev.permacode.core.security.Role;
+import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.TestCluster;
+import io.grpc.Status;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A call does only what its caller's credential could do by itself, at that moment. */
+final class CallersRightsTest {
+  private static TestCluster cluster;
+  private static TestGateway gateway;
+  private static CredentialFolder credentials;
+  private static Cli cli;
+  private static int nodesHttpPort;
+
+  @BeforeAll
+  static void start() throws Exception {
+    nodesHttpPort = TestCluster.ports();
+    cluster = TestCluster.of(1, "--tls", "--http-port", nodesHttpPort);
+    Path folder = cluster.folder().resolve("credentials");
+    credentials = new CredentialFolder(folder);
+    cli = cluster.cli(folder).with("PERMACODE_CREDENTIAL", credentials.file("admin"));
+    gateway = TestGateway.start(cli, "--credential", credentials.file("node"));
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    try (var _ = cluster) {
+      gateway.close();
+    }
+  }
+
+  private static RawFlight flightAs(String name) throws Exception {
+    return RawFlight.connect(gateway, Credential.read(credentials.file(name)));
+  }
+
+  @Test
+  void aFlightLoadEndsWithItsCredential() throws Exception {
+    cli.run("create", "expiring", "--replicas", 1).succeeded();
+    byte[] load = command("{\"op\": \"load\", \"dictionary\": \"expiring\"}");
+    try (RawFlight flight = flightAs("load")) {
+      assertThat(flight.call(List.of(load, batch("ann"), RawFlight.commit())).isOk()).isTrue();
+    }
+    Instant expiry =
+        credentials.issue("brief", Role.LOAD, List.of(), Duration.ofSeconds(4)).expires();
+    try (RawFlight flight = flightAs("brief")) {
+      RawFlight.Call call = flight.begin(List.of(load, batch("bob")));
+      Cli.waitUntil(() -> Instant.now().isAfter(expiry));
+      // On a slow machine it is the handshake that comes too late.
+      assertThat(call.send(List.of(batch("eve"), RawFlight.commit())).end().read().getCode())
+          .isIn(Status.Code.PERMISSION_DENIED, Status.Code.UNAVAILABLE);
+    }
+    assertThat(cli.run("versions", "expiring", "--json").json()).hasSize(1);
+  }
+
+  @Test
+  void aReadersSurveyStaysInTheGateway() throws Exception {
+    cli.run("create", "bytes", "--replicas", 1, "--as", "bytes").succeeded();
+    assertThat(json("load", "load", "\"values\": [\"7\"]")).endsWith("200");
+    String asInteger = "\"values\": [\"7\"], \"as\": \"integer\"";
+    assertThat(json("read", "encode", asInteger)).contains("\"codes\":[1]");
+    List<String> decodes = nodesCounts("decode");
+    assertThat(decodes).hasSize(1);
+
+    try (RawFlight flight = flightAs("read")) {
+      byte[] encode =
+          command("{\"op\": \"encode\", \"dictionary\": \"bytes\", \"as\": \"integer\"}");
+      assertThat(flight.call(List.of(encode, batch("7"))).isOk()).isTrue();
+    }
+    assertThat(nodesCounts("decode")).as("Nothing is read twice").isEqualTo(decodes);
+
+    assertThat(json("load", "load", "\"values\": [\"008\"]")).endsWith("200");
+    assertThat(json("read", "encode", asInteger)).endsWith("400");
+    assertThat(nodesCounts("survey")).isEmpty();
+  }
+
+  private static List<Object> curlAs(String name) {
+    return List.of("--cacert", credentials.file(name), "--cert", credentials.file(name));
+  }
+
+  private static String json(String caller, String op, String fields) throws Exception {
+    String body = "{\"dictionary\": \"bytes\", " + fields + "}";
+    return gateway.curl(op, body.getBytes(UTF_8), curlAs(caller)).out();
+  }
+
+  private static List<String> nodesCounts(String kind) throws Exception {
+    return cli.launchedBy("curl", "--silent", "--fail")
+        .run(curlAs("read"), "https://localhost:" + nodesHttpPort + "/metrics")
+        .succeeded()
+        .out()
+        .lines()
+        .filter(line -> line.startsWith("permacode_request_seconds_count{kind=\"" + kind + "\""))
+        .toList();
+  }
+}

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Mark;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Part;
 import java.io.IOException;
@@ -128,7 +129,12 @@ final class LateRunsTest {
       lateRunsRefused += failure.contains("go back") || failure.contains("them again") ? 1 : 0;
       Matcher advice = ADVICE.matcher(failure);
       if (advice.find() && !mayFail) {
-        assertThat(Forgetting.dropClaim(store.at(advice.group(1), UNDISTURBED))).isTrue();
+        try {
+          assertThat(Forgetting.dropClaim(store.at(advice.group(1), UNDISTURBED))).isTrue();
+        } catch (PermacodeException halfPublished) {
+          // Its restatement has yet to finish, and will remove those files.
+          assertThat(halfPublished).hasMessageContaining("delete them");
+        }
         abandoned =
             part.id() == null && store.objects.values().stream().noneMatch(this::isOwnClaim);
       }

@@ -145,6 +145,15 @@ final class OverlapsTest {
       return work.id() != null && work.id().equals(other.work.id()) && !isRunOf(other);
     }
 
+    /** A job stands where its first run did. Those with no id are all one command here. */
+    int firstBegan() {
+      return runs.stream()
+          .filter(run -> Objects.equals(run.work.id(), work.id()))
+          .mapToInt(run -> run.began)
+          .min()
+          .orElseThrow();
+    }
+
     /** All that any run or part of its id may write. */
     Map<String, String> filesOfId() {
       Map<String, String> files = new HashMap<>(work.files());
@@ -313,7 +322,7 @@ final class OverlapsTest {
                 && restater.work.days().contains(Account.folderOf(name))) {
               assertThat(writers)
                   .as("%s still has %s", where, name)
-                  .anyMatch(run -> run.ended >= restater.began || restater.isSiblingOf(run));
+                  .anyMatch(run -> run.ended >= restater.firstBegan() || restater.isSiblingOf(run));
             }
           }
         });

@@ -87,7 +87,9 @@ final class Maintenance {
     dead.kill();
     awaitNode(trial, "replicas are rebuilt beside small loads", dead, it -> it.replicas() == 0);
     Node leaving = trial.cluster.nodes.get(1);
-    dead.mend();
+    // All five vote, so the drained one needs a node to take its seat.
+    trial.cluster.addNode();
+    trial.cluster.mend();
     trial.recorder.fault("drain", leaving);
     trial.recorder.expectSoon("a drain is accepted", () -> drain(trial, leaving));
     awaitNode(trial, "a drain ends beside small loads", leaving, it -> it.replicas() == 0);

@@ -12,6 +12,9 @@ Cases: respelled-text-groups-split, one-typed-group-has-two-names, one-fraction-
 **Fix.** The kinds `text` and `number` join the others, so the one rule covers them: two names of one value are refused until `--as` says which is meant. Fractions are named in plain digits, and `number` knows
 their earlier names. `bitmap` asks when most groups are integers and one is not in the usual spelling.
 
+A second tester (a model) found two faults in this. `number` took any long fraction that a float holds for a widened one, and rounded 1000000.125 (as-number-merges-two-numbers). Names whose
+stems end in a digest were not compared (long-text-groups-split); `bitmap` now compares the names themselves, which `count` doesn't have.
+
 **No fix** for a glob that misses a day's `Mail` or `True`. The shell never names that file, and to `bitmap` the day looks like any other. Asking about every capital would refuse most columns. `count --by-name` sees both.
 
 **Test.** `GroupSpellingsTest`, and `ReadingTest.aFractionHasOneNameInEveryType`. `CountsTest` now gives `--as bytes` where it makes a day of one respelled integer.

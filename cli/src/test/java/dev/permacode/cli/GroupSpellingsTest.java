@@ -47,6 +47,20 @@ final class GroupSpellingsTest extends Workbench {
   }
 
   @Test
+  void namesThatAreTooLongForAFileAreComparedToo() throws Exception {
+    List<String> names = List.of("A".repeat(300), "a".repeat(300));
+    bitmap(names).failed(1, "--as text");
+    bitmap(names, "--as", "text").succeeded();
+    assertThat(dataFilesIn("out")).hasSize(1);
+  }
+
+  @Test
+  void aNumberThatAFloatHoldsExactlyIsNotRounded() throws Exception {
+    bitmap(List.of("1000000.125", "1000000.1"), "--as", "number").succeeded();
+    assertThat(dataFilesIn("out")).hasSize(2);
+  }
+
+  @Test
   void integersInAnotherSpellingAreRefusedSinceAGlobWouldMissThem() throws Exception {
     bitmap(List.of("007", "120", "unknown")).failed(1, "'007'", "--as integer");
     bitmap(List.of("7.0")).failed(1, "'7.0'", "--as integer");

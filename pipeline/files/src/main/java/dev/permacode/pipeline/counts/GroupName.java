@@ -23,6 +23,7 @@ public final class GroupName {
   static final String ALL = "@all";
 
   static final String NULL = "@null";
+  private static final String BEFORE_DIGEST = "@@";
   private static final String EMPTY = "@empty";
 
   /** With any ending, this is within the 255 bytes that file systems allow. */
@@ -62,7 +63,11 @@ public final class GroupName {
     }
     return stem.length() <= MOST_CHARACTERS
         ? stem.toString()
-        : stem.substring(0, CHARACTERS_BEFORE_DIGEST) + "@@" + sha256(name);
+        : stem.substring(0, CHARACTERS_BEFORE_DIGEST) + BEFORE_DIGEST + sha256(name);
+  }
+
+  static boolean isAbridged(String stem) {
+    return stem.contains(BEFORE_DIGEST);
   }
 
   private static String sha256(byte[] name) {

@@ -37,7 +37,6 @@ public final class Grouping implements AutoCloseable {
 
   private record Section(Column codes, @Nullable Column names, int index, boolean assumeSame) {}
 
-  private final Synonyms synonyms;
   private final Groups groups;
   private final List<Partition> partitions;
   private final Spool spool;
@@ -45,7 +44,6 @@ public final class Grouping implements AutoCloseable {
   private final LongAdder nulls = new LongAdder();
 
   public Grouping(Synonyms synonyms, long memoryBytes, Path spillFolder) {
-    this.synonyms = synonyms;
     groups = new Groups(synonyms);
     // A batch is copied twice as it is sorted, and a core may have a part in several.
     long batchBytes = Math.min(8 << 20, memoryBytes / CORES / 32);
@@ -71,8 +69,7 @@ public final class Grouping implements AutoCloseable {
     }
     Parallel.forEach(
         Collections.nCopies(Math.min(CORES, sections.size()), sections), this::readAll);
-    synonyms.check(groups.stems());
-    synonyms.checkNotFloats(groups.stems());
+    groups.checkSpellings();
   }
 
   private void readAll(Queue<Section> sections) throws InterruptedException {

@@ -6,6 +6,7 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Numbering;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class Groups implements Numbering {
   private final KeyedHash hasher = new KeyedHash(ThreadLocalRandom.current().nextLong(), Long.SIZE);
   private final Synonyms synonyms;
   private final Map<String, Integer> numbers = new LinkedHashMap<>();
+  private final Map<String, byte[]> longNames = new HashMap<>();
   private int namesInTable;
   private volatile @Nullable Group[] table = new Group[4096];
   private volatile int nullNumber = -1;
@@ -66,7 +68,11 @@ final class Groups implements Numbering {
     }
     int start = names.start(row);
     byte[] name = Arrays.copyOfRange(names.bytes(), start, start + names.length(row));
-    Group group = new Group(hash, name, add(synonyms.groupOf(GroupName.stem(name))));
+    String stem = GroupName.stem(name);
+    if (GroupName.isAbridged(stem)) {
+      longNames.put(stem, name);
+    }
+    Group group = new Group(hash, name, add(synonyms.groupOf(stem, name)));
     place(group, table);
     return group.number();
   }
@@ -103,6 +109,13 @@ final class Groups implements Numbering {
       slot++;
     }
     slots[slot & (slots.length - 1)] = group;
+  }
+
+  synchronized void checkSpellings() {
+    synonyms.check(
+        numbers.keySet(),
+        stem -> GroupName.isAbridged(stem) ? longNames.get(stem) : GroupName.bytes(stem));
+    synonyms.checkIntegers(numbers.keySet());
   }
 
   /** By number. */

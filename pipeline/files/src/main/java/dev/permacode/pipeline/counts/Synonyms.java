@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +43,6 @@ public enum Synonyms {
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(\\d{1,76}(\\.\\d{0,76})?|\\.\\d{1,76})([eE][+-]?\\d{1,3})?");
 
-  /** More digits than a float has show that it was widened to a double. */
-  private static final int MOST_FLOAT_DIGITS = 9;
-
   private static final Map<String, String> BOOLEANS =
       Map.of("true", "true", "t", "true", "false", "false", "f", "false");
 
@@ -60,10 +58,15 @@ public enum Synonyms {
 
   /** The stem of the group that the name with this stem belongs to. */
   String groupOf(String stem) {
-    String name = KINDS.contains(this) ? nameOf(stem) : null;
-    if (name == null) {
+    return groupOf(stem, KINDS.contains(this) ? GroupName.bytes(stem) : null);
+  }
+
+  /** The same, given the name, which a long one's stem doesn't tell. */
+  String groupOf(String stem, byte @Nullable [] bytes) {
+    if (bytes == null || !KINDS.contains(this)) {
       return stem;
     }
+    String name = new String(bytes, ISO_8859_1);
     if (NULL_MARKER.matcher(name).matches()) {
       return GroupName.NULL;
     }
@@ -92,10 +95,11 @@ public enum Synonyms {
   private static String plain(String decimal) {
     BigDecimal number = new BigDecimal(decimal).stripTrailingZeros();
     float narrow = number.floatValue();
+    // A float that was widened to a double has more digits than the double's text shows.
     if (number.scale() > 0
-        && number.precision() > MOST_FLOAT_DIGITS
         && Float.isFinite(narrow)
-        && number.compareTo(BigDecimal.valueOf(narrow)) == 0) {
+        && number.compareTo(BigDecimal.valueOf(narrow)) == 0
+        && number.compareTo(new BigDecimal((double) narrow)) != 0) {
       number = new BigDecimal(Float.toString(narrow)).stripTrailingZeros();
     }
     return number.toPlainString();
@@ -110,9 +114,10 @@ public enum Synonyms {
     return Optional.of(new String(composed, ISO_8859_1));
   }
 
-  void check(Collection<String> stems) {
+  /** {@code names} gives a stem's name, where that is known. */
+  void check(Collection<String> stems, Function<String, byte @Nullable []> names) {
     if (this == UNSAID) {
-      KINDS.forEach(kind -> kind.refuseTwoSpellings(stems));
+      KINDS.forEach(kind -> kind.refuseTwoSpellings(stems, names));
     }
   }
 
@@ -120,7 +125,7 @@ public enum Synonyms {
    * Refuses a column of integers that has one in another spelling, as pandas makes of them beside a
    * null. Its file would not have the name that other days' have, so a glob would miss it.
    */
-  void checkNotFloats(Collection<String> stems) {
+  void checkIntegers(Collection<String> stems) {
     if (this != UNSAID) {
       return;
     }
@@ -141,10 +146,11 @@ public enum Synonyms {
     }
   }
 
-  private void refuseTwoSpellings(Collection<String> stems) {
+  private void refuseTwoSpellings(
+      Collection<String> stems, Function<String, byte @Nullable []> names) {
     Map<String, String> spellings = new HashMap<>();
     for (String stem : stems) {
-      String group = groupOf(stem);
+      String group = groupOf(stem, names.apply(stem));
       String other = spellings.put(group, stem);
       if (other != null && (this == TEXT || !group.equals(GroupName.NULL))) {
         throw PermacodeException.invalid(

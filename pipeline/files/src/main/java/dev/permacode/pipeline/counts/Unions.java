@@ -66,7 +66,7 @@ public final class Unions {
                 byStem
                     .computeIfAbsent(synonyms.groupOf(stem), _ -> new ArrayList<>())
                     .addAll(same));
-    synonyms.check(byStem.keySet());
+    synonyms.check(byStem.keySet(), GroupName::bytes);
     List<Map.Entry<String, List<BitmapFile>>> largestFirst = new ArrayList<>(byStem.entrySet());
     largestFirst.sort(Comparator.comparingLong(name -> -name.getValue().getFirst().bytes()));
     return Parallel.map(

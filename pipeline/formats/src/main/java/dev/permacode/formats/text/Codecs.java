@@ -46,12 +46,12 @@ final class Codecs {
     }
   }
 
-  static final class Gzip implements Codec {
+  record Gzip(boolean mayBePadded) implements Codec {
     private static final int DEFLATE_BYTES = 1 << 14;
 
     @Override
     public InputStream decompress(InputStream stored, Source source) {
-      return new GzipMembers(stored, source.sizeBytes());
+      return new GzipMembers(stored, mayBePadded);
     }
 
     @Override

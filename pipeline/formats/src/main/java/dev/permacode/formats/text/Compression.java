@@ -4,6 +4,7 @@ package dev.permacode.formats.text;
 enum Compression {
   NONE(""),
   GZIP(".gz"),
+  PADDED_GZIP(".gz"),
   ZSTD(".zst"),
   BZIP2(".bz2"),
   XZ(".xz"),
@@ -19,13 +20,16 @@ enum Compression {
     this.ending = ending;
   }
 
-  /** False for those that only a file's first bytes can choose. */
+  /** False for those that only a file's first bytes, or an option, can choose. */
   boolean isChosenByName() {
-    return this != LZ4_FRAMES && this != SNAPPY_FRAMES;
+    return this != PADDED_GZIP && this != LZ4_FRAMES && this != SNAPPY_FRAMES;
   }
 
   /** Hadoop's blocks have no magic number, and share their endings with formats that have one. */
-  Compression variantOf(String storedHead) {
+  Compression variantOf(String storedHead, boolean exact) {
+    if (this == GZIP && exact) {
+      return PADDED_GZIP;
+    }
     if (this == HADOOP_LZ4 && storedHead.startsWith("\4\"M\030")) {
       return LZ4_FRAMES;
     }
@@ -38,7 +42,7 @@ enum Compression {
   Codec codec() {
     return switch (this) {
       case NONE -> new Codecs.None();
-      case GZIP -> new Codecs.Gzip();
+      case GZIP, PADDED_GZIP -> new Codecs.Gzip(this == PADDED_GZIP);
       case ZSTD -> new Codecs.Zstandard();
       case BZIP2 -> new Codecs.Bzip2();
       case XZ -> new Codecs.Xz();

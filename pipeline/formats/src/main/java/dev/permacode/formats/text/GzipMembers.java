@@ -11,17 +11,16 @@ import org.jspecify.annotations.Nullable;
  * for the end of the file, and the library's takes padding for a damaged member.
  */
 final class GzipMembers extends BlockStream {
-  /** Zeros that don't fill up such a block are what a crash leaves of a member. */
-  private static final int PADDED_BLOCK_BYTES = 512;
-
+  /** Zeros at the end are also what a crash leaves of a member, so it takes the user's word. */
   private final boolean mayBePadded;
+
   private final byte[] plain = new byte[64 << 10];
   private @Nullable InputStream member;
   private boolean isFirst = true;
 
-  GzipMembers(InputStream stored, long storedBytes) {
+  GzipMembers(InputStream stored, boolean mayBePadded) {
     super(Codecs.buffered(stored));
-    mayBePadded = storedBytes % PADDED_BLOCK_BYTES == 0;
+    this.mayBePadded = mayBePadded;
   }
 
   @Override
@@ -54,7 +53,8 @@ final class GzipMembers extends BlockStream {
       next = in.read();
     }
     if (next >= 0) {
-      throw new IOException("it has zeros where a member should be");
+      throw new IOException(
+          "it has zeros where a member should be; if they only pad its end, use --exact");
     }
     return true;
   }

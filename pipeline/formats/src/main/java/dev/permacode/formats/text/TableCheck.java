@@ -13,13 +13,6 @@ import java.util.regex.Pattern;
 final class TableCheck implements RowCheck {
   private static final Pattern ABOVE_ROWS = Pattern.compile("#(\\w+:)? .*|[+|]?--[-+|,;\\t ]*+");
 
-  /** What ClickHouse's formats "with names and types" have below the name of a column of ids. */
-  private static final Pattern TYPE =
-      Pattern.compile(
-          "((Nullable|LowCardinality)\\()*"
-              + "(String|UUID|U?Int(8|16|32|64|128|256)|IPv[46]|(FixedString|Decimal|Enum8|Enum16)\\(.+)"
-              + "\\)*");
-
   private final Table table;
   private final RowShape shape;
   private final Framing framing;
@@ -65,6 +58,9 @@ final class TableCheck implements RowCheck {
     }
     if (!plain && mayHoldRows) {
       evidence.wholeRows.add(row.value, row.valueStart, end);
+    }
+    if (!plain && table.isLines() && shape.style() == CellStyle.RAW) {
+      evidence.wholeRows.addReturns(row.value, row.valueStart, end);
     }
     cells.check(row, plain);
     if (row.lacksLineBreak() && valueEndsRow && !row.valueIsQuoted) {
@@ -149,7 +145,8 @@ final class TableCheck implements RowCheck {
   private void checkFirst(Rows row) {
     String value = row.valueText();
     if (table.hasHeader()) {
-      if (TYPE.matcher(value).matches() && !table.file().options().kindGuardsValues()) {
+      if (TypeNames.areAllOf(row, shape.delimiter())
+          && !table.file().options().kindGuardsValues()) {
         throw BadRow.unlessExact(
             "it looks like a row of the columns' types. Remove it, or use --skip-rows %d --no-header --column %d."
                 .formatted(framing.skippedLines() + 2, shape.wanted() + 1));

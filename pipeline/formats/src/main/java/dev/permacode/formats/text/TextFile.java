@@ -34,7 +34,7 @@ record TextFile(
       if (source.sizeBytes() == 0) {
         throw source.invalid("it has no bytes, so it was cut short. Copy or write it again.");
       }
-      compression = named.variantOf(head(source, Compression.NONE, UTF_8));
+      compression = named.variantOf(head(source, Compression.NONE, UTF_8), options.exact());
     }
     String head = head(source, compression, UTF_8);
     if (compression == Compression.NONE) {

@@ -42,7 +42,7 @@ final class Totals {
   }
 
   private static boolean isNamed(Rows row) {
-    int first = row.value[row.valueStart];
+    int first = Character.toUpperCase(row.value[row.valueStart] & 0xff);
     return row.valueLength <= LONGEST_NAME_BYTES
         && (first == 'T' || first == 'G')
         && ValueProfile.isWord(row)

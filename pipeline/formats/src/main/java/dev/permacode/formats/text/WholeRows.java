@@ -8,6 +8,7 @@ final class WholeRows {
 
   private final long[] withDelimiter = new long[DELIMITERS.length()];
   private long objects;
+  private long returns;
 
   void add(byte[] value, int start, int end) {
     if (value[start] == '{' && value[start + 1] == '"') {
@@ -19,12 +20,24 @@ final class WholeRows {
     }
   }
 
+  /** Of a list's value, which would be many if carriage returns ended lines. */
+  void addReturns(byte[] value, int start, int end) {
+    for (int at = start; (at = ByteSearch.find(value, at, end, '\r')) < end; at++) {
+      returns++;
+    }
+  }
+
   void add(WholeRows other) {
+    returns += other.returns;
     Arrays.setAll(withDelimiter, i -> withDelimiter[i] + other.withDelimiter[i]);
     objects += other.objects;
   }
 
   void judge(Table table, long values) {
+    if (returns > values) {
+      throw table.doubtAtTop(
+          "most of its lines seem to end in a carriage return alone. Save it with LF or CRLF line breaks.");
+    }
     for (int i = 0; i < DELIMITERS.length(); i++) {
       char delimiter = DELIMITERS.charAt(i);
       if (isMost(withDelimiter[i], values)

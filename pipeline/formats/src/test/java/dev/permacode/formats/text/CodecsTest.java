@@ -9,6 +9,7 @@ import com.github.luben.zstd.ZstdOutputStream;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
+import dev.permacode.formats.Options;
 import dev.permacode.formats.Source;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -74,7 +75,7 @@ class CodecsTest extends TextTestBase {
         out.write(part);
       }
     }
-    return Formats.open(new Source(file(ending)), null);
+    return Formats.open(new Source(file(ending)), null, Options.of(options));
   }
 
   @ParameterizedTest
@@ -135,12 +136,12 @@ class CodecsTest extends TextTestBase {
   }
 
   @Test
-  void zerosAfterGzipArePaddingOnlyIfTheyFillABlockAndEndTheFile() throws IOException {
+  void zerosAfterGzipArePaddingOnlyIfThatIsSaidAndTheyEndTheFile() throws IOException {
     byte[] member = new Peer(".txt.gz", "gzip").compress("alpha\n");
     byte[] padded = Arrays.copyOf(member, 512);
+    assertThatThrownBy(() -> values(openBytes(".txt.gz", padded))).hasMessageContaining("--exact");
+    options = "--exact";
     assertThat(values(openBytes(".txt.gz", padded))).containsExactly("alpha");
-    assertThatThrownBy(() -> values(openBytes(".txt.gz", member, new byte[member.length])))
-        .hasMessageContaining("corrupt");
     assertThatThrownBy(() -> values(openBytes(".txt.gz", padded, padded)))
         .hasMessageContaining("corrupt");
   }

@@ -73,6 +73,9 @@ class LostRowsTest extends TextTestBase {
             "line 33: it repeats the header"),
         arguments(
             "last CR", ".tsv", "1\tann\n2\tann\r\n3\tcat\n", "2", MYSQL, "line 2: it ends in CR"),
+        arguments(
+            "list with CR", ".txt", rows(30, "u%d\r") + "\n", null, "", "carriage return alone"),
+        table("small totals", ".csv", "id,n\n" + rows(3, "%d,1\n") + "total,3\n", "totals"),
         arguments("first CR", ".txt", "ann\r\nann\n", null, MYSQL, "line 1: it ends in CR"),
         arguments(
             "skip with mixed breaks",
@@ -98,7 +101,7 @@ class LostRowsTest extends TextTestBase {
         table(
             "types",
             ".csv",
-            "\"n\",\"id\"\n\"UInt8\",\"Nullable(String)\"\n",
+            "\"n\",\"id\"\n\"Decimal(9, 2)\",\"Nullable(String)\"\n",
             "--skip-rows 2 --no-header --column 2"),
         table(
             "named totals",
@@ -162,6 +165,7 @@ class LostRowsTest extends TextTestBase {
         arguments("doubled returns", ".csv", "id\r\r\na\r\r\nb\r\r\n", "id", "", 2),
         arguments("doubled, no quotes", ".tsv", "id\r\r\na\r\r\n", "id", "--quote none", 1),
         arguments("two lines alone", ".csv", "id\n\"a\nb\"\n", "id", "", 1),
+        arguments("a type among values", ".csv", "id,n\nIPv4,7\n", "id", "", 1),
         arguments("free text", ".csv", "id,q\nu1,\"Hi,\n\nso, yes\nand\nbye\"\n", "id", "", 1),
         arguments("all quoted, \\N", ".csv", "\"a\",\\N\n\"b\\tc\",1\n", "1", "--no-header", 2),
         arguments("needed quotes, \\N", ".csv", "id,n\n\"a,b\",\\N\nc,1\n", "id", "", 2),

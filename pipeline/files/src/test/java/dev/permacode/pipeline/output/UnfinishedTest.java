@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,7 @@ final class UnfinishedTest {
   private final ObjectStore store = new ObjectStore();
 
   private static Work load(String id, Part part, Map<String, String> files) {
-    return new Work(id, part, files, Set.of(REPLACE_PARTITIONS));
+    return new Work(id, part, new TreeMap<>(files), Set.of(REPLACE_PARTITIONS));
   }
 
   private String run(Work work) {

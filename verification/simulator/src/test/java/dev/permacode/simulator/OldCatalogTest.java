@@ -192,4 +192,17 @@ class OldCatalogTest {
     restartWith(newest, durableDisks());
     assertThat(load()).isEqualTo(3);
   }
+
+  @Test
+  void theWordOnOneDictionaryOpensNoOther() {
+    scene.new Client().call(it -> it.create("another"));
+    scene.world.runFor(A_WHILE);
+    hosts.forEach(Host::losePower);
+    hosts.subList(1, 3).forEach(host -> host.stopWith(Drive.Image.EMPTY));
+    hosts.forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+
+    scene.new Client().call(it -> it.resume("another", 0));
+    refused(Kind.HALTED, it -> open(it).latest());
+  }
 }

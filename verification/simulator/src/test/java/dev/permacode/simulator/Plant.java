@@ -117,10 +117,11 @@ record Plant(String name, String command, Edit... edits) {
                   "try { writing.file().sync(); } catch (PermacodeException e) { writing.file().sync(); }")),
           new Plant(
               "the word on one dictionary opens all after lost disks",
+              "test OldCatalogTest theWordOnOneDictionaryOpensNoOther",
               new Edit("server.catalog.Catalog", "closeAll(halt.reason());", "{}")),
           new Plant(
               "a resume below a witnessed code is taken",
-              new Edit("server.leader.Resumptions", "request.after() < highest", "false"),
+              new Edit("server.catalog.LostHistory", "after < highestSeen", "false"),
               new Edit(
                   "server.catalog.Catalog", "resume.after() < closure.highestCode()", "false")),
           new Plant(
@@ -148,14 +149,14 @@ record Plant(String name, String command, Edit... edits) {
               "R10 a node takes the id of whoever has its address",
               new Edit("server.leader.Admissions", "requireStillAsking(join);", ""),
               new Edit("server.leader.Admissions", "join.rack(), before)", "join.rack())"),
-              new Edit("server.leader.Admissions", "this::refuseIfRunning", "it -> {}"),
+              new Edit("server.leader.Admissions", "-> refuseIfRunning(member, join)", "-> {}"),
               new Edit("server.leader.Admissions", ".filter(now -> isUnchanged(now, join))", ""),
               new Edit("server.leader.Admissions", "now.id() == former.get().id()", "true"),
               new Edit(
                   "server.replica.Membership", "identity.node() >= 0 ? identity.node() :", "")),
           new Plant(
               "R10 a copy of a folder takes turns with the original",
-              new Edit("server.leader.Admissions", "this::refuseIfRunning", "it -> {}")),
+              new Edit("server.leader.Admissions", "-> refuseIfRunning(member, join)", "-> {}")),
           new Plant(
               "a late first Join ends a drain",
               new Edit("server.leader.Admissions", "requireStillAsking(join);", "")),

@@ -78,7 +78,7 @@ final class Resumption {
     }
   }
 
-  /** That word brings the catalog a leader, and must not open this dictionary. */
+  /** That word is refused, and must not open this dictionary. */
   void tryAnotherDictionary() {
     operate(
         client ->

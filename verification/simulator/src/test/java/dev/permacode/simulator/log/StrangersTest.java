@@ -124,4 +124,23 @@ class StrangersTest {
           cluster.settle(3);
         });
   }
+
+  @Test
+  void aFormerOnlyVoterThatNobodyCallsWaitsForItsSeeds() {
+    Stories.tell(
+        1,
+        2,
+        cluster -> {
+          LogNode first = cluster.nodes.getFirst();
+          Drive.Image old = first.drive.imageAfterPowerLoss();
+          StandInsTest.grow(cluster, 3, List.of());
+          cluster.settle(3);
+          cluster.nodes.forEach(LogNode::losePower);
+          first.stopWith(old);
+          first.start();
+          assertThat(cluster.tryToCommit(Stories.A_WHILE)).isFalse();
+          cluster.nodes.forEach(LogNode::start);
+          cluster.settle(3);
+        });
+  }
 }

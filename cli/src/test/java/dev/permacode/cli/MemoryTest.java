@@ -56,6 +56,15 @@ final class MemoryTest extends Workbench {
         .isEqualTo(model.codes(rows));
   }
 
+  @Test
+  void anExportKeepsToItsBudget() throws Exception {
+    List<String> values = IntStream.range(0, 2_000).mapToObj(MemoryTest::longest).toList();
+    run("load", write("a.txt", values)).succeeded();
+    assertThat(
+            run("export", "--out", "out", "--memory", "128m", "--json").json().get("rows").asInt())
+        .isEqualTo(values.size());
+  }
+
   /** DuckDB makes one page of a row group. */
   private void writeParquet(int files, int rowsEach) throws Exception {
     Path first = Files.createDirectory(folder.resolve("in")).resolve("0.parquet");

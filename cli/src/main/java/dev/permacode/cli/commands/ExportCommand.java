@@ -3,6 +3,7 @@ package dev.permacode.cli.commands;
 import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.ProgressLine;
+import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
@@ -25,6 +26,7 @@ final class ExportCommand extends DictionaryCommand {
   }
 
   @Mixin final VersionOption version = new VersionOption();
+  @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final OutputOptions output = new OutputOptions();
 
   @Option(names = "--format", paramLabel = "parquet|csv", description = "Default: parquet.")
@@ -35,6 +37,11 @@ final class ExportCommand extends DictionaryCommand {
   @Override
   void checkUsage() {
     output.require();
+  }
+
+  @Override
+  ClientOptions clientOptions() throws IOException {
+    return memory.pipeline().limit(super.clientOptions());
   }
 
   @Override
@@ -51,9 +58,7 @@ final class ExportCommand extends DictionaryCommand {
     try (ProgressLine progress = new ProgressLine()) {
       Outlet outlet = output.outlet(printer, progress);
       result =
-          new MemoryOptions()
-              .pipeline()
-              .run(new ExportTask(dictionary, snapshot, ending, outlet), progress);
+          memory.pipeline().run(new ExportTask(dictionary, snapshot, ending, outlet), progress);
     }
     printer.print(
         new Report(name, snapshot.version(), result.rows(), result.files()),

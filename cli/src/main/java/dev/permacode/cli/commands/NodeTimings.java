@@ -23,7 +23,7 @@ final class NodeTimings {
   @Option(
       names = ABANDON_AFTER,
       paramLabel = "TIME",
-      description = "How long a load's writers may be silent before it is aborted.")
+      description = "How long a load's writers may be silent or idle before it is aborted.")
   @Nullable Duration abandonAfter;
 
   @Option(

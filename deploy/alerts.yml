@@ -6,7 +6,7 @@ groups:
         expr: absent(permacode_cluster_ready == 1)
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "There is no leader, or a shard lacks its majority. See the status page." }
+        annotations: { summary: "There is no leader, a shard lacks its majority, or too many loads are open. See the status page." }
       - alert: PermacodeVoterDown
         expr: permacode_cluster_voters_down > 0
         for: 5m

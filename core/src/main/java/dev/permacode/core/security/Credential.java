@@ -103,6 +103,11 @@ public final class Credential {
     return identity;
   }
 
+  /** How many credentials it knows to have been withdrawn. */
+  public int withdrawnCount() {
+    return withdrawals.count();
+  }
+
   public Role role() {
     return identity.role();
   }

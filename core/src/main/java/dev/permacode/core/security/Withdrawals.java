@@ -2,12 +2,16 @@ package dev.permacode.core.security;
 
 import dev.permacode.core.PermacodeException;
 import java.io.ByteArrayInputStream;
+import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
+import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The lists of withdrawn certificates in a credential, each whole and signed by its authority. */
 final class Withdrawals {
@@ -58,6 +62,18 @@ final class Withdrawals {
             + " "
             + flaw
             + ". Copy the credential again, or put a whole withdrawn.crl in that part's place.");
+  }
+
+  /** A newer list that was appended repeats the older one. */
+  int count() {
+    Set<BigInteger> serials = new HashSet<>();
+    for (X509CRL list : lists) {
+      Set<? extends X509CRLEntry> entries = list.getRevokedCertificates();
+      if (entries != null) {
+        entries.forEach(entry -> serials.add(entry.getSerialNumber()));
+      }
+    }
+    return serials.size();
   }
 
   boolean include(X509Certificate certificate) {

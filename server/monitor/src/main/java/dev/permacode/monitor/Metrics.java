@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * A node's metrics, in Prometheus's text format. The leader adds the cluster's. No label takes its
@@ -85,8 +86,8 @@ final class Metrics {
         by("state", List.of(Condition.values()), state -> count(cluster.nodes(), state)));
     page.gauge(
         "permacode_cluster_voters_down",
-        "Voters that don't answer.",
-        one(sum(cluster.nodes(), node -> node.voter() && !node.up() ? 1 : 0)));
+        "Voters that don't answer, or take no part in the catalog.",
+        one(votersDown(cluster)));
     addShards(cluster.dictionaries());
     addLoads(cluster);
     addDictionaries(
@@ -94,6 +95,14 @@ final class Metrics {
             .sorted(Comparator.comparingLong(DictionaryStatus::size).reversed())
             .limit(MOST_DICTIONARIES)
             .toList());
+  }
+
+  private static long votersDown(ClusterStatus cluster) {
+    Stream<String> silent =
+        cluster.nodes().stream()
+            .filter(node -> node.voter() && !node.up())
+            .map(NodeStatus::address);
+    return Stream.concat(silent, cluster.absentVoters().stream()).distinct().count();
   }
 
   private static long count(List<NodeStatus> nodes, Condition condition) {

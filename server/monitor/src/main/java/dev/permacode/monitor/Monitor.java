@@ -77,6 +77,9 @@ public final class Monitor {
         return "Node " + node.address() + ": " + node.trouble();
       }
     }
+    if (!status.absentVoters().isEmpty()) {
+      return "The voter " + status.absentVoters().getFirst() + " takes no part in the catalog.";
+    }
     int degraded =
         status.dictionaries().stream()
             .mapToInt(ClusterStatus.DictionaryStatus::shardsDegraded)

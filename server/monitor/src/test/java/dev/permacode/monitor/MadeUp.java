@@ -58,7 +58,8 @@ record MadeUp(int nodes, int dictionaries, boolean degraded) {
                 waitingFor,
                 new Phases(2300, 600, 0, 0))),
         new LoadHistory(20, 0, usual, ended),
-        FormatLevel.newest());
+        FormatLevel.newest(),
+        List.of());
   }
 
   private NodeStatus node(int id) {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class RestartableTest {
   private final ClusterStatus well = new MadeUp(5, 1, false).status();
 
-  private String obstacle(NodeStatus... more) {
+  private String obstacle(List<String> absentVoters, NodeStatus... more) {
     return Monitor.obstacleToRestart(
         new ClusterStatus(
             well.cluster(),
@@ -23,7 +23,8 @@ class RestartableTest {
             well.dictionaries(),
             well.loads(),
             well.history(),
-            well.formatLevel()));
+            well.formatLevel(),
+            absentVoters));
   }
 
   private static NodeStatus stopping(int replicas) {
@@ -33,11 +34,16 @@ class RestartableTest {
 
   @Test
   void aHolderThatIsStoppingIsInTheWay() {
-    assertThat(obstacle(stopping(1))).contains("db5:7000", "stopping");
+    assertThat(obstacle(List.of(), stopping(1))).contains("db5:7000", "stopping");
   }
 
   @Test
   void aNodeThatNeitherHoldsNorVotesIsNot() {
-    assertThat(obstacle(stopping(0))).isEmpty();
+    assertThat(obstacle(List.of(), stopping(0))).isEmpty();
+  }
+
+  @Test
+  void aSeatThatNoNodeFillsIsInTheWay() {
+    assertThat(obstacle(List.of("10.0.0.1:7000"))).contains("10.0.0.1:7000");
   }
 }

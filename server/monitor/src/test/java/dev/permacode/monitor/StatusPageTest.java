@@ -137,7 +137,8 @@ class StatusPageTest {
             usual.dictionaries(),
             usual.loads(),
             usual.history(),
-            FormatLevel.newest());
+            FormatLevel.newest(),
+            List.of());
     try (WebServer server = serve(status)) {
       browser.open(server.url());
       assertThat(browser.texts("#injected")).isEmpty();

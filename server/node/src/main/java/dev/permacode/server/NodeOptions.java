@@ -1,9 +1,12 @@
 package dev.permacode.server;
 
 import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Tree;
+import dev.permacode.core.security.Credential;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How a node is set up.
@@ -19,6 +22,7 @@ import java.util.List;
  * @param abandonAfter how long a load may have no living writer before it is aborted
  * @param scrubEvery how often every stored page is checked
  * @param fanOut how many nodes this one, as leader, talks to without relays
+ * @param papers what it tells the leader of its credential, if it has one
  */
 public record NodeOptions(
     Address address,
@@ -29,7 +33,8 @@ public record NodeOptions(
     Duration repairAfter,
     Duration abandonAfter,
     Duration scrubEvery,
-    int fanOut) {
+    int fanOut,
+    Optional<Reply.Papers> papers) {
 
   public static NodeOptions defaults(Address address, List<Address> seeds) {
     return new NodeOptions(
@@ -41,7 +46,8 @@ public record NodeOptions(
         Duration.ofMinutes(2),
         Duration.ofMinutes(1),
         Duration.ofHours(24),
-        Tree.FAN_OUT);
+        Tree.FAN_OUT,
+        Optional.empty());
   }
 
   /** Five voters from five seeds up: with three, one down and one restarting stall the catalog. */
@@ -55,7 +61,16 @@ public record NodeOptions(
 
   public NodeOptions withAllNodes(List<Address> value) {
     return new NodeOptions(
-        address, seeds, value, rack, memoryBytes, repairAfter, abandonAfter, scrubEvery, fanOut);
+        address,
+        seeds,
+        value,
+        rack,
+        memoryBytes,
+        repairAfter,
+        abandonAfter,
+        scrubEvery,
+        fanOut,
+        papers);
   }
 
   public NodeOptions withRack(String value) {
@@ -68,31 +83,94 @@ public record NodeOptions(
         repairAfter,
         abandonAfter,
         scrubEvery,
-        fanOut);
+        fanOut,
+        papers);
   }
 
   public NodeOptions withMemoryBytes(long value) {
     return new NodeOptions(
-        address, seeds, allNodes, rack, value, repairAfter, abandonAfter, scrubEvery, fanOut);
+        address,
+        seeds,
+        allNodes,
+        rack,
+        value,
+        repairAfter,
+        abandonAfter,
+        scrubEvery,
+        fanOut,
+        papers);
   }
 
   public NodeOptions withRepairAfter(Duration value) {
     return new NodeOptions(
-        address, seeds, allNodes, rack, memoryBytes, value, abandonAfter, scrubEvery, fanOut);
+        address,
+        seeds,
+        allNodes,
+        rack,
+        memoryBytes,
+        value,
+        abandonAfter,
+        scrubEvery,
+        fanOut,
+        papers);
   }
 
   public NodeOptions withAbandonAfter(Duration value) {
     return new NodeOptions(
-        address, seeds, allNodes, rack, memoryBytes, repairAfter, value, scrubEvery, fanOut);
+        address,
+        seeds,
+        allNodes,
+        rack,
+        memoryBytes,
+        repairAfter,
+        value,
+        scrubEvery,
+        fanOut,
+        papers);
   }
 
   public NodeOptions withScrubEvery(Duration value) {
     return new NodeOptions(
-        address, seeds, allNodes, rack, memoryBytes, repairAfter, abandonAfter, value, fanOut);
+        address,
+        seeds,
+        allNodes,
+        rack,
+        memoryBytes,
+        repairAfter,
+        abandonAfter,
+        value,
+        fanOut,
+        papers);
+  }
+
+  NodeOptions withPapersOf(Credential credential) {
+    Reply.Papers value =
+        new Reply.Papers(
+            credential.identity().expires().getEpochSecond(), credential.withdrawnCount());
+    return new NodeOptions(
+        address,
+        seeds,
+        allNodes,
+        rack,
+        memoryBytes,
+        repairAfter,
+        abandonAfter,
+        scrubEvery,
+        fanOut,
+        Optional.of(value));
   }
 
   public NodeOptions withFanOut(int value) {
     return new NodeOptions(
-        address, seeds, allNodes, rack, memoryBytes, repairAfter, abandonAfter, scrubEvery, value);
+        address,
+        seeds,
+        allNodes,
+        rack,
+        memoryBytes,
+        repairAfter,
+        abandonAfter,
+        scrubEvery,
+        value,
+        papers);
   }
 }

@@ -87,7 +87,7 @@ public final class NodeProcess implements AutoCloseable {
     Disk catalogDisk = new MappedDisk(catalogFolder, options.memoryBytes());
     Node node =
         new Node(
-            options,
+            security.credential().map(options::withPapersOf).orElse(options),
             scheduler,
             transport,
             disk,

@@ -8,17 +8,51 @@ import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
+import dev.permacode.simulator.world.DiskError;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.storage.PackFile;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What status and upgrade say, held against what loads meet. */
-class SignalsTest {
+class SignalsTest implements Observer {
   private final Scene scene = new Scene(1, 4, 4, 64 << 20);
   private final Scene.Client client = scene.new Client();
   private final Dictionary ids = client.open();
+  private final Set<Host> unwritable = new HashSet<>();
+
+  @Override
+  public void disk(SimProcess process, String operation, String file) {
+    if (operation.equals("sync") && file.contains(PackFile.SUFFIX)) {
+      unwritable.stream()
+          .filter(host -> host.process().equals(process))
+          .forEach(host -> host.drive().failNext(DiskError.REFUSAL));
+    }
+  }
 
   private ClusterStatus status() {
     return client.call(Permacode::status);
+  }
+
+  @Test
+  void nodesThatCannotWriteAreNamedUntilTheyCan() {
+    scene.cluster.observe(this);
+    unwritable.addAll(List.of(scene.host(1), scene.host(2)));
+    assertThat(scene.finish(client.start(_ -> scene.load(ids)))).isCompletedExceptionally();
+    scene.world.runFor(Duration.ofSeconds(10));
+
+    ClusterStatus status = status();
+    assertThat(status.ready()).isFalse();
+    assertThat(status.problems()).anyMatch(it -> it.startsWith("Node n1:7000: It can't write"));
+
+    unwritable.clear();
+    scene.awaitStatus(now -> now.ready() && now.problems().isEmpty());
+    long version = client.call(_ -> scene.load(ids));
+    assertThat(version).isOne();
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Locale;
  * @param ready whether loads can commit in every dictionary
  * @param problems sentences that say what is wrong and what to do
  * @param formatLevel says which records and requests the cluster may use; 0 if there is no leader
+ * @param absentVoters those that take no part in the catalog, whether or not a node has the address
  */
 @Tag(20)
 public record ClusterStatus(
@@ -23,12 +24,14 @@ public record ClusterStatus(
     @Tag(6) List<DictionaryStatus> dictionaries,
     @Tag(7) List<LoadStatus> loads,
     @Tag(8) LoadHistory history,
-    @Tag(9) int formatLevel)
+    @Tag(9) int formatLevel,
+    @Tag(Tag.SKIPPABLE) List<String> absentVoters)
     implements Reply {
 
   public static ClusterStatus withoutLeader(String why) {
     LoadHistory none = new LoadHistory(0, 0, Phases.NONE, List.of());
-    return new ClusterStatus("", "", false, List.of(why), List.of(), List.of(), List.of(), none, 0);
+    return new ClusterStatus(
+        "", "", false, List.of(why), List.of(), List.of(), List.of(), none, 0, List.of());
   }
 
   /** The highest format level that any running node knows. */

@@ -70,7 +70,19 @@ class StatusReportTest {
 
   private static Reply.Health sound() {
     return new Reply.Health(
-        0, 0, List.of(), List.of(), "", true, 0, 0, Reply.Start.DONE, Optional.empty(), false);
+        0,
+        0,
+        List.of(),
+        List.of(),
+        "",
+        true,
+        0,
+        0,
+        Reply.Start.DONE,
+        Optional.empty(),
+        false,
+        false,
+        Optional.empty());
   }
 
   @Test

@@ -45,7 +45,9 @@ class TooFewNodesTest {
                 0,
                 Reply.Start.DONE,
                 Optional.empty(),
-                false));
+                false,
+                false,
+                Optional.empty()));
       }
       mover.step(1);
     }

@@ -14,6 +14,9 @@ refused before their work while unfetched answers fill their budget. A connectio
 after 5 s, and requests of a closed connection are not begun. Requests between nodes are counted and never refused for this, since a failed copy costs a load a
 strike.
 
+With that alone, most of 300 readers timed out: a node that waited for room seemed idle, so they gave their calls up and sent them again, and it answered
+both. Now a wait counts as work in a probe, and a cancelled call is announced with a FORFEIT frame, which earlier releases pass over.
+
 **Test:** `OverloadTest`, `CallersRoomTest`.
 
 **Cost:** On a small node, one connection has only a few decodes under way at a time: four at 320m.

@@ -9,8 +9,10 @@ Also empty-dictionaries-fill-the-heap.
 **Cause:** Each replica takes heap, and more for each file that it is in. Nothing counted that.
 
 **Fix:** `ShardRoom` refuses the create. Counting every replica at its worst would have refused the 50th small dictionary at 256m, so a dictionary's first 256
-replicas on a node count as 1 KiB, and further ones as 12 KiB. It goes by the leader's memory. It does not stop hundreds of busy dictionaries, a smaller node
+replicas on a node count as 1 KiB, and further ones as 32 KiB. It goes by the leader's memory. It does not stop hundreds of busy dictionaries, a smaller node
 or a drain from filling a heap.
+
+A first figure of 12 KiB was too low: 12,000 shards ended a node of 256m at the 30th load.
 
 **Test:** `OversizedRequestTest.shardsThatTheNodesHaveNoRoomForAreRefused`.
 

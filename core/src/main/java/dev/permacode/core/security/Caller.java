@@ -31,7 +31,7 @@ public interface Caller {
   /** On a port without TLS, every caller that is let in counts as a node. */
   Role role();
 
-  /** Whether its connection has closed, so that no answer can reach it. */
+  /** Whether its connection has closed, or it has given up an answer that was reserved. */
   boolean isGone();
 
   /** False while the answers that have yet to leave take all the memory that it may have. */

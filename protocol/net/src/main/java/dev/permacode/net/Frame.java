@@ -35,7 +35,7 @@ record Frame(Header header, List<byte[]> parts) {
     TICKET,
     /** Asks for the reply that the ticket in the body stands for. */
     CLAIM,
-    /** Nobody wants the reply that the ticket in the body stands for. */
+    /** Nobody wants the reply that the ticket in the body stands for, or the call id if not 0. */
     FORFEIT,
     /** The caller is not let in, and the body is a sentence that says why. */
     REFUSAL,

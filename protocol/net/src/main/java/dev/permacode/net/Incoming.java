@@ -9,9 +9,11 @@ import dev.permacode.core.security.Identity;
 import dev.permacode.core.security.Role;
 import dev.permacode.net.FrameReader.Admission;
 import io.netty.channel.Channel;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,10 @@ final class Incoming extends Connection {
   private final ServerMemory memory;
   private final ReplyBudget.Account reservedReplies;
   private final ReplyBudget.Account otherReplies;
+
+  /** By call id, the open calls that have reserved their replies. They may wait long. */
+  private final Map<Long, OpenCall> reserving = new ConcurrentHashMap<>();
+
   private final Dawdling sending = new Dawdling();
   private final Dawdling fetching = new Dawdling();
 
@@ -130,7 +136,13 @@ final class Incoming extends Connection {
           send(Frame.of(Frame.Kind.REPLY, callId, parked.reply()), parked.share()::release);
         }
       }
-      case FORFEIT -> memory.parked.discard(frame.body());
+      case FORFEIT -> {
+        memory.parked.discard(frame.body());
+        OpenCall call = reserving.get(callId);
+        if (call != null) {
+          call.givenUp = true;
+        }
+      }
       case NAME -> send(Frame.of(Frame.Kind.NAME, 0, host.getBytes(UTF_8)));
       case PULSE -> {}
       case REPLY, FAILURE, TICKET, REFUSAL ->
@@ -158,6 +170,7 @@ final class Incoming extends Connection {
     private final Frame.Header request;
     private final RequestBudget.Share requestShare;
     private volatile ReplyBudget.Share replyShare = otherReplies.open();
+    private volatile boolean givenUp;
 
     OpenCall(Role sender, Frame.Header request, RequestBudget.Share requestShare) {
       this.sender = sender;
@@ -172,7 +185,7 @@ final class Incoming extends Connection {
 
     @Override
     public boolean isGone() {
-      return !channel.isActive();
+      return givenUp || !channel.isActive();
     }
 
     @Override
@@ -184,6 +197,7 @@ final class Incoming extends Connection {
     public CompletableFuture<?> reserveAnswer(int bytes) {
       // Large requests that find no room wait in their sockets, but small ones are refused.
       replyShare = reservedReplies.queue(bytes, request.isLarge() ? 0 : requestShare.bytes);
+      reserving.put(request.callId(), this);
       return replyShare.granted;
     }
 
@@ -197,10 +211,11 @@ final class Incoming extends Connection {
     void answer(Frame reply) {
       replyShare.resize(reply.header().length());
       requestShare.release();
+      reserving.remove(request.callId());
       onLoop(
           () -> {
             unanswered--;
-            if (reply.header().isLarge() && !request.isLarge() && !isGone()) {
+            if (reply.header().isLarge() && !request.isLarge() && channel.isActive()) {
               byte[] ticket = memory.parked.park(reply.body(), replyShare, channel.eventLoop());
               send(Frame.of(Frame.Kind.TICKET, request.callId(), ticket));
             } else {

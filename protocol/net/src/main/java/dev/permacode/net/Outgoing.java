@@ -69,9 +69,17 @@ final class Outgoing extends Connection {
     reply.whenComplete(
         (value, failure) -> {
           if (calls.remove(callId) != null && kind == Frame.Kind.REQUEST) {
-            onLoop(() -> unanswered -= writer.withdraw(header) ? 1 : 0);
+            onLoop(() -> giveUp(header));
           }
         });
+  }
+
+  private void giveUp(Frame.Header request) {
+    if (writer.withdraw(request)) {
+      unanswered--;
+    } else {
+      send(Frame.of(Frame.Kind.FORFEIT, request.callId(), Frame.EMPTY));
+    }
   }
 
   private void start(Frame frame) {

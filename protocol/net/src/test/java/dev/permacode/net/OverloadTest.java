@@ -96,6 +96,28 @@ class OverloadTest {
   }
 
   @Test
+  void aWaitingCallThatIsCancelledIsKnownToBeUnwanted() throws Exception {
+    BlockingQueue<Caller> callers = new LinkedBlockingQueue<>();
+    Service holds =
+        (caller, request) -> {
+          callers.add(caller);
+          return request[0] == RESERVES[0]
+              ? caller.reserveAnswer(MIB).thenCompose(room -> new CompletableFuture<>())
+              : completedFuture(HELLO);
+        };
+    Address holder =
+        transport
+            .listen(new Address("127.0.0.1", 0), PortSecurity.LOOPBACK_ONLY, holds, MIB)
+            .address();
+    CompletableFuture<byte[]> call = transport.call(holder, RESERVES);
+    Caller caller = callers.take();
+    assertThat(caller.isGone()).isFalse();
+    call.cancel(false);
+    transport.call(holder, HELLO).get();
+    assertThat(caller.isGone()).isTrue();
+  }
+
+  @Test
   void requestsThatWaitForRoomDoNotKeepOthersOut() throws Exception {
     byte[] request = new byte[100_000];
     request[0] = RESERVES[0];

@@ -3,6 +3,7 @@ package dev.permacode.server;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Reply;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -16,6 +17,7 @@ final class Pace {
   private final Scheduler scheduler;
   private final int cores;
   private int running;
+  private int waiting;
   private double coreNanos;
   private double bytes;
   private long countedToNanos;
@@ -38,6 +40,17 @@ final class Pace {
     } finally {
       finished(size);
     }
+  }
+
+  /** A lookup that waits counts as work, or its caller would think it lost and send it again. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The chained step only counts.
+  void noteWait(CompletableFuture<?> wait) {
+    addWaiting(1);
+    wait.whenComplete((_, _) -> addWaiting(-1));
+  }
+
+  private synchronized void addWaiting(int count) {
+    waiting += count;
   }
 
   private synchronized void started() {
@@ -65,6 +78,7 @@ final class Pace {
   /** Unfinished work counts as time alone, so the pace of a node whose disk hangs keeps falling. */
   synchronized Reply.Vitals vitals() {
     countTime();
-    return new Reply.Vitals(running > 0, bytes == 0 ? 0 : (long) (1024 * coreNanos / bytes));
+    return new Reply.Vitals(
+        running + waiting > 0, bytes == 0 ? 0 : (long) (1024 * coreNanos / bytes));
   }
 }

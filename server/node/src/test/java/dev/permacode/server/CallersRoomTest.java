@@ -61,12 +61,13 @@ class CallersRoomTest implements Caller {
     return room;
   }
 
-  private CompletableFuture<String> ask(Request<?> request) {
+  private CompletableFuture<Reply> send(Request<?> request) {
     byte[] message = new Envelope(Envelope.ANY_CLUSTER, Envelope.ANY_NODE, 0, request).encode();
-    return nodes
-        .node(0)
-        .handle(this, message)
-        .thenApply(reply -> Codec.decode(Reply.class, reply))
+    return nodes.node(0).handle(this, message).thenApply(reply -> Codec.decode(Reply.class, reply));
+  }
+
+  private CompletableFuture<String> ask(Request<?> request) {
+    return send(request)
         .thenApply(
             reply -> reply instanceof Reply.Failure failure ? failure.message() : "answered");
   }
@@ -82,6 +83,16 @@ class CallersRoomTest implements Caller {
     gone = true;
     room.complete(true);
     assertThat(outcome.join()).contains("has gone");
+  }
+
+  @Test
+  void aDecodeThatWaitsIsNotTakenForLost() {
+    CompletableFuture<String> outcome =
+        ask(new NodeRequest.Decode(1, new Head(1, 1, 1), new int[1], new long[1]));
+    assertThat(send(new NodeRequest.Probe()).join())
+        .isInstanceOfSatisfying(
+            Reply.Vitals.class, vitals -> assertThat(vitals.working()).isTrue());
+    assertThat(outcome).isNotDone();
   }
 
   @Test

@@ -28,8 +28,8 @@ class OversizedRequestTest {
     try (SoloNode node = new SoloNode(folder, 32 << 20);
         Permacode client = node.client(ClientOptions.defaults())) {
       assertThatThrownBy(() -> client.create("huge", shards(65_536)))
-          .hasMessageContainingAll("766 MiB", "has 96 MiB", "fewer shards");
-      client.create("large", shards(8192));
+          .hasMessageContainingAll("2041 MiB", "has 96 MiB", "fewer shards");
+      client.create("large", shards(3072));
       assertThatThrownBy(() -> client.create("second", shards(1024)))
           .hasMessageContaining("fewer shards");
       assertThat(

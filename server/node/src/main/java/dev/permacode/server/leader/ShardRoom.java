@@ -13,11 +13,11 @@ import java.util.Map;
  * are spread evenly, so the leader goes by its own memory.
  */
 final class ShardRoom {
-  /** A replica takes a quarter of this, and about half of it more for each file that it is in. */
+  /** A replica takes a quarter of this, and most of it again for each file that it is in. */
   private static final long BYTES_PER_REPLICA = 1 << 10;
 
-  /** Past the usual number, a dictionary is taken to be large, and so to come to twenty files. */
-  private static final long BYTES_PER_FURTHER_REPLICA = 12 << 10;
+  /** Past the usual number, a dictionary is taken to be large, and so to come to some 35 files. */
+  private static final long BYTES_PER_FURTHER_REPLICA = 32 << 10;
 
   private static final int USUAL_REPLICAS = 256;
 

@@ -15,8 +15,9 @@ after 5 s, and requests of a closed connection are not begun. Requests between n
 strike.
 
 With that alone, most of 300 readers timed out: a node that waited for room seemed idle, so they gave their calls up and sent them again, and it answered
-both. Now a wait counts as work in a probe, and a cancelled call is announced with a FORFEIT frame, which earlier releases pass over.
+both. Now a wait counts as work in a probe, and a cancelled call is announced with a FORFEIT frame, which earlier releases pass over. That
+was not enough: each refusal was a strike, at which all of the client's other lookups at that node started again. They now keep their places.
 
-**Test:** `OverloadTest`, `CallersRoomTest`.
+**Test:** `OverloadTest`, `CallersRoomTest`, `SharedStrikesTest`.
 
 **Cost:** On a small node, one connection has only a few decodes under way at a time: four at 320m.

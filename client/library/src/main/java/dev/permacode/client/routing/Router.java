@@ -241,10 +241,18 @@ public final class Router {
     while (waiting && !scheduler.await(trip.call().future(), LOOK_EVERY)) {
       waiting =
           !isOver.getAsBoolean()
-              && choice.strikes().of(trip.route().node()) <= trip.route().strikes()
+              && !isRerouted(trip.route())
               && !patience.isOut(trip.call(), trip.route(), trip.parcels().get(0).shard());
     }
     return trip.call().result();
+  }
+
+  /**
+   * A load follows every strike. A lookup keeps its place, or each one that a busy node refused
+   * would make all the others start again.
+   */
+  private boolean isRerouted(Route route) {
+    return !choice.anyHolder && choice.strikes().of(route.node()) > route.strikes();
   }
 
   private PermacodeException strike(Route route, PermacodeException failure) {

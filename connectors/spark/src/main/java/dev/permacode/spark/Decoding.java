@@ -33,11 +33,7 @@ record Decoding(Target target, Mark mark, boolean assumeSame) implements Additio
   public void inspect(Provenance column) {
     Map<Mark, String> holders = Marks.along(column, !assumeSame);
     holders.put(mark, "version %d of '%s'".formatted(mark.version(), target.name()));
-    Mark.mergeAll(
-        holders,
-        gap -> {
-          throw PermacodeException.invalid(gap);
-        });
+    Marks.mergeAll(holders);
   }
 
   @Override

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
-import dev.permacode.spark.plan.Provenance;
+import dev.permacode.spark.plan.Scan;
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -17,12 +17,13 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.ParquetReadOptions;
@@ -35,14 +36,6 @@ import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
-import org.apache.spark.sql.catalyst.FileSourceOptions;
-import org.apache.spark.sql.execution.FileSourceScanExec;
-import org.apache.spark.sql.execution.datasources.FilePartition;
-import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
-import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
-import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetScan;
-import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
@@ -60,41 +53,33 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
    * @param highestCode of those that the mark must vouch for, or 0 if the file does not tell
    */
   record Finding(Mark mark, String file, long highestCode) implements Serializable {
+    boolean isBeyondItsMark() {
+      return mark.size() > 0 && highestCode > mark.size();
+    }
+
     Finding orHigher(Finding other) {
       return other.highestCode > highestCode ? other : this;
     }
   }
 
   /** Runs a job, if the column could hold codes. */
-  static List<Finding> marks(Provenance.Scan scan) {
-    String column = scan.column().name();
+  static List<Finding> marks(Scan scan, Function<Scan, Optional<Scan.Files>> which) {
     if (!(scan.column().dataType() instanceof IntegralType)) {
       return List.of();
-    } else if (scan.operator() instanceof FileSourceScanExec files
-        && files.relation().fileFormat() instanceof ParquetFileFormat) {
-      HadoopFsRelation table = files.relation();
-      Configuration hadoop =
-          table.sparkSession().sessionState().newHadoopConfWithOptions(table.options());
-      boolean lenient = new FileSourceOptions(table.options()).ignoreCorruptFiles();
-      return new Footers(new SerializableConfiguration(hadoop), column, lenient)
-          .read(files.inputRDD().partitions());
-    } else if (scan.operator() instanceof BatchScanExec batches
-        && batches.scan() instanceof ParquetScan parquet) {
-      boolean lenient =
-          parquet.options().getBoolean("ignoreCorruptFiles", SQLConf.get().ignoreCorruptFiles());
-      return new Footers(new SerializableConfiguration(parquet.hadoopConf()), column, lenient)
-          .read(parquet.planInputPartitions());
     }
-    return List.of();
+    return which
+        .apply(scan)
+        .map(
+            files ->
+                new Footers(
+                        new SerializableConfiguration(files.hadoop()),
+                        scan.column().name(),
+                        files.ignoreCorrupt())
+                    .read(files.paths()))
+        .orElse(List.of());
   }
 
-  private List<Finding> read(Object[] filePartitions) {
-    List<String> files =
-        Stream.of(filePartitions)
-            .flatMap(partition -> Stream.of(((FilePartition) partition).files()))
-            .map(file -> file.toPath().toString())
-            .distinct()
-            .toList();
+  private List<Finding> read(List<String> files) {
     JavaSparkContext context = JavaSparkContext.fromSparkContext(SparkContext.getOrCreate());
     int tasks = Math.max(1, Math.min(files.size(), context.defaultParallelism()));
     JavaRDD<ArrayList<Finding>> found =

@@ -126,12 +126,16 @@ class FaultChecks extends Checks {
 
   private Ids withGhostAttempt(Fate fate) {
     String happened = marker;
+    String ghostHasRead = marker + "-read";
     boolean[] isGhost = {false};
     return (partition, row) -> {
       if (partition == LAST && row == 0) {
         isGhost[0] = isFirstTime(happened);
+        // A twin that won sooner would have the ghost killed before its strings were in a pool.
+        waitUntil(() -> isGhost[0] || hasHappened(ghostHasRead));
       }
       if (isGhost[0] && row == ROWS - 1) {
+        Files.createFile(Path.of(ghostHasRead));
         fate.meet();
       }
       return isGhost[0] ? "ghost-" + row : user(partition, row);

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.col;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.testkit.KnownIssue;
 import java.io.ByteArrayOutputStream;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
@@ -285,6 +287,120 @@ class MarkChecks extends Checks {
     assertThat(markOf(stored("union", List.of(ours.union(bob))))).isEqualTo(markOf(bob));
     stored("theirs", List.of(theirs)).drop("hour").write().insertInto(table);
     assertThatThrownBy(() -> decoded(spark.table(table))).hasMessageContaining(FORKED);
+  }
+
+  @Test
+  void marksAreFollowedThroughPivotsSubqueriesAndArrays() {
+    stored("days", List.of(ours, theirs));
+    spark
+        .read()
+        .schema("id_code long")
+        .parquet(folder.resolve("days").toString())
+        .createOrReplaceTempView("days");
+    Stream<String> ofArrays =
+        Stream.of(
+                "array_sort(a)",
+                "array_compact(a)",
+                "reverse(shuffle(a))",
+                "array_union(array(1L), a)",
+                "array_intersect(a, a)",
+                "array_append(a, 1L)",
+                "concat(array(1L), a)")
+            .map("SELECT explode(%s) FROM (SELECT collect_set(id_code) a FROM days)"::formatted);
+    Stream<String> others =
+        Stream.of(
+            "SELECT `1` FROM days PIVOT (max(id_code) FOR hour IN (0, 1))",
+            "SELECT b FROM (SELECT stack(2, 1L, 1L, 1L, id_code) AS (a, b) FROM days)",
+            "SELECT (SELECT max(id_code) FROM days)");
+
+    assertAll(
+        Stream.concat(ofArrays, others)
+            .map(
+                query ->
+                    () ->
+                        assertThatThrownBy(() -> decoded(spark.sql(query).toDF("id_code")), query)
+                            .hasStackTraceContaining(FORKED)));
+    Dataset<Row> beside = spark.sql("SELECT stack(1, 1L, id_code) AS (id_code, b) FROM days");
+    assertThat(decoded(beside)).containsExactly("ann", "ann");
+  }
+
+  private Dataset<Row> loaded(String id) {
+    LoadedFrame loaded = users().load(spark.sql("SELECT '%s' AS id".formatted(id)), "id");
+    snapshot = users().latest();
+    return loaded.frame().drop("id");
+  }
+
+  private Dataset<Row> copied(String name, Dataset<Row> codes) {
+    return stored(name, List.of(codes.select("id_code"))).drop("hour");
+  }
+
+  @Test
+  void aCopyHasTheMarkOfAllThatItIsMadeOf() {
+    Dataset<Row> bob = loaded("bob");
+    Dataset<Row> days = stored("days", List.of(ours, bob, theirs));
+    List<Dataset<Row>> sound =
+        new ArrayList<>(
+            List.of(
+                ours.union(bob).cache(),
+                days.where("hour < 2 AND id_code > 0"),
+                days.where("hour = 1").cache()));
+    spark.conf().set("spark.sql.sources.useV1SourceList", "");
+    sound.add(spark.read().parquet(folder.resolve("days").toString()).where("hour < 2"));
+    spark.conf().unset("spark.sql.sources.useV1SourceList");
+
+    for (int i = 0; i < sound.size(); i++) {
+      assertThat(markOf(copied("copy" + i, sound.get(i)))).as("copy %d", i).isEqualTo(markOf(bob));
+    }
+    spark.catalog().clearCache();
+  }
+
+  @Test
+  void aCopyVouchesForNoCodeThatItsSourcesDidNot() {
+    Dataset<Row> bob = loaded("bob");
+    Dataset<Row> cat = loaded("cat");
+    Dataset<Row> lost = withCode(2, goneOn(8));
+    Dataset<Row> days = stored("days", List.of(ours, lost)).drop("hour");
+    Dataset<Row> overrun = copied("overrun", withCode(2, ours));
+    List<Dataset<Row>> unsound = List.of(days.union(cat), bob.union(lost), overrun.union(cat));
+
+    for (int i = 0; i < unsound.size(); i++) {
+      Dataset<Row> copy = copied("copy" + i, unsound.get(i));
+      assertThatThrownBy(() -> decoded(copy), "copy %d", i).hasMessageContaining("up to 1");
+    }
+    assertThat(decoded(copied("survivors", days.union(cat).where("id_code = 1"))))
+        .containsExactly("ann");
+  }
+
+  private Dataset<Row> withCode(long code, Dataset<Row> marked) {
+    Metadata mark = marked.schema().apply("id_code").metadata();
+    return spark.range(code, code + 1).select(col("id").as("id_code", mark));
+  }
+
+  @Test
+  void aMarkThatIsOnlyInAFooterGoesWithItsCodesIntoATable() {
+    String table = plain.name().replace('-', '_');
+    ours.write().saveAsTable(table);
+    Dataset<Row> bob = loaded("bob");
+
+    unmarked("bob", bob).write().mode("append").saveAsTable(table);
+    assertThat(decoded(spark.table(table))).containsExactlyInAnyOrder("ann", "bob");
+    unmarked("theirs", theirs).write().insertInto(table);
+    assertThatThrownBy(() -> decoded(spark.table(table))).hasMessageContaining(FORKED);
+  }
+
+  /** As Spark reads the command's output: with no mark in the schema. */
+  private Dataset<Row> unmarked(String name, Dataset<Row> codes) {
+    codes.write().parquet(folder.resolve(name).toString());
+    return spark.read().schema("id_code long").parquet(folder.resolve(name).toString());
+  }
+
+  @Test
+  void aCheckpointOfAUnionKeepsTheMarksOfAllItsParts() throws Exception {
+    Dataset<Row> bob = loaded("bob");
+    String written = markOf(copied("copy", ours.union(bob).localCheckpoint()));
+
+    KnownIssue.expectFailure(
+        "checkpoint-hides-marks", () -> assertThat(written).isEqualTo(markOf(bob)));
   }
 
   @Test

@@ -180,7 +180,10 @@ class SparkTest {
 
   private static String testLibraries() {
     return Stream.of(CLASS_PATH.split(File.pathSeparator))
-        .filter(jar -> jar.matches(".*/(junit|assertj|opentest4j|apiguardian|byte-buddy)[^/]*jar"))
+        .filter(
+            jar ->
+                jar.matches(
+                    ".*/(junit|assertj|opentest4j|apiguardian|byte-buddy|permacode-testkit)[^/]*jar"))
         .collect(joining(","));
   }
 

@@ -32,6 +32,8 @@ import org.apache.spark.sql.catalyst.plans.logical.Sort;
 import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.execution.ProjectExec$;
 import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.datasources.FileIndex;
+import org.apache.spark.sql.execution.datasources.PartitionDirectory;
 import org.apache.spark.sql.types.Metadata;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
@@ -89,6 +91,11 @@ public final class Catalyst {
 
   static LogicalPlan select(List<? extends NamedExpression> columns, LogicalPlan child) {
     return make(Project.class, seq(columns), child);
+  }
+
+  static List<PartitionDirectory> folders(FileIndex index, List<Expression> conditions) {
+    Method listFiles = method(FileIndex.class, "listFiles", SEQ, SEQ);
+    return list(Catalyst.<Object>call(listFiles, index, seq(conditions), seq(List.of())));
   }
 
   static Alias alias(Expression cells, String name, Metadata metadata) {

@@ -27,8 +27,11 @@ public final class Lookup extends Expression implements CaseClass {
     this.addition = addition;
   }
 
-  /** The one whose cells are a logical node's last column, if there is one. */
+  /** The one whose cells are a node's last column, if there is one. */
   static Optional<Lookup> in(QueryPlan<?> plan) {
+    if (plan instanceof LookupExec running) {
+      return Optional.of(running.lookup);
+    }
     return plan instanceof Generate generate
             && generate.generator() instanceof Stack stack
             && Catalyst.list(stack, "children").get(1) instanceof Lookup lookup

@@ -13,7 +13,7 @@ import scala.collection.immutable.Seq;
 public final class LookupExec extends Operator {
   private static final long serialVersionUID = 1L;
 
-  private final Lookup lookup;
+  final Lookup lookup;
   private final SparkPlan child;
 
   public LookupExec(scala.collection.Seq<Attribute> output, Lookup lookup, SparkPlan child) {

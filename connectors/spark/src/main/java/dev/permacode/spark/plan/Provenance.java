@@ -8,15 +8,15 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.PlanExpression;
 import org.apache.spark.sql.catalyst.plans.QueryPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
-import org.apache.spark.sql.execution.FileSourceScanExec;
-import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.ReusedSubqueryExec;
 import org.apache.spark.sql.execution.UnionExec;
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
 import org.apache.spark.sql.execution.adaptive.QueryStageExec;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
-import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
 import org.apache.spark.sql.execution.exchange.ReusedExchangeExec;
 import org.apache.spark.sql.types.Metadata;
 
@@ -25,8 +25,6 @@ import org.apache.spark.sql.types.Metadata;
  * Spark itself gives a union the metadata of its first part, and a folder that of one file.
  */
 public final class Provenance {
-  /** A column that is read from files. */
-  public record Scan(SparkPlan operator, Attribute column) {}
 
   private final List<Attribute> columns = new ArrayList<>();
   private final List<Metadata> origins = new ArrayList<>();
@@ -45,12 +43,11 @@ public final class Provenance {
     return columns;
   }
 
-  /** The metadata that the cells had where they were read or looked up, in a logical plan. */
+  /** The first metadata that the cells had, unless they are from a {@linkplain #scans scan}. */
   public List<Metadata> origins() {
     return origins;
   }
 
-  /** Only a plan that is being run has any. */
   public List<Scan> scans() {
     return scans;
   }
@@ -63,29 +60,38 @@ public final class Provenance {
     Attribute column = output.get(position);
     Optional<Lookup> lookup = Lookup.in(plan).filter(last -> position == output.size() - 1);
     columns.add(column);
+    int known = origins.size() + scans.size();
     List<QueryPlan<?>> children = Catalyst.list(plan, "children");
     if (plan instanceof Union || plan instanceof UnionExec) {
       children.forEach(child -> trace(child, position));
     } else if (lookup.isPresent()) {
       origins.add(lookup.get().addition().metadata());
-    } else if (plan instanceof FileSourceScanExec || plan instanceof BatchScanExec) {
-      scans.add(new Scan((SparkPlan) plan, column));
+    } else if (Scan.isOne(plan)) {
+      scans.add(new Scan(plan, column));
     } else if (plan instanceof InMemoryTableScanExec cache) {
       int cached = Catalyst.indexOf(Catalyst.output(cache.relation()), column);
       trace(cache.relation().cachedPlan(), cached);
     } else if (plan instanceof StashedExec stashed && position < stashed.kept.size()) {
       trace(stashed.stash.source(), stashed.kept.get(position));
     } else if (children.isEmpty()) {
-      origins.add(column.metadata());
       hiddenIn(plan).ifPresent(inner -> trace(inner, position));
     } else {
-      for (Attribute source : Sources.of(plan, position)) {
-        for (QueryPlan<?> child : children) {
-          int inChild = Catalyst.indexOf(Catalyst.output(child), source);
-          if (inChild >= 0) {
-            trace(child, inChild);
-          }
-        }
+      Sources.of(plan, position).forEach(source -> trace(source, children));
+    }
+    if (origins.size() + scans.size() == known && !column.metadata().equals(Metadata.empty())) {
+      origins.add(column.metadata());
+    }
+  }
+
+  private void trace(Expression source, List<QueryPlan<?>> children) {
+    if (source instanceof PlanExpression<?> subquery) {
+      trace(subquery.plan(), 0);
+      return;
+    }
+    for (QueryPlan<?> child : children) {
+      int inChild = Catalyst.indexOf(Catalyst.output(child), (Attribute) source);
+      if (inChild >= 0) {
+        trace(child, inChild);
       }
     }
   }
@@ -98,6 +104,10 @@ public final class Provenance {
       return Optional.of(stage.plan());
     } else if (leaf instanceof ReusedExchangeExec reused) {
       return Optional.of(reused.child());
+    } else if (leaf instanceof ReusedSubqueryExec reused) {
+      return Optional.of(reused.child());
+    } else if (leaf instanceof InMemoryRelation cache) {
+      return Optional.of(cache.cachedPlan());
     }
     return Optional.empty();
   }

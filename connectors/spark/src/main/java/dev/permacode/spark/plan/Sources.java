@@ -2,16 +2,20 @@ package dev.permacode.spark.plan;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.ExplodeBase;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.InheritAnalysisRules;
+import org.apache.spark.sql.catalyst.expressions.Stack;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
+import org.apache.spark.sql.catalyst.expressions.aggregate.PivotFirst;
 import org.apache.spark.sql.catalyst.plans.QueryPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Expand;
 import org.apache.spark.sql.execution.ExpandExec;
+import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.BooleanType;
 
 /**
@@ -31,6 +35,11 @@ final class Sources {
           "Lead",
           "Lag",
           "CreateArray",
+          "ArrayUnion",
+          "ArrayIntersect",
+          "ArrayAppend",
+          "ArrayPrepend",
+          "ArrayInsert",
           "With",
           "CommonExpressionDef");
 
@@ -55,7 +64,14 @@ final class Sources {
           "ArrayMin",
           "ArrayMax",
           "ArrayDistinct",
+          "ArraySort",
+          "ArrayFilter",
+          "ArrayCompact",
+          "ArrayExcept",
+          "ArrayRemove",
+          "ArrayRepeat",
           "SortArray",
+          "Shuffle",
           "Slice",
           "Flatten",
           "Explode",
@@ -63,17 +79,21 @@ final class Sources {
           "AssertNotNull",
           "KnownNotNull",
           "KnownNullable",
+          "KnownNotContainsNull",
           "TryEval",
           "CheckOverflowInTableInsert");
 
+  /** These pass on the cells of arrays, but make new text of text. */
+  private static final Set<String> OF_ARRAYS = Set.of("Concat", "Reverse");
+
   private Sources() {}
 
-  /** It may list columns that none of the node's children has. */
-  static List<Attribute> of(QueryPlan<?> plan, int position) {
+  /** Subqueries and columns. It may list columns that none of the node's children has. */
+  static List<Expression> of(QueryPlan<?> plan, int position) {
     List<Expression> expressions = Catalyst.list(plan, "expressions");
     return definitionsOf(plan, position, expressions)
         .flatMap(Sources::passedOnBy)
-        .flatMap(column -> Stream.concat(Stream.of(column), aggregatedIn(column, expressions)))
+        .flatMap(source -> Stream.concat(Stream.of(source), aggregatedIn(source, expressions)))
         .toList();
   }
 
@@ -90,15 +110,24 @@ final class Sources {
         return Stream.of(alias.child());
       } else if (expression instanceof ExplodeBase && position == output.size() - 1) {
         return Stream.of(expression);
+      } else if (expression instanceof Stack stack) {
+        int width = stack.elementSchema().size();
+        int field = position - (output.size() - width);
+        if (field >= 0) {
+          List<Expression> arguments = Catalyst.list(stack, "children");
+          return IntStream.iterate(1 + field, i -> i < arguments.size(), i -> i + width)
+              .mapToObj(arguments::get);
+        }
       }
     }
     return Stream.of(column);
   }
 
   /** An aggregate runs in stages. Each but the first reads the buffers of the one before it. */
-  private static Stream<Attribute> aggregatedIn(Attribute column, List<Expression> expressions) {
+  private static Stream<Expression> aggregatedIn(Expression source, List<Expression> expressions) {
     for (Expression expression : expressions) {
-      if (expression instanceof AggregateExpression aggregate) {
+      if (source instanceof Attribute column
+          && expression instanceof AggregateExpression aggregate) {
         List<Attribute> buffers =
             Catalyst.list(aggregate.aggregateFunction(), "inputAggBufferAttributes");
         if (aggregate.resultId().equals(column.exprId())
@@ -110,18 +139,21 @@ final class Sources {
     return Stream.empty();
   }
 
-  private static Stream<Attribute> passedOnBy(Expression expression) {
-    if (expression instanceof Attribute column) {
-      return Stream.of(column);
-    }
+  private static Stream<Expression> passedOnBy(Expression expression) {
     String name = expression.getClass().getSimpleName();
+    if (expression instanceof Attribute || name.equals("ScalarSubquery")) {
+      return Stream.of(expression);
+    } else if (expression instanceof PivotFirst pivot) {
+      return passedOnBy(pivot.valueColumn());
+    }
     Stream<Expression> arguments = Catalyst.<Expression>list(expression, "children").stream();
     // Functions such as nvl have one child: what they stand for.
     if (CARRIERS.contains(name)
         || expression instanceof Alias
         || expression instanceof InheritAnalysisRules) {
       return arguments.limit(1).flatMap(Sources::passedOnBy);
-    } else if (CHOICES.contains(name)) {
+    } else if (CHOICES.contains(name)
+        || (OF_ARRAYS.contains(name) && expression.dataType() instanceof ArrayType)) {
       return arguments
           .filter(argument -> !(argument.dataType() instanceof BooleanType))
           .flatMap(Sources::passedOnBy);

@@ -1,0 +1,129 @@
+package dev.permacode.spark.plan;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.catalyst.FileSourceOptions;
+import org.apache.spark.sql.catalyst.expressions.And;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.PlanExpression;
+import org.apache.spark.sql.catalyst.expressions.Unevaluable;
+import org.apache.spark.sql.catalyst.plans.QueryPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Filter;
+import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.datasources.FileIndex;
+import org.apache.spark.sql.execution.datasources.FilePartition;
+import org.apache.spark.sql.execution.datasources.FileStatusWithMetadata;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetScan;
+import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetTable;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** A column that is read from a table or from files, by an operator or a logical node. */
+public record Scan(QueryPlan<?> node, Attribute column) {
+  /** Parquet files, and how Spark reads them. */
+  public record Files(List<String> paths, Configuration hadoop, boolean ignoreCorrupt) {}
+
+  /** A logical filter is part of the scan below it, since it may leave out folders. */
+  static boolean isOne(QueryPlan<?> node) {
+    QueryPlan<?> leaf = node instanceof Filter filter ? filter.child() : node;
+    return leaf instanceof FileSourceScanExec
+        || leaf instanceof BatchScanExec
+        || leaf instanceof LogicalRelation
+        || leaf instanceof DataSourceV2Relation;
+  }
+
+  /** Those that a running plan has chosen. A logical one has none yet. */
+  public Optional<Files> chosenFiles() {
+    if (node instanceof FileSourceScanExec files && isParquet(files.relation())) {
+      return Optional.of(of(files.relation(), pathsIn(files.inputRDD().partitions())));
+    }
+    return node instanceof SparkPlan ? possibleFiles() : Optional.empty();
+  }
+
+  /** Those that may be read, as far as it shows without running anything. */
+  public Optional<Files> possibleFiles() {
+    QueryPlan<?> leaf = node instanceof Filter filter ? filter.child() : node;
+    List<Expression> conditions =
+        node instanceof Filter filter ? List.of(filter.condition()) : List.of();
+    if (leaf instanceof FileSourceScanExec files && isParquet(files.relation())) {
+      List<Expression> ofFolders = Catalyst.list(files, "partitionFilters");
+      return Optional.of(of(files.relation(), pathsIn(files.relation().location(), ofFolders)));
+    } else if (leaf instanceof LogicalRelation logical
+        && logical.relation() instanceof HadoopFsRelation table
+        && isParquet(table)) {
+      return Optional.of(of(table, pathsIn(table.location(), conditions)));
+    } else if (leaf instanceof BatchScanExec batches
+        && batches.scan() instanceof ParquetScan parquet) {
+      return Optional.of(
+          of(parquet.options(), parquet.hadoopConf(), pathsIn(parquet.planInputPartitions())));
+    } else if (leaf instanceof DataSourceV2Relation logical
+        && logical.table() instanceof ParquetTable table) {
+      Configuration hadoop = table.newScanBuilder(table.options()).hadoopConf();
+      return Optional.of(of(table.options(), hadoop, pathsIn(table.fileIndex(), conditions)));
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isParquet(HadoopFsRelation table) {
+    return table.fileFormat() instanceof ParquetFileFormat;
+  }
+
+  private static Files of(HadoopFsRelation table, List<String> paths) {
+    return new Files(
+        paths,
+        table.sparkSession().sessionState().newHadoopConfWithOptions(table.options()),
+        new FileSourceOptions(table.options()).ignoreCorruptFiles());
+  }
+
+  private static Files of(
+      CaseInsensitiveStringMap options, Configuration hadoop, List<String> paths) {
+    return new Files(
+        paths,
+        hadoop,
+        options.getBoolean("ignoreCorruptFiles", SQLConf.get().ignoreCorruptFiles()));
+  }
+
+  private static List<String> pathsIn(Object[] filePartitions) {
+    return Stream.of(filePartitions)
+        .flatMap(partition -> Stream.of(((FilePartition) partition).files()))
+        .map(file -> file.toPath().toString())
+        .distinct()
+        .toList();
+  }
+
+  private static List<String> pathsIn(FileIndex index, List<Expression> conditions) {
+    Set<String> keys = Set.copyOf(List.of(index.partitionSchema().fieldNames()));
+    List<Expression> ofFolders =
+        conditions.stream().flatMap(Scan::terms).filter(term -> needsOnly(keys, term)).toList();
+    return Catalyst.folders(index, ofFolders).stream()
+        .flatMap(folder -> Catalyst.<FileStatusWithMetadata>list(folder, "files").stream())
+        .map(file -> file.getPath().toString())
+        .toList();
+  }
+
+  private static Stream<Expression> terms(Expression condition) {
+    return condition instanceof And both
+        ? Stream.concat(terms(both.left()), terms(both.right()))
+        : Stream.of(condition);
+  }
+
+  private static boolean needsOnly(Set<String> columns, Expression term) {
+    if (term instanceof Attribute column) {
+      return columns.contains(column.name());
+    }
+    return term.deterministic()
+        && !(term instanceof PlanExpression || term instanceof Unevaluable)
+        && Catalyst.<Expression>list(term, "children").stream()
+            .allMatch(part -> needsOnly(columns, part));
+  }
+}

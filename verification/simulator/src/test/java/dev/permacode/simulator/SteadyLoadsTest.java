@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither busy writers nor idle ones keep other work from finishing. */
 class SteadyLoadsTest {
@@ -79,8 +81,15 @@ class SteadyLoadsTest {
         .hasMessageContainingAll("no progress", "part 0 of 2", "has read nothing");
   }
 
-  @Test
-  void aPartThatReadsSlowlyIsWaitedFor() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartThatReadsSlowlyIsWaitedFor(boolean isSecondRun) {
+    if (isSecondRun) {
+      Scene.Client stalled = scene.new Client();
+      Dictionary first = stalled.open();
+      stalled.call(_ -> begin(first, 0));
+      scene.world.runFor(Duration.ofSeconds(2));
+    }
     Scene.Client slow = scene.new Client();
     Dictionary ids = slow.open();
     Load load = slow.call(_ -> begin(ids, 0));

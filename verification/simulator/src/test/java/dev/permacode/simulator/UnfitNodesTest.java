@@ -88,6 +88,23 @@ class UnfitNodesTest {
   }
 
   @Test
+  void lostReplicasGoToNearlyFullNodesIfNoOtherCanTakeThem() {
+    Host lost = scene.host(3);
+    lost.losePower();
+    for (int node : new int[] {0, 1, 2, 4}) {
+      scene.host(node).drive().leaveRoomFor(900 << 10);
+    }
+    scene.world.runFor(MOMENT);
+    client.call(
+        it -> {
+          it.drain(lost.address());
+          return true;
+        });
+
+    scene.awaitStatus(status -> status.dictionaries().getFirst().shardsDegraded() == 0);
+  }
+
+  @Test
   void aFolderThatLosesBothRecordsOfItsIdentityRejoinsWithItsFiles() {
     List<String> label = labels();
     List<String> packs = odd.drive().packs();

@@ -272,12 +272,19 @@ final class Mover {
   private List<Move> plan(Layout layout, int[] target, List<Member> eligible) {
     Set<Integer> staying = eligible.stream().map(Member::id).collect(Collectors.toSet());
     List<Move> possible = new ArrayList<>();
+    Set<Move> lastResorts = new HashSet<>();
     for (int shard = 0; shard < layout.spec().shards(); shard++) {
       for (Move move : movesOf(layout, target, shard)) {
         if (staying.contains(move.from()) || !isFull(move.to())) {
           possible.add(move);
         } else {
-          standIns(layout, move, eligible).forEach(possible::add);
+          List<Move> others = standIns(layout, move, eligible).toList();
+          possible.addAll(others);
+          if (others.isEmpty()) {
+            // A disk that counts as full may well have room for this replica.
+            possible.add(move);
+            lastResorts.add(move);
+          }
         }
       }
     }
@@ -293,7 +300,7 @@ final class Mover {
       int[] sources = layout.holdersOf(move.shard());
       if (incoming[move.to()] < MOVES_TO_A_NODE
           && Arrays.stream(sources).allMatch(node -> outgoing[node] < MOVES_FROM_A_NODE)
-          && (hasRoom(move.to()) || begun.contains(move))
+          && (hasRoom(move.to()) || begun.contains(move) || lastResorts.contains(move))
           && moving.add(move.shard())) {
         incoming[move.to()]++;
         Arrays.stream(sources).filter(pulses::isUp).forEach(node -> outgoing[node]++);

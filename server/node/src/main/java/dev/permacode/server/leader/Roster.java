@@ -37,6 +37,7 @@ final class Roster {
   private final Scheduler scheduler;
   private final int parts;
   private final Map<Integer, Heard> byPart = new TreeMap<>();
+  private final Map<Long, Long> workOfSecondRuns = new TreeMap<>();
   private Strikes strikes;
   private long lastHeardNanos;
   private long lastWorkNanos;
@@ -58,6 +59,7 @@ final class Roster {
     strikes = strikes.merge(report.strikes());
     Heard current = byPart.get(report.writer().part());
     if (current != null && !supersedes(report, current, layout)) {
+      hearSecondRun(report, current.report());
       return;
     }
     if (current != null && onlyLives(report, current.report())) {
@@ -67,6 +69,19 @@ final class Roster {
       byPart.put(report.writer().part(), new Heard(report, lastHeardNanos, lastHeardNanos));
       lastWorkNanos = lastHeardNanos;
       signsOfWork += report.phase() == Phase.DELIVERED ? 0 : 1;
+    }
+  }
+
+  /** It takes over once it has read its share, so that reading is the part's work too. */
+  private void hearSecondRun(Report report, Report first) {
+    long run = report.writer().run();
+    if (report.phase() == Phase.READING
+        && first.phase() == Phase.READING
+        && run != first.writer().run()
+        && report.work() > workOfSecondRuns.getOrDefault(run, 0L)) {
+      workOfSecondRuns.put(run, report.work());
+      lastWorkNanos = lastHeardNanos;
+      signsOfWork++;
     }
   }
 

@@ -30,9 +30,11 @@ final class Resumption {
     return name;
   }
 
-  /** Throws if it would be refused, and changes nothing. */
-  void check() {
-    requireAboveAllSeen(context.ask(new CatalogRequest.Resume(name, after, 0)));
+  /**
+   * Throws if it would be refused, or a node has seen anything that is lost. It changes nothing.
+   */
+  void checkNothingIsLost() {
+    requireAboveAllSeen(context.ask(new CatalogRequest.Resume(name, after, 0, true)));
   }
 
   Version run() {

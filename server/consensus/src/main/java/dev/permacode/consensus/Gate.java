@@ -38,8 +38,9 @@ final class Gate {
   }
 
   /**
-   * Takes a round of answers from every voter, and returns whether that has just opened the gate.
-   * Later rounds move the floor, since the log that set it may be lost before it is copied.
+   * Takes a round of answers from every voter, and returns whether that has set the floor. The
+   * first such round opens the gate. Later ones move the floor, since the log that set it may be
+   * lost before it is copied.
    */
   boolean heardFromAll(Map<Long, Long> boots, Position best) {
     // A single round is not a picture of any one moment: an entry could move from a voter that was
@@ -49,10 +50,10 @@ final class Gate {
     if (!steady || stage == Stage.PASSED) {
       return false;
     }
-    boolean opens = stage == Stage.SHUT;
+
     stage = Stage.OPEN;
     floor = best;
-    return opens;
+    return true;
   }
 
   void missedSomeone() {

@@ -205,4 +205,17 @@ class OldCatalogTest {
     scene.new Client().call(it -> it.resume("another", 0));
     refused(Kind.HALTED, it -> open(it).latest());
   }
+
+  @Test
+  void nobodyCanVouchThatNothingIsLostWhileANodeHasSeenMore() {
+    List<Drive.Image> old = scene.copyDisks().stream().map(Drive.Image::copied).toList();
+    scene.new Client().call(it -> it.create("another"));
+    scene.world.runFor(A_WHILE);
+    restartWith(old, durableDisks());
+    scene.world.runFor(A_WHILE);
+
+    assertThat(refused(Kind.INVALID, Permacode::resumeWithNothingLost))
+        .hasMessageContaining("has seen");
+    refused(Kind.HALTED, it -> open(it).latest());
+  }
 }

@@ -65,6 +65,14 @@ final class Milestones {
         : Finding.LOST;
   }
 
+  /** The nodes that have seen a change which the catalog has lost. */
+  List<Integer> witnessesOfLoss() {
+    return judged.entrySet().stream()
+        .filter(it -> it.getValue().finding() == Finding.LOST)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Whether an operator has chosen this history since it parted from the one that was seen. */
   boolean isResumedSince(Milestone seen) {
     return !seen.resumptions().containsAll(current().resumptions());

@@ -37,6 +37,9 @@ final class Resumptions {
 
   /** The catalog must be current, and the nodes heard. */
   Reply.Resumed resume(Layout layout, CatalogRequest.Resume request) {
+    if (request.nothingLost()) {
+      pulses.witnesses.refuseIfChangesAreLost();
+    }
     long dictionary = layout.spec().id();
     Optional<Closure> closure = catalog.closure(dictionary);
     Lineage before = catalog.lineage(dictionary);

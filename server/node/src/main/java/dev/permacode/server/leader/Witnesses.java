@@ -9,6 +9,7 @@ import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -130,6 +131,19 @@ final class Witnesses {
         .mapToLong(version -> version.head().size())
         .max()
         .orElse(0);
+  }
+
+  /** Refuses if a node has seen a lost change that made no version of a known dictionary. */
+  void refuseIfChangesAreLost() {
+    List<String> signs = new ArrayList<>(lostDictionaries());
+    for (int node : milestones.witnessesOfLoss()) {
+      signs.add(
+          "Something is lost: %s has seen an alter, a new dictionary or a move of replicas that the catalog lacks.%s Failing that, resume each dictionary with --after, and repeat each lost 'alter'."
+              .formatted(catalog.topology().member(node), catalog.adviceOnGoingBack()));
+    }
+    if (!signs.isEmpty()) {
+      throw PermacodeException.invalid(signs.getFirst());
+    }
   }
 
   /** A dictionary that the catalog has lost whole can't be closed, nor get more codes. */

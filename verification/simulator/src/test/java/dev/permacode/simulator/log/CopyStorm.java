@@ -40,6 +40,9 @@ final class CopyStorm {
         cluster.nodes.get(node).losePower();
       }
     }
+    if (2 * restored > size) {
+      cluster.allowLossAtADoubt();
+    }
     cluster.network.mendAll();
     for (int crashes = chance.below(8); crashes > 0; crashes--) {
       cluster.nodes.forEach(LogNode::start);

@@ -209,6 +209,15 @@ class Rule(GatewayTest):
         bare = pa.table({"code": both.column(0)})
         self.assertEqual(rows(self.decode_table(bare, self.dictionary)), ["first", "second"])
 
+    def test_a_mark_in_the_command_vouches_for_no_later_code(self) -> None:
+        early, late = self.call("load", ["early"]), self.call("load", ["late"])
+        codes = rows(early) + rows(late)
+        key = "permacode.mark"
+        with self.assertRaisesRegex(pa.ArrowInvalid, "Rows were added after it was marked"):
+            self.call("decode", codes, **{key: report(early)[key]})
+        decoded = self.call("decode", codes, **{key: report(late)[key]})
+        self.assertEqual(rows(decoded), ["early", "late"])
+
     def test_all_of_a_columns_marks_must_mix_until_it_is_marked_afresh(self) -> None:
         ours = self.call("load", ["recoded"])
         other = new_dictionary()

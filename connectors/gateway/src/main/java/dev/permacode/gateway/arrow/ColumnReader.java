@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.DictionaryBatch;
 import org.apache.arrow.flatbuf.Endianness;
 import org.apache.arrow.flatbuf.Field;
@@ -36,6 +37,7 @@ public final class ColumnReader {
   private @Nullable ColumnType entryType;
   private final Strings entries = new Strings();
   private @Nullable Column column;
+  private Optional<Mark> addedMark = Optional.empty();
   private Optional<Mark> latestMark = Optional.empty();
   private int row;
   private long rowsBefore;
@@ -52,6 +54,11 @@ public final class ColumnReader {
     this.marks = marks;
     this.messages = messages;
     this.maxDictionaryBytes = maxDictionaryBytes;
+  }
+
+  /** Before any row is read: a mark that came apart from the column, and vouches like its own. */
+  public void addMark(Mark mark) {
+    addedMark = Optional.of(mark);
   }
 
   /** Replaces what the list holds with the next rows. Returns whether there were any. */
@@ -127,7 +134,7 @@ public final class ColumnReader {
             mark.checkVouchesFor(
                 codes,
                 "the column",
-                "If you know that they are from this one, send the column without its metadata."));
+                "If you know that they are from this one, send them with no mark, in the metadata or in the command."));
     return codes.count() == 0 ? null : codes;
   }
 
@@ -203,7 +210,7 @@ public final class ColumnReader {
             .map(Mark::parse)
             .toList();
     all.forEach(marks);
-    latestMark = Mark.latest(all);
+    latestMark = Mark.latest(Stream.concat(all.stream(), addedMark.stream()).toList());
     entries.clear();
     if (field.dictionary() == null) {
       type = ColumnType.of(field);

@@ -112,7 +112,9 @@ public final class BulkCalls {
     Snapshot snapshot = dictionaries.at(request.pin());
     try (Spool spool = new Spool(scheduler, spill, new AtomicLong(budget.keptBytes()))) {
       CodeRows rows = new CodeRows(snapshot, request.binary(), scheduler, lanes, exchange::send);
-      rows.read(column(exchange, mark -> snapshot.checkMark(mark, "the column")), spool);
+      ColumnReader codes = column(exchange, mark -> snapshot.checkMark(mark, "the column"));
+      request.pin().mark().ifPresent(codes::addMark);
+      rows.read(codes, spool);
       exchange.send(
           ColumnWriter.valueSchema(request.binary(), dictionaries.report(request.pin(), snapshot)));
       rows.sendValues();

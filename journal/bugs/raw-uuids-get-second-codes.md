@@ -13,4 +13,4 @@ ids looks the text-like ones up by their bytes, which needs nothing stored, so i
 **Test:** `RuleTest.rawUuidsThatLookLikeTextKeepTheirCodes`, `CanonizerTest.sixteenBytesThatCouldBeTextAreReadAsTheirColumnIs`.
 
 **Cost:** A lookup for a batch with such a cell, and one more pass for the `alter` of raw ids. A new raw id with no version bits, whose bytes read as text, is
-invalid in a batch that has no other raw id. Junk of 16 bytes among raw ids is a UUID: nothing tells them apart.
+invalid in a batch that has no other raw id. `neighbours-decide-a-raw-uuid` narrowed what the batch decides.

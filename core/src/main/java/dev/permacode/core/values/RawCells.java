@@ -3,33 +3,50 @@ package dev.permacode.core.values;
 import dev.permacode.core.strings.Strings;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
- * Tells raw UUIDs from text of 16 bytes. A few cells could be either, and for those the rows around
- * them decide: a column has its ids in bytes or in text.
+ * Tells raw UUIDs from text of 16 bytes. A few cells could be either. Those are UUIDs only if the
+ * batch has other raw ids of their sort, and plain words never are.
  */
 final class RawCells {
   /** Words in Latin-1 and its like have fewer bytes beyond ASCII. */
   private static final int MOST_ACCENTS = 3;
 
+  /** About one digest in a billion is of these characters alone. */
+  private static final Pattern WORDS = Pattern.compile("[\\w .:/()-]*");
+
   private RawCells() {}
 
   /** The cells of 16 bytes that nothing in this batch shows to be UUIDs. */
   static Set<String> doubtedIn(Strings cells) {
+    byte[] bytes = cells.bytes();
+    boolean anySure = false;
+    boolean anyInText = false;
     int binary = 0;
-    int inText = 0;
+    int withVersion = 0;
     for (int row = 0; row < cells.count(); row++) {
-      binary +=
-          cells.length(row) == Uuids.BYTES && isBinary(cells.bytes(), cells.start(row)) ? 1 : 0;
-      inText += cells.length(row) >= 2 * Uuids.BYTES ? 1 : 0;
-    }
-    Set<String> doubted = new LinkedHashSet<>();
-    for (int row = 0; binary <= inText && row < cells.count(); row++) {
       int start = cells.start(row);
-      if (cells.length(row) == Uuids.BYTES
-          && !isSure(cells.bytes(), start)
-          && !(inText == 0 && Uuids.hasVersion(cells.bytes(), start))) {
-        doubted.add(Cells.of(cells, row));
+      if (cells.length(row) == Uuids.BYTES && isBinary(bytes, start)) {
+        anySure = anySure || isSure(bytes, start);
+        binary++;
+        withVersion += Uuids.hasVersion(bytes, start) ? 1 : 0;
+      }
+      anyInText |= cells.length(row) >= 2 * Uuids.BYTES;
+    }
+    boolean mayBeRaw = anySure || !anyInText;
+    // Only among ids with no version, such as digests, is one now and then text by chance.
+    boolean amongDigests = 2 * withVersion < binary;
+    Set<String> doubted = new LinkedHashSet<>();
+    for (int row = 0; row < cells.count(); row++) {
+      int start = cells.start(row);
+      if (cells.length(row) != Uuids.BYTES
+          || (mayBeRaw && (Uuids.hasVersion(bytes, start) || isBinary(bytes, start)))) {
+        continue;
+      }
+      String cell = Cells.of(cells, row);
+      if (!mayBeRaw || !amongDigests || WORDS.matcher(cell).matches()) {
+        doubted.add(cell);
       }
     }
     return doubted;

@@ -75,15 +75,24 @@ final class CanonizerTest {
     for (String cell : List.of("nicht verf\u00fcgbar.", "Total rows:\t1000", "not-a-valid-uuid")) {
       assertThat(read(UUIDS, UUID, cell)).containsExactly(UUID, INVALID);
       assertThat(read(UUIDS, cell)).containsExactly(INVALID);
-      assertThat(read(UUIDS, RulingTest.raw(UUID), cell))
-          .doesNotContain(INVALID)
-          .doesNotContainNull();
+      assertThat(read(UUIDS, RulingTest.raw(UUID), cell)).containsExactly(UUID, INVALID);
       assertThat(
               read(
                   UUIDS.withNulls(List.of("not-a-valid-uuid")),
                   RulingTest.raw(UUID),
                   "not-a-valid-uuid"))
           .containsExactly(UUID, null);
+    }
+  }
+
+  @Test
+  void rawDigestsAreIdsBesideTextButWordsAreNoneBesideDigests() {
+    String withControl = RulingTest.raw("01f1e2d3-c4b5-0697-0879-6a5b4c3d2e20");
+    String withNone = RulingTest.raw("f1f1e2d3-c4b5-f697-7879-6a5b4c3d2e20");
+    assertThat(read(UUIDS, UUID, UUID, UUID, withControl, withNone)).doesNotContain(INVALID);
+    assertThat(read(UUIDS, withControl, withNone, "k]7~Q{x!0aZ@p#R;")).doesNotContain(INVALID);
+    for (String words : List.of("unknown_user_id_", "NULL            ", "9f86d081884c7d65")) {
+      assertThat(read(UUIDS, withControl, withNone, words)).endsWith(INVALID);
     }
   }
 

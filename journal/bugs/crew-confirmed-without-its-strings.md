@@ -11,4 +11,4 @@ Spark, which reads its rows again, says so with `checksItsOwnStrings`.
 
 **Test:** `RuleTest.aCrewIsNotConfirmedWithoutItsStrings`. `CrewTest.twoWritersOfOneIdNeverMixTheirCrews` now expects the loser to fail.
 
-**Cost:** One more round of the crew when another run has won. If a contribution is gone by then, the outcome is unknown.
+**Cost:** One more round of the crew when another run has won.

@@ -9,7 +9,9 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.LoadState;
+import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.values.RowTally;
 import java.util.Optional;
@@ -34,19 +36,28 @@ public final class Contribution implements AutoCloseable {
   private volatile Optional<RowTally> tally = Optional.empty();
 
   Contribution(ShardMap shardMap, Lookups lookups, Spool spool, Ticket ticket, boolean wantCodes) {
-    if (!(ticket.state(shardMap.spec) instanceof LoadState.Open open)) {
-      throw PermacodeException.invalid("The load has committed, and takes no more strings.");
-    }
+    LoadState state = ticket.state(shardMap.spec);
     this.shardMap = shardMap;
     this.router = Router.forBulk(shardMap);
+    Lineage base;
+    RuleState values;
+    if (state instanceof LoadState.Open open) {
+      base = open.lineage();
+      values = open.values();
+      follow(open);
+    } else {
+      LoadState.Committed load = (LoadState.Committed) state;
+      base = load.lineage();
+      values = load.values();
+    }
     long id = shardMap.context.scheduler().randomLong();
-    Run.Start start = new Run.Start(id, open.lineage().head(), false, wantCodes);
-    this.rule = open.values().rule().id();
-    this.intake =
-        new Snapshot(shardMap, lookups, open.lineage(), open.values(), ticket.reading())
-            .newIntake(true);
-    follow(open);
+    Run.Start start = new Run.Start(id, base.head(), false, wantCodes);
+    this.rule = values.rule().id();
+    this.intake = new Snapshot(shardMap, lookups, base, values, ticket.reading()).newIntake(true);
     this.run = new Run(shardMap, router, spool, start, () -> attempt);
+    if (state instanceof LoadState.Committed load) {
+      run.onlyLookUpIn(load.version().head());
+    }
   }
 
   private void follow(LoadState.Open load) {

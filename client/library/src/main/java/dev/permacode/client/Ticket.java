@@ -17,7 +17,7 @@ public record Ticket(byte[] bytes) implements Serializable {
     return new Ticket(Codec.encode(Facts.class, new Facts(spec.identity(), state, reading)));
   }
 
-  /** Whether the load has committed. Nothing more can be contributed then. */
+  /** Whether the load has committed. A contribution then adds nothing, and only checks. */
   public boolean isCommitted() {
     return Codec.decode(Facts.class, bytes).state() instanceof LoadState.Committed;
   }

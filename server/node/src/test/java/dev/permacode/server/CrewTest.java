@@ -205,14 +205,11 @@ class CrewTest {
   }
 
   @Test
-  void aTicketIsForOneDictionaryAndOneOpenLoad() {
+  void aTicketIsForOneDictionary() {
     try (Load load = users.begin(LoadOptions.defaults())) {
       Dictionary devices = nodes.client().create("devices");
       assertThatThrownBy(() -> devices.contribute(load.ticket(), true))
           .hasMessageContaining("not for a load of 'devices'");
-      load.commit();
-      assertThatThrownBy(() -> users.contribute(load.ticket(), true))
-          .hasMessageContaining("has committed");
     }
   }
 

@@ -33,6 +33,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -115,8 +116,12 @@ class RuleTest {
   }
 
   private static Crew crewOf(Contribution member) {
+    return crewOf(member.promise(), member::deliver);
+  }
+
+  private static Crew crewOf(Receipt first, Function<Ticket, Receipt> delivery) {
     return new Crew() {
-      private Receipt receipt = member.promise();
+      private Receipt receipt = first;
 
       @Override
       public List<Receipt> receipts() {
@@ -125,7 +130,7 @@ class RuleTest {
 
       @Override
       public void deliver(List<Receipt> astray, Ticket ticket) {
-        receipt = member.deliver(ticket);
+        receipt = delivery.apply(ticket);
       }
     };
   }
@@ -339,6 +344,31 @@ class RuleTest {
         }
       }
     }
+  }
+
+  @Test
+  void aContributionThatIsLostAfterAnotherRunsCommitIsReplacedAndChecked() {
+    Dictionary users = create(Rule.DEFAULT);
+    for (String crews : List.of("ann", "late")) {
+      try (Load load = users.begin(LoadOptions.defaults().withId("with " + crews))) {
+        Function<Ticket, Receipt> task =
+            ticket -> {
+              try (Contribution member = users.contribute(ticket, false)) {
+                fill(member.newStream(), of(crews));
+                return member.deliver(ticket);
+              }
+            };
+        Crew crew = crewOf(task.apply(load.ticket()), task);
+        users.load("with " + crews, of("ann"));
+        if (crews.equals("late")) {
+          assertThatThrownBy(() -> load.commit(crew))
+              .hasFieldOrPropertyWithValue("kind", PermacodeException.Kind.MISSING);
+        } else {
+          assertThat(load.commit(crew).size()).isEqualTo(1);
+        }
+      }
+    }
+    assertThat(users.latest().count()).isEqualTo(1);
   }
 
   @Test

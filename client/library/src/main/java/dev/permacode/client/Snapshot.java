@@ -88,7 +88,7 @@ public final class Snapshot {
   }
 
   private static long surveyed(RuleState state) {
-    return state.spellings().areCurrent() ? state.surveyed() : 0;
+    return Math.min(state.surveyed(), state.spellings().scanned());
   }
 
   private Snapshot reading(Reading options, Consumer<CatalogRequest.Survey> share) {
@@ -110,8 +110,19 @@ public final class Snapshot {
   }
 
   void check(RowTally encoded) {
-    Optional<String> refusal =
-        new Ruling(shardMap.spec.name(), state.rule(), state.spellings(), encoded).onEncode();
+    if (refusalOf(encoded).isPresent()) {
+      // The strings that are yet to be read may show that a spelling is chance.
+      surveyAndCheck(encoded);
+    }
+  }
+
+  private Optional<String> refusalOf(RowTally encoded) {
+    return new Ruling(shardMap.spec.name(), state.rule(), state.spellings(), encoded).onEncode();
+  }
+
+  private void surveyAndCheck(RowTally encoded) {
+    survey().ifPresent(this::shareIfAble);
+    Optional<String> refusal = refusalOf(encoded);
     if (refusal.isPresent()) {
       throw PermacodeException.invalid(refusal.get());
     }
@@ -120,8 +131,7 @@ public final class Snapshot {
   /** Only a miss can be wrong for want of the held spellings, so they are not read before one. */
   void checkAfterMiss(RowTally encoded) {
     if (!encoded.sightings().stream().allMatch(RowTally.Sighting::excused)) {
-      survey().ifPresent(this::shareIfAble);
-      check(encoded);
+      surveyAndCheck(encoded);
     }
   }
 
@@ -148,9 +158,9 @@ public final class Snapshot {
           new SpellingScan().scan(values, (spelling, row) -> found.add(spelling));
           all.updateAndGet(soFar -> soFar.plus(found));
         });
-    Spellings held = before.spellings().plus(all.get().all());
+    Spellings held = before.spellings().plus(all.get().all()).withScanned(count());
     state = new RuleState(before.rule(), before.revision(), held, count());
-    return Optional.of(new CatalogRequest.Survey(shardMap.spec.id(), head, known, all.get()));
+    return Optional.of(new CatalogRequest.Survey(shardMap.spec.id(), head, known, held));
   }
 
   /** Hands over its strings from an index on, with their codes, many batches at once. */

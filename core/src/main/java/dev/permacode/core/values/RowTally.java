@@ -95,6 +95,11 @@ public record RowTally(
     return new RowTally(rows, invalid, commonest, spelled, sightings, readAs);
   }
 
+  /** Whether this release's scan saw the values, and not a writer of the one before. */
+  public boolean isCurrent() {
+    return spellings().contains(Spelling.SCAN_EDITION);
+  }
+
   public List<Spelling> spellings() {
     return sightings.stream().map(Sighting::spelling).toList();
   }

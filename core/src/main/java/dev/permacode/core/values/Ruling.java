@@ -31,7 +31,8 @@ public final class Ruling {
     this.rule = rule;
     this.held = held;
     this.tally = tally;
-    this.all = held.plus(tally.spellings());
+    Spellings both = held.plus(tally.spellings());
+    this.all = tally.isCurrent() ? both : both.withOneTakenForMany();
     this.doubted =
         tally.sightings().stream()
             .filter(each -> !rule.kindGiven() && !each.excused())

@@ -16,10 +16,7 @@ public record Spelling(
   /** Stands for more prefixes than are kept: the values are names, and not numbered ids. */
   static final Spelling MANY_PREFIXES = new Spelling(Family.NUMBERED, Style.MANY, 0, "");
 
-  /**
-   * Every value has it. Its size rises when the scan learns new spellings, and a dictionary that
-   * lacks it has its strings read again.
-   */
+  /** Every value has it. Its size rises when the scan learns new spellings. */
   static final Spelling SCAN_EDITION = new Spelling(Family.TEXT, Style.MANY, 2, "");
 
   /** Below the 26 letters, so that a counter in base 62 has too many before it has two cases. */
@@ -142,7 +139,7 @@ public record Spelling(
     /** Bytes that are no text, of which any may come first or last. */
     @Tag(25)
     BINARY,
-    /** An id in base 16, 36 or 62, of which some spell hex, numbers and words of their length. */
+    /** An id in base 36 or 62, of which some spell hex, numbers and words of their length. */
     @Tag(26)
     CODE,
     @Tag(27)
@@ -164,6 +161,17 @@ public record Spelling(
       this.aspect = aspect;
       this.how = how;
     }
+  }
+
+  /** Says that a dictionary's first strings, so many of them, have had this edition's scan. */
+  static Spelling scanOf(long strings) {
+    return new Spelling(Family.TEXT, Style.MANY, SCAN_EDITION.size, Long.toString(strings));
+  }
+
+  /** What {@link #scanOf} was given, or 0 for any other spelling. */
+  long scanned() {
+    boolean isScan = family == Family.TEXT && style == Style.MANY && size == SCAN_EDITION.size;
+    return isScan && text.matches("\\d{1,18}") ? Long.parseLong(text) : 0;
   }
 
   /** Whether it is that of the empty string, or of spaces alone. */

@@ -4,6 +4,7 @@ import dev.permacode.core.values.Spelling.Aspect;
 import dev.permacode.core.values.Spelling.Family;
 import dev.permacode.core.values.Spelling.Style;
 import dev.permacode.core.wire.Tag;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -17,7 +18,12 @@ public record Spellings(@Tag(1) List<Spelling> all) {
   public static final Spellings NONE = new Spellings(List.of());
 
   public Spellings {
-    all = all.stream().distinct().toList();
+    long scanned = scanned(all);
+    all =
+        all.stream()
+            .filter(each -> each.scanned() == 0 || each.scanned() == scanned)
+            .distinct()
+            .toList();
     if (all.contains(Spelling.MANY_PREFIXES)
         || all.stream().filter(each -> each.family() == Family.NUMBERED).count()
             > Spelling.MOST_PREFIXES) {
@@ -31,9 +37,35 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     return new Spellings(Stream.concat(all.stream(), more.stream()).toList());
   }
 
-  /** Whether they were found by this release's scan, which knows more than earlier ones. */
-  public boolean areCurrent() {
-    return all.contains(Spelling.SCAN_EDITION);
+  /**
+   * How many of a dictionary's first strings have had this release's scan, which knows more than
+   * earlier ones.
+   */
+  public long scanned() {
+    return scanned(all);
+  }
+
+  private static long scanned(List<Spelling> spellings) {
+    return spellings.stream().mapToLong(Spelling::scanned).max().orElse(0);
+  }
+
+  public Spellings withScanned(long strings) {
+    return strings > scanned() ? plus(List.of(Spelling.scanOf(strings))) : this;
+  }
+
+  /** As the third release reads them: its scan tells no levels, so one value shows a variety. */
+  Spellings withOneTakenForMany() {
+    List<Spelling> levels = new ArrayList<>();
+    for (Spelling each : all) {
+      if (each.style() == Style.CODE) {
+        levels.addAll(Variety.CODES.everyLevel(each.size()));
+      } else if (each.style() == Style.BINARY) {
+        levels.addAll(Variety.BINARY.everyLevel(each.size()));
+      } else if (each.family() == Family.HEX && each.aspect() == Aspect.CASE) {
+        levels.addAll(Variety.HEX.everyLevel(each.size()));
+      }
+    }
+    return plus(levels);
   }
 
   /** Those that the others lack. */

@@ -3,6 +3,7 @@ package dev.permacode.core.values;
 import dev.permacode.core.values.Spelling.Family;
 import dev.permacode.core.values.Spelling.Style;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -15,7 +16,8 @@ enum Variety {
   BINARY(Family.TEXT, Style.BINARY, 3),
   /** Of one length, in base 36 or 62. About 25 values show it, or fewer if they are short. */
   CODES(Family.TEXT, Style.CODE, 5),
-  HEX(Family.HEX, Style.CODE, 5),
+  /** Not a {@code CODE}, which the third release takes for base 62 in any family. */
+  HEX(Family.HEX, Style.MANY, 5),
   /** Of letters alone, and of any length. */
   NAMES(Family.TEXT, Style.WORD, 3);
 
@@ -45,12 +47,11 @@ enum Variety {
     return new Spelling(family, style, length, Integer.toString(level));
   }
 
+  List<Spelling> everyLevel(int length) {
+    return IntStream.range(0, levels(length)).mapToObj(level -> spelling(length, level)).toList();
+  }
+
   boolean isShownBy(List<Spelling> spellings, int length) {
-    for (int level = 0; level < levels(length); level++) {
-      if (!spellings.contains(spelling(length, level))) {
-        return false;
-      }
-    }
-    return true;
+    return spellings.containsAll(everyLevel(length));
   }
 }

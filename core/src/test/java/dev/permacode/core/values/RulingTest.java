@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Spelling.Family;
+import dev.permacode.core.values.Spelling.Style;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -370,6 +372,44 @@ final class RulingTest {
       assertThat(judge(RowTally.sum(files)).isEmpty()).as("%s", rows).isEqualTo(passes);
     }
     assertThat(refused).isBetween(400, 1_600);
+  }
+
+  /** The third release takes any {@code CODE} for an id in base 62, and then excuses any case. */
+  @Test
+  void hexIsNotStoredAsTheLastReleaseStoresBase62() {
+    assertThat(tally(ids(0, 1_000, n -> hex(n).substring(0, 16)), false).spellings())
+        .noneMatch(each -> each.style() == Style.CODE);
+  }
+
+  @Test
+  void aWriterOfTheLastReleaseIsJudgedAsItsOwnNodesWould() {
+    Spelling lower = new Spelling(Family.HEX, Style.LOWER, 8, "");
+    Spelling upper = new Spelling(Family.HEX, Style.UPPER, 8, "");
+    Spelling bare = new Spelling(Family.TEXT, Style.BARE, 0, "");
+    Spelling padded = new Spelling(Family.TEXT, Style.PADDED, 0, "");
+    Spelling shorter = new Spelling(Family.INTEGER, Style.NO_ZEROS, 3, "");
+    Spelling zeros = new Spelling(Family.INTEGER, Style.ZEROS, 8, "");
+    for (List<Spelling> rivalsAndExcuse :
+        List.of(
+            List.of(lower, upper, new Spelling(Family.TEXT, Style.CODE, 8, "")),
+            List.of(bare, padded, new Spelling(Family.TEXT, Style.BINARY, 0, "")),
+            List.of(shorter, zeros, lower))) {
+      held = new Spellings(rivalsAndExcuse.subList(0, 1));
+      RowTally old = sighted(rivalsAndExcuse.get(1));
+      assertThat(judge(old)).contains("two codes");
+      held = held.plus(rivalsAndExcuse.subList(2, 3));
+      assertThat(judge(old)).isEmpty();
+      assertThat(judge(sighted(Spelling.SCAN_EDITION, rivalsAndExcuse.get(1))))
+          .contains("two codes");
+    }
+  }
+
+  private static RowTally sighted(Spelling... spellings) {
+    List<RowTally.Sighting> sightings =
+        Stream.of(spellings)
+            .map(each -> new RowTally.Sighting(each, false, new RowTally.Example("x", "row 1")))
+            .toList();
+    return new RowTally(1, 0, List.of(), true, sightings, List.of());
   }
 
   /** What lets a run read values as a kind, with no look at the strings themselves. */

@@ -1,8 +1,10 @@
 package dev.permacode.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Contribution;
 import dev.permacode.client.Crew;
@@ -13,6 +15,7 @@ import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.Receipt;
 import dev.permacode.client.RowStream;
+import dev.permacode.client.Snapshot;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.LocalDisk;
@@ -25,8 +28,11 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Spelling;
+import dev.permacode.core.values.Spelling.Family;
+import dev.permacode.core.values.Spelling.Style;
 import dev.permacode.core.values.Spellings;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.net.NettyTransport;
@@ -51,6 +57,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client sends and keeps, with something done just before one of its requests. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -168,10 +176,12 @@ class WatchedClientTest {
     }
   }
 
-  @Test
-  void stringsThatAnEarlierReleaseSurveyedAreReadAgain() {
-    Dictionary users = create(2);
-    users.load(Strings.of(List.of("user_17")));
+  /**
+   * Leaves the dictionary with no kind, and with these for all that is known of its new strings.
+   */
+  private void addAsAnEarlierRelease(Dictionary users, String value, Spelling... spellings) {
+    users.alter(ValueKind.BYTES);
+    users.load(Strings.of(List.of(value)));
     CatalogClient catalog =
         new CatalogClient(new SystemScheduler(), network, List.of(nodes.address(0)));
     Duration timeout = Duration.ofMinutes(1);
@@ -183,12 +193,67 @@ class WatchedClientTest {
             .spec()
             .id();
     Head head = catalog.call(new CatalogRequest.Latest(id), timeout).lineage().head();
-    Spelling prefix = new Spelling(Spelling.Family.NUMBERED, Spelling.Style.PREFIX, 0, "user_");
-    catalog.call(new CatalogRequest.Survey(id, head, 0, new Spellings(List.of(prefix))), timeout);
+    catalog.call(
+        new CatalogRequest.Survey(id, head, 0, new Spellings(List.of(spellings))), timeout);
     users.alter(_ -> Rule.DEFAULT);
+  }
+
+  private static void encodeInBulk(Snapshot version, String value) {
+    try (BulkEncoder encoder = version.reading(Reading.DEFAULT).bulkEncoder()) {
+      RowStream stream = encoder.newStream();
+      stream.add(Strings.of(List.of(value)));
+      stream.end();
+      encoder.finish();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "a load", "a pinned encode"})
+  void stringsThatAnEarlierReleaseSurveyedAreReadAgain(String ofThisRelease) {
+    Dictionary users = create(2);
+    users.load(Strings.of(List.of("guest_1")));
+    long first = users.latest().version();
+    users.alter(_ -> Rule.DEFAULT);
+    if (ofThisRelease.equals("a load")) {
+      users.load(Strings.of(List.of("guest_2")));
+    }
+    addAsAnEarlierRelease(
+        users, "user_17", new Spelling(Family.NUMBERED, Style.PREFIX, 0, "user_"));
+    if (ofThisRelease.equals("a pinned encode")) {
+      encodeInBulk(users.at(first).under(Rule.DEFAULT), "guest_3");
+    }
 
     assertThatThrownBy(() -> users.load(Strings.of(List.of("user_0017"))))
         .hasMessageContaining("leading zeros");
+  }
+
+  @Test
+  void stringsThatThisReleaseLoadedAreNotReadAgain() {
+    Dictionary users = create(2);
+    users.alter(_ -> Rule.DEFAULT);
+    AtomicInteger surveys = new AtomicInteger();
+    Dictionary counted =
+        watched(
+            users,
+            ClientOptions.defaults(),
+            request -> surveys.addAndGet(request instanceof CatalogRequest.Survey ? 1 : 0));
+    for (int hour = 0; hour < 3; hour++) {
+      counted.load(Strings.of(List.of(lower(hour), lower(hour + 1))));
+    }
+    assertThat(surveys).hasValue(0);
+  }
+
+  @Test
+  void anEncodeIsNotRefusedForWantOfASurvey() {
+    Dictionary users = create(2);
+    users.load(Strings.of(IntStream.range(0, 1_000).mapToObj("a1Zz%04d"::formatted).toList()));
+    users.load(Strings.of(List.of("1A2B3C4D")));
+    addAsAnEarlierRelease(
+        users,
+        "1a2b3c4d",
+        new Spelling(Family.TEXT, Style.CODE, 8, ""),
+        new Spelling(Family.HEX, Style.LOWER, 8, ""));
+    assertThatCode(() -> encodeInBulk(users.latest(), "1A2B3C4D")).doesNotThrowAnyException();
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.values.RowTally;
 import dev.permacode.core.values.Ruling;
+import dev.permacode.core.values.Spellings;
 import dev.permacode.records.Command;
 import dev.permacode.records.StoredSpelling;
 import dev.permacode.server.catalog.Catalog;
@@ -36,10 +37,13 @@ record Conditions(DictionarySpec spec, Lineage lineage, RuleState state, RowTall
     return verdict.onLoad().or(() -> verdict.onAdding(added));
   }
 
-  Command.Commit.Values forRecord() {
+  Command.Commit.Values forRecord(long added) {
+    long before = lineage.count(spec);
+    Spellings all = state.spellings().plus(tally.spellings());
+    if (tally.isCurrent() && state.spellings().scanned() >= before) {
+      all = all.withScanned(before + added);
+    }
     return new Command.Commit.Values(
-        state.rule().id(),
-        tally.spelled(),
-        StoredSpelling.of(state.spellings().plus(tally.spellings()).beyond(state.spellings())));
+        state.rule().id(), tally.spelled(), StoredSpelling.of(all.beyond(state.spellings())));
   }
 }

@@ -7,8 +7,8 @@
 **Cause:** The latest version was read by the new rule, and a pinned one by its own.
 
 **Fix:** An `alter` that changes how values are read commits an empty version before it returns. If that fails, it says to run it again, which does so. The
-fault checker accepts such a version if it adds nothing.
-`AlterDrill` cuts short the `alter` that a restore is to lose, so that, as before, a rule is lost and no version.
+fault checker accepts one such version for each `alter` that was sent, if it adds nothing and was not seen earlier.
+`AlterDrill`'s restores lose a rule and no version: that of an `alter` that was cut short, or of a confirmed one back to the newest version's kind.
 
 **Test:** `RuleTest.oneVersionIsReadUnderOneRule`.
 

@@ -1,6 +1,7 @@
 package dev.permacode.faults.check;
 
 import dev.permacode.faults.check.Event.Altered;
+import dev.permacode.faults.check.Event.Altering;
 import dev.permacode.faults.check.Event.Closed;
 import dev.permacode.faults.check.Event.Created;
 import dev.permacode.faults.check.Event.Expected;
@@ -63,7 +64,8 @@ public final class Checker {
           history == 0 ? 0 : rules.checkRestore(restores.get(history - 1), ledgers.getLast());
       rules.checkResumptions(only(Resumed.class, operations), inherited);
       var earliestCommits =
-          new LoadRules(ledger, findings).check(only(Load.class, operations), inherited);
+          new LoadRules(ledger, findings)
+              .check(only(Load.class, operations), only(Altering.class, operations), inherited);
       operations.forEach(new ReadRules(ledger, findings)::check);
       new TimeRules(ledger, findings).check(operations, earliestCommits);
       ledgers.add(ledger);

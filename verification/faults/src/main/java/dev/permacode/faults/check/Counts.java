@@ -36,6 +36,7 @@ public final class Counts {
         case Event.ReadBack read -> count(others, "an output " + fate(read.values() != null));
         case Event.Resumed word ->
             count(others, word.version() == null ? "resume, unanswered" : "resume");
+        case Event.Altering _ -> {}
         case Event.Altered _ -> count(others, "alter");
         case Event.Operation read ->
             count(reads, read.call().client() + ": " + words(read.getClass().getSimpleName()));

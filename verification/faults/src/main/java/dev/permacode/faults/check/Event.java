@@ -79,6 +79,9 @@ public sealed interface Event {
   /** No version means that the operator got no answer. */
   record Resumed(Call call, long after, @Nullable Version version) implements Operation {}
 
+  /** An alter is about to be sent, whatever comes of it. */
+  record Altering(Call call) implements Operation {}
+
   /** The dictionary was given the kind uuid. */
   record Altered(Call call) implements Operation {}
 

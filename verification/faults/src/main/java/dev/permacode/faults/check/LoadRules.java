@@ -3,6 +3,7 @@ package dev.permacode.faults.check;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import dev.permacode.faults.check.Event.Altering;
 import dev.permacode.faults.check.Event.Load;
 import dev.permacode.faults.check.Event.Outcome;
 import dev.permacode.faults.check.Event.Version;
@@ -10,6 +11,7 @@ import dev.permacode.faults.check.Violation.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,11 +33,19 @@ final class LoadRules {
    *
    * @param inherited so many versions are from an earlier history, and were checked there
    */
-  Map<Long, Long> check(List<Load> runs, int inherited) {
+  Map<Long, Long> check(List<Load> runs, List<Altering> alters, int inherited) {
     runs.forEach(this::checkAnswer);
     Map<String, List<Load>> byId = runs.stream().collect(groupingBy(run -> run.input().loadId()));
+    Iterator<Long> altersSent =
+        alters.stream().map(alter -> alter.call().startMicros()).sorted().iterator();
     for (Version version : ledger.versions()) {
-      if (version.number() > inherited && !Ledger.isResumption(version)) {
+      if (version.number() <= inherited || Ledger.isResumption(version)) {
+        continue;
+      }
+      if (version.loadId().startsWith("alter-") && version.added() == 0 && altersSent.hasNext()) {
+        // Each alter may commit one empty version, the first under its rule.
+        earliestCommitMicros.put(version.number(), altersSent.next());
+      } else {
         checkContents(version, byId.getOrDefault(version.loadId(), List.of()));
       }
     }
@@ -83,10 +93,7 @@ final class LoadRules {
   }
 
   private void checkContents(Version version, List<Load> runs) {
-    if (runs.isEmpty() && version.loadId().startsWith("alter-") && version.added() == 0) {
-      // An alter commits the first version under its rule.
-      return;
-    } else if (runs.isEmpty()) {
+    if (runs.isEmpty()) {
       findings.add(Rule.WHOLE, "nobody sent", version);
       return;
     }

@@ -163,6 +163,7 @@ public final class Library implements Loader {
   }
 
   boolean alterToUuids(Subject subject) {
+    recorder.add(new Event.Altering(call(subject, recorder.now())));
     return read(
         subject,
         call -> {

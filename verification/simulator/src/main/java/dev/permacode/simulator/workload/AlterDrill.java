@@ -35,6 +35,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -60,6 +62,7 @@ public final class AlterDrill {
 
   private boolean holdsAlters;
   private boolean dropsLoads;
+  private boolean changedKind;
   private int numbers;
   private int loads;
 
@@ -110,14 +113,8 @@ public final class AlterDrill {
 
   /** Writers read their rows, wait while the rule changes, and then commit and run ids again. */
   private void playRound(boolean alters) {
-    Map<Address, Drive.Image> backup = disks(cluster);
     boolean restores = alters && chance.oneIn(3);
-    if (restores) {
-      // The restore is to lose a rule and no version, so this alter never commits its own.
-      dropsLoads = true;
-      alter();
-      dropsLoads = false;
-    }
+    Map<Address, Drive.Image> backup = restores ? backUpAndAlter() : Map.of();
     CompletableFuture<Boolean> go = new CompletableFuture<>();
     List<SimProcess> writers =
         Stream.generate(() -> start("writer", LIMIT, (self, to) -> write(self, to, go)))
@@ -128,8 +125,8 @@ public final class AlterDrill {
       cluster.world.log("FAULT", () -> "every folder is restored");
       backup.forEach((address, disk) -> cluster.host(address.host()).orElseThrow().stopWith(disk));
       cluster.hosts().forEach(Host::startIfDown);
+      coverage.reachIf(confirmed.isPresent() && changedKind, Case.ALTER_LOST_IN_A_RESTORE);
       confirmed = Optional.empty();
-      coverage.reach(Case.ALTER_LOST_IN_A_RESTORE);
     }
     cluster.network.setWeather(new Network.Weather(chance.pickOf(0, 3), 3, 0));
     for (int left = alters ? chance.between(1, 3) : 0; left > 0; left--) {
@@ -146,18 +143,53 @@ public final class AlterDrill {
     await(writers);
   }
 
+  /**
+   * The restore is to lose a rule and no version, so no alter may commit one. One that needs it
+   * fails after it has changed the rule. One back to the newest version's kind is confirmed.
+   */
+  private Map<Address, Drive.Image> backUpAndAlter() {
+    dropsLoads = true;
+    boolean goesBack = !chance.oneIn(3);
+    if (goesBack) {
+      alter(from -> newestKind(from) == ValueKind.BYTES ? ValueKind.INTEGER : ValueKind.BYTES);
+    }
+    Map<Address, Drive.Image> backup = disks(cluster);
+    if (goesBack) {
+      alter(AlterDrill::newestKind);
+    } else {
+      alter();
+    }
+    dropsLoads = false;
+    return backup;
+  }
+
+  private static ValueKind newestKind(Dictionary dictionary) {
+    return dictionary.at(dictionary.latest().version()).rule().kind();
+  }
+
   private void alter() {
+    ValueKind kind = chance.oneIn(2) ? ValueKind.INTEGER : ValueKind.BYTES;
+    alter(_ -> kind);
+  }
+
+  private void alter(Function<Dictionary, ValueKind> choice) {
     holdsAlters = chance.oneIn(3);
     coverage.reachIf(holdsAlters, Case.ALTER_ARRIVES_AFTER_IT_FAILED);
-    ValueKind kind = chance.oneIn(2) ? ValueKind.INTEGER : ValueKind.BYTES;
     confirmed = Optional.empty();
     await(
         List.of(
             start(
                 "admin",
                 holdsAlters || dropsLoads ? Duration.ofSeconds(2) : LIMIT,
-                (_, dictionary) ->
-                    confirmed = Optional.of(dictionary.alter(rule -> rule.withKind(kind))))));
+                (_, dictionary) -> {
+                  ValueKind kind = choice.apply(dictionary);
+                  UnaryOperator<Rule> change =
+                      rule -> {
+                        changedKind = rule.kind() != kind;
+                        return rule.withKind(kind);
+                      };
+                  confirmed = Optional.of(dictionary.alter(change));
+                })));
     holdsAlters = false;
   }
 

@@ -48,7 +48,7 @@ class OldCatalogTest {
   }
 
   /** One image's catalog with another's data. */
-  private static Drive.Image mix(Drive.Image catalog, Drive.Image data) {
+  static Drive.Image mix(Drive.Image catalog, Drive.Image data) {
     SortedMap<String, byte[]> files = new TreeMap<>(data.files());
     files.keySet().removeIf(name -> name.startsWith(Host.CATALOG));
     for (Map.Entry<String, byte[]> file : catalog.files().entrySet()) {

@@ -1,0 +1,188 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.testkit.KnownIssue;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shards that have few replicas, or are on a full node, while nodes come and go. */
+class MovedShardsTest {
+  private static final String NAME = "few";
+  private static final Duration A_WHILE = Duration.ofSeconds(10);
+
+  private final Scene scene = new Scene(1, 4, 1, 64 << 20);
+  private final Host odd = scene.host(3);
+  private final Random random = new Random(1);
+  private int strings;
+
+  private void create(int replicas) {
+    DictionaryOptions options = DictionaryOptions.defaults().withShards(16).withReplicas(replicas);
+    scene.new Client().call(it -> it.create(NAME, options));
+  }
+
+  /** Long, since a file counts as wasteful only once hundreds of kilobytes are unused. */
+  private String longString() {
+    byte[] bytes = new byte[600];
+    random.nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  private void load(int count) {
+    List<String> rows = Stream.generate(this::longString).limit(count).toList();
+    strings += count;
+    scene.new Client().call(it -> it.dictionary(NAME).load(Strings.of(rows)).result());
+    scene.world.runFor(Duration.ofSeconds(2));
+  }
+
+  private CompletableFuture<Strings> readAll() {
+    Codes all = new Codes(LongStream.rangeClosed(1, strings).toArray());
+    return scene.finish(scene.new Client().start(it -> it.dictionary(NAME).latest().decode(all)));
+  }
+
+  private void addNodes(int count) {
+    IntStream.range(0, count).forEach(_ -> scene.cluster.addHost());
+    scene.awaitStatus(
+        status -> status.nodes().stream().filter(node -> node.replicas() > 0).count() == 4 + count);
+    // Not until no move is left: one onto a full node waits for room.
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+  }
+
+  private CompletableFuture<Strings> readAfterAMove(boolean emptyNodeIsFirst) {
+    create(1);
+    load(100);
+    Drive.Image folder = odd.drive().durableImage();
+    odd.stopWith(Drive.Image.EMPTY);
+    if (emptyNodeIsFirst) {
+      odd.startIfDown();
+    }
+    scene.world.runFor(A_WHILE);
+    scene.cluster.addHost(folder);
+    scene.world.runFor(A_WHILE);
+    odd.startIfDown();
+    scene.world.runFor(A_WHILE);
+    return readAll();
+  }
+
+  @Test
+  void aMovedFolderKeepsItsShardsWhenAnEmptyNodeTakesItsOldAddress() {
+    assertThat(readAfterAMove(false)).isCompleted();
+  }
+
+  @Test
+  void evenIfTheEmptyNodeStartsFirst() throws Exception {
+    CompletableFuture<Strings> read = readAfterAMove(true);
+
+    KnownIssue.expectFailure(
+        "empty-folder-shuts-out-the-real-one", () -> assertThat(read).isCompleted());
+  }
+
+  /** Stops the voters, and starts them with these catalogs beside the data that they have. */
+  private void restartVotersWith(List<Drive.Image> catalogs) {
+    for (int node = 0; node < 3; node++) {
+      Host voter = scene.host(node);
+      voter.stopWith(OldCatalogTest.mix(catalogs.get(node), voter.drive().durableImage()));
+    }
+    scene.cluster.hosts().forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE.multipliedBy(2));
+  }
+
+  @Test
+  void aNodeThatRanOnUnderAnOldCatalogServesItsShardsOnceTheNewestIsBack() {
+    scene.world.allowLoggedErrors(true);
+    create(1);
+    load(100);
+    List<Drive.Image> old = scene.copyDisks();
+    addNodes(1);
+    load(100);
+    List<Drive.Image> newest = scene.copyDisks();
+    scene.cluster.hosts().forEach(Host::losePower);
+    restartVotersWith(old);
+    assertThat(readAll()).isCompletedExceptionally();
+
+    restartVotersWith(newest);
+
+    assertThat(readAll()).isCompleted();
+  }
+
+  /** The share of its bytes that a node keeps when added nodes have taken some of its shards. */
+  private double shareKept(int replicas, double freeShare, int nodesAdded) {
+    create(replicas);
+    load(8000);
+    double before = packBytes();
+    int held = replicasHeld();
+    odd.drive().leaveRoomFor((long) (before * freeShare));
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void disk(SimProcess process, String operation, String file) {
+            if (process.equals(odd.process())
+                && operation.equals("delete")
+                && odd.drive().packs().contains(file)) {
+              odd.drive().leaveRoomFor(odd.drive().size(file));
+            }
+          }
+        });
+    addNodes(nodesAdded);
+    scene.world.runFor(A_WHILE);
+    assertThat(readAll()).isCompleted();
+    assertThat(replicasHeld()).isLessThan(held - 1);
+    return packBytes() / before;
+  }
+
+  private int replicasHeld() {
+    return scene.new Client()
+        .call(Permacode::status).nodes().stream()
+            .filter(node -> node.address().equals(odd.address().toString()))
+            .mapToInt(node -> node.replicas())
+            .sum();
+  }
+
+  private int packBytes() {
+    return odd.drive().packs().stream().mapToInt(odd.drive()::size).sum();
+  }
+
+  @Test
+  void aFullNodeFreesTheShardsThatHaveLeftIt() {
+    assertThat(shareKept(3, 0.01, 4)).isLessThan(0.75);
+  }
+
+  @Test
+  void oneWithRoomToRewriteDoesSoWithASingleReplica() {
+    assertThat(shareKept(1, 0.75, 4)).isLessThan(0.75);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFullOneDoesSoWithFewerThanThree(int replicas) throws Exception {
+    double kept = shareKept(replicas, 0.01, 4);
+
+    KnownIssue.expectFailure(
+        "full-node-with-few-replicas-frees-nothing", () -> assertThat(kept).isLessThan(0.75));
+  }
+
+  @Test
+  void aFullOneDoesSoWhenOnlyAFewHaveLeft() throws Exception {
+    double kept = shareKept(3, 0.01, 1);
+
+    KnownIssue.expectFailure(
+        "adding-a-few-nodes-frees-nothing", () -> assertThat(kept).isLessThan(0.95));
+  }
+}

@@ -18,3 +18,6 @@ A run that lost its claim believed an earlier manifest. An empty folder was judg
 **Test.** `RestatingTest`, `BitmapFoldersTest`, `UnfinishedTest`, `OtherWritersTest`.
 
 **Cost.** A mistyped load with an id blocks its folder's readers until it is run rightly or forgotten. A rerun after a kill reads its output once more.
+
+**Still open.** A failed `encode`, or a load with no id that fails on its input, leaves word only in an empty folder. Such a job is known by its PATHs, so once a mistyped PATH was put right,
+nothing would clear its claim. Two tests in `RestatingTest` show it, and are expected to fail.

@@ -14,3 +14,5 @@ Keeping the load's rows in the version's record was tried, and would cover the J
 **Test.** `RestatingTest`.
 
 **Cost.** A part that rightly exceeded the share is refused another `--out`, and must use `encode`. A part of the Java client's is still not checked.
+
+**Still open.** Nor is a part that is run again with no `--out`. A test in `RestatingTest` shows it, and is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.TestCluster;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -53,6 +54,88 @@ final class RestatingTest extends Workbench {
     load("new", "--id", "again", "--replace-partitions").succeeded();
     load("old", "--id", "hour", "--replace-partitions").failed(1, "load again", "has replaced");
     assertThat(run("decode", "out", "--out", "-").succeeded().out()).isEqualTo("right\n");
+  }
+
+  @Test
+  void aRestatedOutageShutsOutItsOwnFilesAndNotTheNextHours() throws Exception {
+    loadInOutage("old", "--append").failed(1);
+    load("new", "--id", "again", "--replace-partitions").succeeded();
+    load("old", "--append").failed(1, "has replaced", "delete out/_permacode-");
+    delete("old/a.txt");
+    write("old/c.txt", "more\n");
+    load("old", "--append").succeeded();
+    assertThat(dataFilesIn("out")).containsExactly("b.txt", "c.txt");
+  }
+
+  @Test
+  void aRestatementWithAnUnchangedFileIsNoReplay() throws Exception {
+    load("old").succeeded();
+    load(write("late/c.txt", "late\n")).succeeded();
+    write("new/a.txt", "withdrawn\n");
+    load("new", "--replace-partitions").succeeded();
+    assertThat(dataFilesIn("out")).containsExactly("a.txt", "b.txt");
+  }
+
+  @Test
+  void aCommandThatHasGainedReplacePartitionsIsNoReplay() throws Exception {
+    load("old").succeeded();
+    load("new").succeeded();
+    load("old", "--replace-partitions").succeeded();
+    assertThat(dataFilesIn("out")).containsExactly("a.txt");
+  }
+
+  @Test
+  void anEmptyFileIsNoNewRowsForALateRun() throws Exception {
+    write("old/empty.txt", "");
+    load("old", "--replace-partitions").succeeded();
+    load("new", "--id", "again", "--replace-partitions").succeeded();
+    load("old", "--replace-partitions").failed(1, "has replaced");
+    write("old/empty.txt", "filled\n");
+    load("old", "--replace-partitions").succeeded();
+  }
+
+  @Test
+  void aLoadWithNoIdCannotUndoOneThatAddedToItsFiles() throws Exception {
+    load("old/a.txt", "--replace-partitions").succeeded();
+    load("old/a.txt", "new/b.txt", "--replace-partitions").succeeded();
+    load("old/a.txt", "--replace-partitions").failed(1, "give an --id");
+    assertThat(dataFilesIn("out")).containsExactly("a.txt", "b.txt");
+    load("new/b.txt", "--replace-partitions").succeeded();
+  }
+
+  @Test
+  void aFailedLoadIsMadeGoodInAnotherDictionaryOnlyFromItsOwnFiles() throws Exception {
+    cli.run("load", "mistyped", "old", "--id", "hour", "--out", "out").failed(1, "mistyped");
+    load("old", "--id", "hour").succeeded();
+    cli.run("bitmap", "out", "--out", "b").succeeded();
+    cli.run("load", "devices", write("d.txt", "tv\n"), "--id", "next", "--out", "out").failed(1);
+    load("new", "--id", "next").succeeded();
+    cli.run("bitmap", "out", "--out", "b").failed(1, "load next into devices", "failed");
+  }
+
+  @Test
+  void anInputHasGoneWhenThePathsLinkLeadsElsewhere() throws Exception {
+    Files.createSymbolicLink(folder.resolve("current"), Path.of("old"));
+    load("current", "--id", "hour").succeeded();
+    delete("current");
+    Files.createSymbolicLink(folder.resolve("current"), Path.of("new"));
+    load("current", "--id", "again").failed(1, "old/a.txt", "--append");
+  }
+
+  @Test
+  void aLoadWithNoIdThatFailsOnItsInputIsMissedBesideOthers() throws Exception {
+    load("old").succeeded();
+    load("missing.txt").failed(1, "no such file");
+    Cli.Result read = cli.run("bitmap", "out", "--out", "b");
+    KnownIssue.expectFailure("next-hour-erases-failed-hour", () -> read.failed(1, "incomplete"));
+  }
+
+  @Test
+  void aFailedEncodeIsMissedBesideOthers() throws Exception {
+    load("old").succeeded();
+    run("encode", "new", "--out", "out").failed(1);
+    Cli.Result read = cli.run("bitmap", "out", "--out", "b");
+    KnownIssue.expectFailure("next-hour-erases-failed-hour", () -> read.failed(1, "incomplete"));
   }
 
   @Test
@@ -123,16 +206,45 @@ final class RestatingTest extends Workbench {
 
   @Test
   void aPartWhoseFolderHasExpiredCanBeForgotten() throws Exception {
+    write("more/c.txt", "more\n");
     try (Cli.Running first =
-        start("load", "old", "--id", "all", "--part", "0/2", "--out", "lake/day=0")) {
-      run("load", "new", "--id", "all", "--part", "1/2", "--out", "lake/day=1").succeeded();
+            start("load", "old", "--id", "all", "--part", "0/3", "--out", "lake/day=4");
+        Cli.Running second =
+            start("load", "more", "--id", "all", "--part", "1/3", "--out", "lake/day=5")) {
+      run("load", "new", "--id", "all", "--part", "2/3", "--out", "lake/day=6").succeeded();
       first.await().succeeded();
+      second.await().succeeded();
     }
-    assertThat(cli.run("forget", "lake/day=7", "--json").json().path("parts").asInt(0)).isZero();
-    Files.move(folder.resolve("lake/day=0"), folder.resolve("expired"));
-    run("decode", "lake", "--out", "-").failed(1, "part 0/2");
-    cli.run("forget", "lake/day=0").succeeded();
+    Files.move(folder.resolve("lake/day=4"), folder.resolve("expired"));
+    assertThat(partsForgotten("lake/day=1")).isZero();
+    run("decode", "lake", "--out", "-").failed(1, "part 0/3");
+    assertThat(partsForgotten("lake/day=4")).isOne();
+    run("decode", "lake", "--out", "-").succeeded();
+
+    // One folder doesn't show where the other parts were.
+    Files.move(folder.resolve("lake/day=5"), folder.resolve("expired-too"));
+    assertThat(partsForgotten("lake/day=5")).isZero();
+    run("decode", "lake", "--out", "-").failed(1, "part 1/3", "--id all");
+    assertThat(partsForgotten("lake/day=5", "--id", "all")).isOne();
     assertThat(run("decode", "lake", "--out", "-").succeeded().out()).isEqualTo("right\n");
+  }
+
+  private int partsForgotten(String... args) throws Exception {
+    return cli.run("forget", List.of(args), "--json").json().get("parts").asInt();
+  }
+
+  @Test
+  void aPartThatIsRunAgainWithNoOutputIsHeldToTheShareOfInvalidRows() throws Exception {
+    run("alter", "--as", "integer", "--max-invalid", "25%").succeeded();
+    List<String> first =
+        List.of(write("0.csv", "id,name\n1,ann\n2,bob\n"), "--id", "hour", "--part", "0/2");
+    try (Cli.Running other =
+        start("load", write("1.txt", "2\n3\n"), "--id", "hour", "--part", "1/2")) {
+      run("load", first, "--column", "id").succeeded();
+      other.await().succeeded();
+    }
+    Cli.Result again = run("load", first, "--column", "name");
+    KnownIssue.expectFailure("rerun-part-gives-only-nulls", () -> again.failed(1, "invalid"));
   }
 
   @Test

@@ -14,8 +14,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(description = "Have an output forget files that were deleted, or an unfinished job.")
@@ -25,6 +27,12 @@ final class ForgetCommand implements Callable<Integer> {
       paramLabel = "PATH",
       description = "A file or folder that is wholly or partly deleted, or a job's claim.")
   List<String> paths = new ArrayList<>();
+
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "A load whose missing parts were all in the deleted PATH.")
+  @Nullable String id;
 
   @Mixin final Printer printer = new Printer();
 
@@ -42,7 +50,7 @@ final class ForgetCommand implements Callable<Integer> {
         claims += Forgetting.dropClaim(location) ? 1 : 0;
       } else {
         files += Forgetting.forgetMissing(location);
-        parts += LostParts.forget(location);
+        parts += LostParts.forget(location, id);
       }
     }
     printer.print(

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -24,6 +25,8 @@ import java.util.stream.Collectors;
  * PATHs lie in several folders side by side, this looks for claims in the folders beside those.
  */
 final class Globs {
+  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
+
   /** The PATHs, and the folders above them, from the PATHs up to the one that has them all. */
   private final List<Set<Location>> levels = new ArrayList<>();
 
@@ -75,11 +78,20 @@ final class Globs {
       folders = visit(folders, level);
     }
     TreeSet<String> named =
-        levels.get(1).stream().map(String::valueOf).collect(Collectors.toCollection(TreeSet::new));
-    for (Unfinished skipped :
-        (chosen ? unfinished.subMap(named.first(), named.last()) : unfinished).values()) {
-      throw Outputs.unfinished(skipped.folder, skipped.claim);
+        levels.get(1).stream().map(Globs::sortKey).collect(Collectors.toCollection(TreeSet::new));
+    for (Unfinished skipped : unfinished.values()) {
+      String key = sortKey(skipped.folder);
+      if (!chosen || (named.floor(key) != null && named.ceiling(key) != null)) {
+        throw Outputs.unfinished(skipped.folder, skipped.claim);
+      }
     }
+  }
+
+  /** Spark and Hive write no leading zeros, and hour=9 comes before hour=10. */
+  private static String sortKey(Location folder) {
+    return NUMBER
+        .matcher(folder.toString())
+        .replaceAll(number -> "%20s".formatted(number.group()).replace(' ', '0'));
   }
 
   /** Returns the folders of that level, in those of the level above. */

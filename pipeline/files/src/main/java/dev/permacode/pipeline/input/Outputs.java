@@ -277,7 +277,8 @@ final class Outputs {
       throw incomplete(
           folder,
           after
-              + " is not in it (if its folder was deleted on purpose, give that to: permacode forget)");
+              + " is not in it (if its folder was deleted on purpose, run: permacode forget FOLDER --id %s)"
+                  .formatted(job.id()));
     } else if (next != null && next.listing() != manifest.listing()) {
       throw incomplete(folder, job + " shared out other files than the next part did");
     }

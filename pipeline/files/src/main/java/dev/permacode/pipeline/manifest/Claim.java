@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param request stands for the command as it was given, or is empty if that is not known
  * @param names of the files that it writes
  * @param removes the names of other files, which it deletes
- * @param inputs the real paths of the files that it reads
+ * @param inputs the real paths of the files that it reads. One with no names, which anyone may
+ *     read, has their digests.
  * @param sources by name, once a load has read them and may commit
  * @param failed whether the run has given up, and only says so to those who would read the folder
  * @param madeFolders how many folders, from its own upwards, were made for it and are not shut yet
@@ -97,6 +99,31 @@ public record Claim(
     return of(job, standing, request, List.of(), Map.of(), Set.of(), madeFolders);
   }
 
+  /** For one with no names, once its run has found the files at these real paths. */
+  public Claim havingListed(Set<String> files) {
+    return new Claim(
+        job,
+        standing,
+        run,
+        request,
+        names,
+        removes,
+        codeColumns,
+        digestsOf(files),
+        sources,
+        failed,
+        madeFolders);
+  }
+
+  /** The digests of its inputs' real paths, as far as they are known. */
+  public Set<String> listed() {
+    return names.isEmpty() ? inputs : digestsOf(inputs);
+  }
+
+  public static Set<String> digestsOf(Set<String> paths) {
+    return paths.stream().map(path -> Job.digest(List.of(path))).collect(Collectors.toSet());
+  }
+
   public Claim removing(Set<String> others) {
     return new Claim(
         job,
@@ -152,7 +179,7 @@ public record Claim(
         List.of(),
         Set.of(),
         Map.of(),
-        Set.of(),
+        listed(),
         Map.of(),
         true,
         madeFolders);
@@ -168,7 +195,7 @@ public record Claim(
     return Manifest.withNoFiles(
         job.id().isEmpty() ? job.withId(run) : job,
         standing,
-        how.of(sources, unread ? request : ""));
+        unread ? how.ofUnread(request, listed()) : how.of(sources, Map.of()));
   }
 
   public static boolean isClaim(String name) {

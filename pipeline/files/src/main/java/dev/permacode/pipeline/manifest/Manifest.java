@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param version 0 for a load that was withdrawn before it finished
  * @param mark of the job's own codes
  * @param listing stands for the files that the job's parts shared out, if they did
+ * @param links the real paths of those of a load's folders that it was given through a link
  * @param withdrawal null unless it has lost files on purpose. It then stays even with none left.
  */
 public record Manifest(
@@ -37,6 +39,7 @@ public record Manifest(
     long version,
     @Nullable Mark mark,
     long listing,
+    Map<String, String> links,
     SortedMap<String, Entry> files,
     @Nullable Withdrawal withdrawal)
     implements Account {
@@ -116,10 +119,13 @@ public record Manifest(
       Optional<List<String>> marks,
       Optional<Map<String, Content>> contents,
       Optional<String> listing,
+      Optional<Map<String, String>> links,
       Optional<String> replacedBy,
       Optional<String> removedBy,
       Optional<Map<String, Input>> withdrawn,
-      Optional<String> request) {
+      Optional<Map<String, Input>> withdrawnEmpty,
+      Optional<String> request,
+      Optional<Set<String>> listed) {
 
     @Nullable Withdrawal readWithdrawal() {
       return replacedBy
@@ -127,13 +133,18 @@ public record Manifest(
           .map(
               by ->
                   new Withdrawal(
-                      by, replacedBy.isPresent(), withdrawn.orElse(Map.of()), request.orElse("")))
+                      by,
+                      replacedBy.isPresent(),
+                      withdrawn.orElse(Map.of()),
+                      withdrawnEmpty.orElse(Map.of()),
+                      request.orElse(""),
+                      listed.orElse(Set.of())))
           .orElse(null);
     }
   }
 
   static Manifest withNoFiles(Job job, Standing standing, Withdrawal withdrawal) {
-    return new Manifest(job, standing, 0, null, 0, new TreeMap<>(), withdrawal);
+    return new Manifest(job, standing, 0, null, 0, Map.of(), new TreeMap<>(), withdrawal);
   }
 
   public static boolean isBesideJson(String name) {
@@ -163,6 +174,7 @@ public record Manifest(
         stored.version,
         stored.mark.isPresent() ? Mark.parse(stored.mark.get()) : unmarked,
         stored.listing.map(HexFormat::fromHexDigitsToLong).orElse(0L),
+        stored.links.orElse(Map.of()),
         files,
         stored.readWithdrawal());
   }
@@ -180,17 +192,18 @@ public record Manifest(
   public Manifest without(Collection<String> names, @Nullable Withdrawal how) {
     TreeMap<String, Entry> others = new TreeMap<>(files);
     Map<String, Input> inputs = new TreeMap<>();
+    Map<String, Input> empty = new TreeMap<>();
     for (String name : names) {
       others.remove(name);
-      inputOf(name).filter(_ -> hasRows(name)).ifPresent(input -> inputs.put(name, input));
+      inputOf(name).ifPresent(input -> (hasRows(name) ? inputs : empty).put(name, input));
     }
-    Withdrawal all = how == null ? withdrawal : how.of(inputs, "").after(withdrawal);
-    return new Manifest(job, standing, version, mark, listing, others, all);
+    Withdrawal all = how == null ? withdrawal : how.of(inputs, empty).after(withdrawal);
+    return new Manifest(job, standing, version, mark, listing, links, others, all);
   }
 
   /** What stands for another part of the job, whose manifest has gone with its folder. */
   public Manifest forLostPart(Job part, Withdrawal how) {
-    return new Manifest(part, standing, version, mark, listing, new TreeMap<>(), how);
+    return new Manifest(part, standing, version, mark, listing, Map.of(), new TreeMap<>(), how);
   }
 
   /** Whether all that it does is to say that its job was withdrawn. */
@@ -229,10 +242,13 @@ public record Manifest(
             Optional.of(marks),
             Optional.of(contents),
             listing == 0 ? Optional.empty() : Optional.of(HexFormat.of().toHexDigits(listing)),
+            Optional.of(links).filter(any -> !any.isEmpty()),
             lost.filter(Withdrawal::restated).map(Withdrawal::by),
             lost.filter(how -> !how.restated()).map(Withdrawal::by),
             lost.map(Withdrawal::inputs),
-            lost.map(Withdrawal::request));
+            lost.map(Withdrawal::emptyInputs),
+            lost.map(Withdrawal::request),
+            lost.map(Withdrawal::listed));
     return ((besideJson ? NOT_DATA : "") + Json.stored(stored) + "\n").getBytes(UTF_8);
   }
 

@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.manifest;
 
 import java.util.Collection;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -12,15 +13,22 @@ import java.util.TreeSet;
  * @param follows the names of the jobs that had begun, and not finished, when this one began
  * @param restates whether it takes the place of all earlier jobs in the folders that it writes to
  * @param version that its first run to finish had, or 0. Each replay with no id commits another.
+ * @param outgrown for each load whose files it made again among more, a digest of their names
  */
-public record Standing(String name, Set<String> follows, boolean restates, long version) {
+public record Standing(
+    String name,
+    Set<String> follows,
+    boolean restates,
+    long version,
+    Optional<Set<String>> outgrown) {
   public Standing {
     follows = new TreeSet<>(follows);
+    outgrown = Optional.of(new TreeSet<>(outgrown.orElse(Set.of())));
   }
 
   /** Of a job of which nothing more is known. */
   public static Standing of(Job job) {
-    return new Standing(job.id(), Set.of(), false, 0);
+    return new Standing(job.id(), Set.of(), false, 0, Optional.empty());
   }
 
   /** Of a job that begins beside these claims. */
@@ -28,7 +36,7 @@ public record Standing(String name, Set<String> follows, boolean restates, long 
     Set<String> follows = new TreeSet<>();
     unfinished.forEach(claim -> follows.add(claim.standing().name()));
     follows.remove("");
-    return new Standing(name, follows, restates, 0);
+    return new Standing(name, follows, restates, 0, Optional.empty());
   }
 
   public boolean comesAfter(Standing other) {
@@ -36,10 +44,28 @@ public record Standing(String name, Set<String> follows, boolean restates, long 
   }
 
   public Standing restating(boolean now) {
-    return new Standing(name, follows, now, version);
+    return new Standing(name, follows, now, version, outgrown);
   }
 
   public Standing finishedAt(long committed) {
-    return version == 0 ? new Standing(name, follows, restates, committed) : this;
+    return version == 0 ? new Standing(name, follows, restates, committed, outgrown) : this;
+  }
+
+  /** For a job that makes all of that one's files again, and has these. */
+  public Standing repeating(Account earlier, Collection<String> own) {
+    Set<String> all = new TreeSet<>(outgrown.orElseThrow());
+    all.addAll(earlier.standing().outgrown.orElseThrow());
+    if (!earlier.names().isEmpty() && earlier.names().size() < own.size()) {
+      all.add(digestOf(earlier.names()));
+    }
+    return new Standing(name, follows, restates, version, Optional.of(all));
+  }
+
+  public boolean hasOutgrown(Collection<String> names) {
+    return outgrown.orElseThrow().contains(digestOf(names));
+  }
+
+  private static String digestOf(Collection<String> names) {
+    return Job.digest(names.stream().sorted().toList());
   }
 }

@@ -1,7 +1,9 @@
 package dev.permacode.pipeline.manifest;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,21 +13,33 @@ import org.jspecify.annotations.Nullable;
  * @param by who did it, in words
  * @param restated whether other rows have taken their place in their folders
  * @param inputs by the names of those files that had rows. A load with no id is known by them.
- * @param request of a run that had read nothing, which is known by that alone; or else empty
+ * @param emptyInputs the same, of those that had none
+ * @param request of a run that had read nothing, which is known by that; or else empty
+ * @param listed the {@linkplain Claim#listed digests} of that run's inputs, if it had listed them
  */
 public record Withdrawal(
-    String by, boolean restated, Map<String, Manifest.Input> inputs, String request) {
+    String by,
+    boolean restated,
+    Map<String, Manifest.Input> inputs,
+    Map<String, Manifest.Input> emptyInputs,
+    String request,
+    Set<String> listed) {
 
   public static Withdrawal restatedBy(Job job) {
-    return new Withdrawal(job.toString(), true, Map.of(), "");
+    return new Withdrawal(job.toString(), true, Map.of(), Map.of(), "", Set.of());
   }
 
   public static Withdrawal removedBy(String words) {
-    return new Withdrawal(words, false, Map.of(), "");
+    return new Withdrawal(words, false, Map.of(), Map.of(), "", Set.of());
   }
 
-  Withdrawal of(Map<String, Manifest.Input> files, String unreadRequest) {
-    return new Withdrawal(by, restated, new TreeMap<>(files), unreadRequest);
+  Withdrawal of(Map<String, Manifest.Input> files, Map<String, Manifest.Input> empty) {
+    return new Withdrawal(
+        by, restated, new TreeMap<>(files), new TreeMap<>(empty), request, listed);
+  }
+
+  Withdrawal ofUnread(String unreadRequest, Set<String> files) {
+    return new Withdrawal(by, restated, inputs, emptyInputs, unreadRequest, new TreeSet<>(files));
   }
 
   Withdrawal after(@Nullable Withdrawal earlier) {
@@ -34,6 +48,10 @@ public record Withdrawal(
     }
     Map<String, Manifest.Input> all = new TreeMap<>(earlier.inputs);
     all.putAll(inputs);
-    return (restated || !earlier.restated ? this : earlier).of(all, earlier.request);
+    Map<String, Manifest.Input> empty = new TreeMap<>(earlier.emptyInputs);
+    empty.putAll(emptyInputs);
+    return (restated || !earlier.restated ? this : earlier)
+        .of(all, empty)
+        .ofUnread(earlier.request, earlier.listed);
   }
 }

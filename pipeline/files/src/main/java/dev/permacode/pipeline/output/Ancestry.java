@@ -7,8 +7,10 @@ import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Withdrawal;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * What the inputs of earlier loads have to do with a load's own, by their paths and their bytes.
  */
 final class Ancestry {
+  /** For the load's manifest. */
+  final Map<String, String> links = new TreeMap<>();
+
   private final Plan plan;
   private final Set<String> inputs;
   private final Likeness likeness;
@@ -36,6 +41,11 @@ final class Ancestry {
     for (Location path : plan.paths()) {
       Location real = path.real();
       paths.put(real.toString(), real);
+      String given = path.aliases().getFirst().toString();
+      if (!given.equals(real.toString()) && real.isFolder()) {
+        paths.put(given, real);
+        links.put(given, real.toString());
+      }
     }
     if (plan.job().isLoad()) {
       files.forEach(
@@ -51,8 +61,7 @@ final class Ancestry {
   }
 
   /** Where the input was, if that is below a PATH, or beside an input that has its stem. */
-  private @Nullable Location placeOf(Manifest.Input input) {
-    String was = input.path();
+  private @Nullable Location placeOf(String was) {
     for (int end = was.indexOf('/'); end >= 0; end = was.indexOf('/', end + 1)) {
       Location path = paths.get(was.substring(0, end));
       if (path != null) {
@@ -82,7 +91,7 @@ final class Ancestry {
       return null;
     }
     Map<String, Manifest.Input> fromHere = inputsWithRows(other);
-    fromHere.values().removeIf(input -> placeOf(input) == null);
+    fromHere.values().removeIf(input -> placeOf(input.path()) == null);
     likeness.compareWith(fromHere.values());
     for (var file : fromHere.entrySet()) {
       if (!likeness.namesOf(file.getValue()).isEmpty()) {
@@ -92,21 +101,44 @@ final class Ancestry {
     return null;
   }
 
-  /** For a load with no id: those of its files that would bring back that job's withdrawn rows. */
-  Set<String> revivedOf(Manifest other) throws IOException, InterruptedException {
+  /**
+   * For a load with no id: those of its files that would bring back that job's withdrawn ones.
+   *
+   * @param emptyToo whether files with no rows count, as they do where they replace others
+   */
+  Set<String> revivedOf(Manifest other, boolean emptyToo) throws IOException, InterruptedException {
     Withdrawal withdrawal = other.withdrawal();
     Set<String> revived = new HashSet<>();
     if (withdrawal != null && plan.unnamed() && isSameKind(other.job())) {
-      likeness.compareWith(withdrawal.inputs().values());
-      withdrawal
-          .inputs()
-          .forEach(
-              (name, input) ->
-                  likeness.namesOf(input).stream()
-                      .filter(own -> own.equals(name) || placeOf(input) != null)
-                      .forEach(revived::add));
+      Map<String, Manifest.Input> gone =
+          new HashMap<>(emptyToo ? withdrawal.emptyInputs() : Map.of());
+      gone.putAll(withdrawal.inputs());
+      likeness.compareWith(gone.values());
+      gone.forEach(
+          (name, input) ->
+              likeness.namesOf(input).stream()
+                  .filter(own -> own.equals(name) || placeOf(input.path()) != null)
+                  .forEach(revived::add));
     }
     return revived;
+  }
+
+  /** Whether this is an earlier load with no id, to whose files that one has added. */
+  boolean isOutgrownBy(Manifest other) throws IOException, InterruptedException {
+    List<String> names = plan.names();
+    if (!plan.unnamed()
+        || !other.standing().hasOutgrown(names)
+        || !other.names().containsAll(names)) {
+      return false;
+    }
+    likeness.compareWith(names.stream().flatMap(name -> other.inputOf(name).stream()).toList());
+    return names.stream()
+        .allMatch(
+            name ->
+                other
+                    .inputOf(name)
+                    .filter(input -> likeness.namesOf(input).contains(name))
+                    .isPresent());
   }
 
   /**
@@ -117,12 +149,28 @@ final class Ancestry {
     Set<String> orphans = new TreeSet<>();
     if (plan.job().isLoad() && other.job().isLoad()) {
       for (var file : inputsWithRows(other).entrySet()) {
-        Location place = inputs.contains(file.getValue().path()) ? null : placeOf(file.getValue());
-        if (place != null && place.status() == null) {
-          orphans.add(file.getKey());
+        String was = file.getValue().path();
+        for (String spelling : inputs.contains(was) ? List.<String>of() : spellingsOf(was, other)) {
+          Location place = placeOf(spelling);
+          if (place != null && place.status() == null) {
+            orphans.add(file.getKey());
+          }
         }
       }
     }
     return orphans;
+  }
+
+  /** A link that a load was given may since have been pointed at another export. */
+  private static List<String> spellingsOf(String input, Manifest load) {
+    List<String> spellings = new ArrayList<>(List.of(input));
+    load.links()
+        .forEach(
+            (given, real) -> {
+              if (input.startsWith(real + "/")) {
+                spellings.add(given + input.substring(real.length()));
+              }
+            });
+    return spellings;
   }
 }

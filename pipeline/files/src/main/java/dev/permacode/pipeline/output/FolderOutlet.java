@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -215,8 +216,30 @@ public final class FolderOutlet implements Outlet, Closeable {
     }
   }
 
+  /** Should a load get no further, its files tell its retry from the next hour's command. */
+  private void noteListing(Inputs inputs) throws IOException {
+    if (notice != null && notice.claim().job().isLoad() && notice.isHeld()) {
+      Set<String> files = new HashSet<>();
+      inputs.files().stream()
+          .map(InputFile::real)
+          .filter(Objects::nonNull)
+          .forEach(file -> files.add(String.valueOf(file)));
+      try {
+        notice.put(notice.claim().havingListed(files));
+      } catch (IOException e) {
+        throw unwritable(e);
+      }
+    }
+  }
+
+  /** Whether that run had found the same files as this one. */
+  boolean listsSameAs(Claim other) {
+    return notice != null && notice.claim().listed().equals(other.listed());
+  }
+
   @Override
   public void checkApart(Inputs inputs) throws IOException {
+    noteListing(inputs);
     Repeats.refuse(inputs.files());
     checkOutside(inputs);
     Set<@Nullable Location> sources = new HashSet<>();

@@ -10,27 +10,37 @@ import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of loads whose manifests have gone with a folder. No manifest says where the other
- * parts wrote, so this goes by the folders beside that one.
+ * parts wrote, and a part that is missing may be yet to be copied here. So this goes by the user's
+ * word, or by the names of the folders beside that one.
  */
 public final class LostParts {
   private static final Pattern PARTITION = Pattern.compile(".+=.*|[0-9-]+");
+  private static final Pattern NUMBERED = Pattern.compile("(.*\\D)(\\d{1,18})(\\D*)");
 
   private record Placed(Location folder, String name, Manifest manifest) {}
 
   private LostParts() {}
 
-  /** For a path that is not there. Returns how many parts it forgot. */
-  public static int forget(Location path) throws IOException, InterruptedException {
-    Location parent = path.real().parent();
+  /**
+   * For a path that is not there. Returns how many parts it forgot.
+   *
+   * @param id of the load whose missing parts are said to have been there, if any is
+   */
+  public static int forget(Location path, @Nullable String id)
+      throws IOException, InterruptedException {
+    Location gone = path.real();
+    Location parent = gone.parent();
     if (path.status() != null || parent == null) {
       return 0;
     }
@@ -53,36 +63,43 @@ public final class LostParts {
                 }
               });
     }
-    IdentityHashMap<List<Placed>, Set<Integer>> lacking = new IdentityHashMap<>();
-    loads.forEach(
-        (key, parts) -> {
-          Set<Integer> found = Objects.requireNonNull(present.get(key));
-          if (found.size() < parts.getFirst().manifest.job().parts()) {
-            lacking.put(parts, found);
-          }
-        });
     int lost = 0;
-    for (var load : lacking.entrySet()) {
-      // Where each folder has a load of its own that lacks a part, those parts lie somewhere else.
-      if (lacking.size() == 1 || isSpread(load.getKey())) {
-        lost += bury(load.getKey(), load.getValue());
-      }
+    for (var load : loads.entrySet()) {
+      List<Placed> parts = load.getValue();
+      lost +=
+          bury(
+              parts,
+              Objects.requireNonNull(present.get(load.getKey())),
+              part -> id == null ? liesInRow(gone, part, parts) : part.id().equals(id));
     }
     return lost;
   }
 
-  private static boolean isSpread(List<Placed> parts) {
-    return parts.stream()
-        .anyMatch(
-            part -> part.manifest.isTombstone() || !part.folder.equals(parts.getFirst().folder));
+  /** Whether the other parts' folders are numbered in step with them, and the path goes on so. */
+  private static boolean liesInRow(Location path, Job part, List<Placed> others) {
+    List<String> rows =
+        others.stream()
+            .filter(other -> !other.manifest.isTombstone())
+            .map(other -> rowOf(other.folder, other.manifest.job()))
+            .toList();
+    return rows.size() > 1 && rows.stream().allMatch(rowOf(path, part)::equals);
+  }
+
+  /** The folder that part 0 would have, if each part's number were one more. */
+  private static String rowOf(Location folder, Job part) {
+    Matcher name = NUMBERED.matcher(folder.toString());
+    return name.matches()
+        ? name.group(1) + (Long.parseLong(name.group(2)) - part.part()) + name.group(3)
+        : folder.toString();
   }
 
   /** Each tombstone goes beside the part before it, which is the one that wants it. */
-  private static int bury(List<Placed> parts, Set<Integer> present) throws IOException {
+  private static int bury(List<Placed> parts, Set<Integer> present, Predicate<Job> wasThere)
+      throws IOException {
     int before = present.size();
     for (Placed part : parts) {
       for (Job next = part.manifest.job().partAfter(1);
-          present.add(next.part());
+          wasThere.test(next) && present.add(next.part());
           next = next.partAfter(1)) {
         Forgetting.bury(
             part.folder,

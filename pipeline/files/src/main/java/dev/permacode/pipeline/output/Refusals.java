@@ -54,7 +54,7 @@ record Refusals(Location folder, Survey survey, Survey.Findings found) {
     }
     return of(
         first,
-        "was made by %s from %s, which has gone, so this input may be the same rows again"
+        "was made by %s from %s, which has gone from these PATHs, so this input may be the same rows again"
             .formatted(other.job(), other.inputOf(first).orElseThrow().path()),
         "If it adds to that load, give --append. If it restates it, %s.".formatted(restating));
   }

@@ -71,26 +71,42 @@ final class Seniority {
     Collection<Manifest> manifests = found.view().manifests().values();
     manifests.forEach(manifest -> manifestsByJob.put(manifest.job().nameKey(), manifest));
     // Each run of bitmap says anew what its input holds.
-    finished =
+    List<Manifest> madeAgain =
         manifests.stream()
             .filter(manifest -> !job.sumsUp() && repeated.contains(manifest))
             .toList();
+    madeAgain.forEach(own -> finishedNames.addAll(own.names()));
+    finished = isNewLoad(madeAgain) ? List.of() : madeAgain;
     for (Manifest own : finished) {
-      finishedNames.addAll(own.names());
       if (own.standing().restates()) {
         found.namesOf(own.job()).map(Account::folderOf).forEach(restatedFolders::add);
       }
     }
     Manifest first = finished.isEmpty() ? manifestsByJob.get(job.nameKey()) : finished.getFirst();
+    Standing place = first == null || job.sumsUp() ? survey.standing : first.standing();
+    for (Account earlier : survey.plan.unnamed() ? repeated : List.<Account>of()) {
+      place = place.repeating(earlier, survey.names);
+    }
     standing =
-        (first == null || job.sumsUp() ? survey.standing : first.standing())
-            .restating(
-                outlet.has(REPLACE_PARTITIONS) || (!restatedFolders.isEmpty() && addsNothing()));
+        place.restating(
+            outlet.has(REPLACE_PARTITIONS) || (!restatedFolders.isEmpty() && addsNothing()));
     checkTombstones();
     checkWithdrawnRows(repeated);
     for (Account other : found.view().accounts()) {
       checkNotOvertakenBy(other);
     }
+  }
+
+  /** One with no id is no replay if it has more files, or restates where they only added. */
+  private boolean isNewLoad(List<Manifest> madeAgain) {
+    return survey.plan.unnamed()
+        && outlet.has(REPLACE_PARTITIONS)
+        && (!addsNothing() || madeAgain.stream().allMatch(Seniority::onlyAdded));
+  }
+
+  /** Earlier releases wrote no standing, so their manifests don't say. */
+  private static boolean onlyAdded(Manifest manifest) {
+    return manifest.standing().version() > 0 && !manifest.standing().restates();
   }
 
   /** Whether the folder has all of the run's files from an earlier run. */
@@ -136,10 +152,17 @@ final class Seniority {
   }
 
   /** Where the folder has no word on which of two loads began first, their versions must do. */
-  void checkMayRestate(Account other) {
-    if (other instanceof Manifest manifest
-        && !outlet.has(OVERWRITE)
-        && finished.isEmpty()
+  void checkMayRestate(Account other) throws IOException, InterruptedException {
+    if (!(other instanceof Manifest manifest) || outlet.has(OVERWRITE)) {
+      return;
+    }
+    if (survey.ancestry.isOutgrownBy(manifest)) {
+      survey.withdrawn = true;
+      throw refusals.of(
+          "",
+          "has had these same files, and %s has since added to them".formatted(other.job()),
+          "If this input restates that load, give an --id.");
+    } else if (finished.isEmpty()
         && !standing.comesAfter(standingOf(other))
         && isNewer(manifest, survey.committed)) {
       survey.withdrawn = true;
@@ -162,7 +185,12 @@ final class Seniority {
           && (manifest.job().isRunOf(job)
               || (manifest.job().isNamedLike(job) && !stands)
               || survey.isOwnRequest(withdrawal))) {
-        checkMayGoBack(withdrawal, "had files of this job");
+        checkMayGoBack(
+            withdrawal,
+            survey.isOwnRequest(withdrawal)
+                ? "was to get files of this command (if these are new rows, delete %s)"
+                    .formatted(outlet.folder().resolve(entry.getKey()))
+                : "had files of this job");
         if (!manifest.job().isRunOf(job)) {
           overruled.put(entry.getKey(), manifest);
         }
@@ -181,7 +209,7 @@ final class Seniority {
       }
     }
     for (Manifest other : found.view().manifests().values()) {
-      Set<String> revived = survey.ancestry.revivedOf(other);
+      Set<String> revived = survey.ancestry.revivedOf(other, outlet.has(REPLACE_PARTITIONS));
       revived.removeAll(own);
       if (!revived.isEmpty()
           && (!outlet.has(REPLACE_PARTITIONS) || !hasNewRowsBeside(revived, other))) {

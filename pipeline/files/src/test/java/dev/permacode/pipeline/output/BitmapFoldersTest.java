@@ -152,6 +152,18 @@ final class BitmapFoldersTest {
   }
 
   @Test
+  void aGlobsFoldersAreInTheOrderOfTheirNumbers() throws Exception {
+    for (int hour : List.of(7, 8, 10)) {
+      bitmap("day/hour=" + hour, rows(hour + ".csv", "mail," + hour + "\n"));
+    }
+    String[] files = {"day/hour=8/mail.roaring", "day/hour=10/mail.roaring"};
+    announce("day/hour=11", "last").close();
+    assertThat(count(files)).isEqualTo(2);
+    announce("day/hour=9", "middle").close();
+    assertThatThrownBy(() -> count(files)).hasMessageContaining("hour=9");
+  }
+
+  @Test
   void aLinkToAnEmptyPartitionAnswersForItsJob() throws Exception {
     bitmap("week/mon", rows("mon.csv", "mail,1\n"));
     var _ = announce("lake/tue", "killed").open(planOf("eu/mail.roaring"), CORES);

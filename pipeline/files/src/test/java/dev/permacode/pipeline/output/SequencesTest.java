@@ -39,12 +39,14 @@ final class SequencesTest {
    * @param jobs each one's files
    * @param withdrawn the rows that jobs have lost on purpose
    * @param restated those of them that lost some to a restatement
+   * @param outgrown the names of the smaller loads that each one made again
    */
   private record Model(
       Map<String, Map<String, String>> jobs,
       Map<String, Set<String>> withdrawn,
       Set<String> restated,
-      Set<String> replacing) {
+      Set<String> replacing,
+      Map<String, Set<Set<String>>> outgrown) {
     /** Null if the load is refused. */
     Model after(Work work, String id) {
       Model next =
@@ -52,7 +54,8 @@ final class SequencesTest {
               new LinkedHashMap<>(),
               new HashMap<>(withdrawn),
               new HashSet<>(restated),
-              new HashSet<>(replacing));
+              new HashSet<>(replacing),
+              new HashMap<>(outgrown));
       List<String> repeated = jobs.keySet().stream().filter(job -> repeats(work, id, job)).toList();
       if (withdrawn.keySet().stream()
           .anyMatch(job -> revives(work, id, job, repeated) && !mayGoBack(work, job))) {
@@ -68,10 +71,19 @@ final class SequencesTest {
             return null;
           }
         } else if (repeated.contains(job.getKey())) {
+          Set<Set<String>> smaller = new HashSet<>(next.outgrown.getOrDefault(id, Set.of()));
+          smaller.addAll(outgrown.getOrDefault(job.getKey(), Set.of()));
+          smaller.add(Set.copyOf(files.keySet()));
+          next.outgrown.put(id, smaller);
           files.clear();
           if (!job.getKey().startsWith("random")) {
             next.withdrawn.putIfAbsent(job.getKey(), Set.of());
           }
+        } else if (work.id() == null
+            && !work.has(OVERWRITE)
+            && outgrown.getOrDefault(job.getKey(), Set.of()).contains(work.files().keySet())
+            && files.entrySet().containsAll(work.files().entrySet())) {
+          return null;
         } else if (work.has(REPLACE_PARTITIONS)
             && (work.has(OVERWRITE) || !isLater(job.getKey(), work, repeated))
             && next.withdraw(
@@ -131,8 +143,10 @@ final class SequencesTest {
               .map(Account::folderOf)
               .filter(work.days()::contains)
               .collect(Collectors.toSet());
-      namesOf(repeated.stream().filter(replacing::contains).toList())
-          .forEach(name -> days.remove(Account.folderOf(name)));
+      if (work.id() != null || namesOf(repeated).containsAll(work.files().keySet())) {
+        namesOf(repeated.stream().filter(replacing::contains).toList())
+            .forEach(name -> days.remove(Account.folderOf(name)));
+      }
       return days.isEmpty();
     }
 
@@ -159,7 +173,7 @@ final class SequencesTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       Random random = new Random(seed);
       ObjectStore store = new ObjectStore();
-      Model model = new Model(Map.of(), new HashMap<>(), Set.of(), Set.of());
+      Model model = new Model(Map.of(), new HashMap<>(), Set.of(), Set.of(), Map.of());
       List<Work> history = new ArrayList<>();
       for (int step = 0; step < STEPS; step++) {
         Work work =

@@ -68,6 +68,17 @@ final class RestatingTest extends Workbench {
   }
 
   @Test
+  void aLoadWithNoIdThatFindsAShardDownIsMissed() throws Exception {
+    try (TestCluster own = TestCluster.of(3)) {
+      create(own, new Model(), "--replicas", 1);
+      load("old").succeeded();
+      own.signal("KILL", 2);
+      assertThat(load(write("c.txt", users(1000, 0, 1000)), "--timeout", 3).status()).isNotZero();
+      cli.run("bitmap", "out", "--out", "b").failed(1, "incomplete");
+    }
+  }
+
+  @Test
   void aRestatementWithAnUnchangedFileIsNoReplay() throws Exception {
     load("old").succeeded();
     load(write("late/c.txt", "late\n")).succeeded();
@@ -219,7 +230,7 @@ final class RestatingTest extends Workbench {
     assertThat(partsForgotten("lake/day=1")).isZero();
     run("decode", "lake", "--out", "-").failed(1, "part 0/3");
     assertThat(partsForgotten("lake/day=4")).isOne();
-    run("decode", "lake", "--out", "-").succeeded();
+    run("decode", "lake", "--out", "values").succeeded();
 
     // One folder doesn't show where the other parts were.
     Files.move(folder.resolve("lake/day=5"), folder.resolve("expired-too"));

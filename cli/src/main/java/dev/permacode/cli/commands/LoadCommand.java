@@ -93,7 +93,7 @@ final class LoadCommand extends FileCommand {
       // Without the cluster's word, an earlier run of this id may be what committed.
       if (givenId != null && !commitAsked && e.kind() == Kind.UNAVAILABLE) {
         exit.loadMayCommit(givenId);
-      } else if (!commitAsked && e.kind() == Kind.UNAVAILABLE) {
+      } else if (e.kind() == Kind.UNAVAILABLE) {
         output.keepClaim();
       }
       // Exit adds the advice, in the command line's terms.

@@ -269,8 +269,17 @@ final class Seniority {
         && standingOf(other).comesAfter(standing)
         && other.names().stream().anyMatch(found::isInOwnFolders)
         && !(outlet.has(OVERWRITE) && outlet.has(REPLACE_PARTITIONS))) {
-      throw late("was to get files of this job", Withdrawal.restatedBy(theirs));
+      Withdrawal withdrawal = Withdrawal.restatedBy(theirs);
+      if (found.view().accounts().stream().noneMatch(this::isOfOwnJob)) {
+        survey.overtaken = withdrawal;
+      }
+      throw late("was to get files of this job", withdrawal);
     }
+  }
+
+  private boolean isOfOwnJob(Account other) {
+    return other.job().isSamePartAs(job)
+        || (other instanceof Claim claim && claim.isFor(outlet.request()));
   }
 
   private PermacodeException late(String what, Withdrawal withdrawal) {

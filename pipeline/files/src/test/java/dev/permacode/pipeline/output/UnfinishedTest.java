@@ -9,6 +9,7 @@ import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Part;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -80,6 +81,27 @@ final class UnfinishedTest {
     assertThat(run(RESTATEMENT)).isNull();
     assertThat(run(unnamed)).contains("has replaced");
     assertThat(read()).isEqualTo(RESTATEMENT.files());
+  }
+
+  @Test
+  void aRunThatWasRestatedBeforeItNamedItsFilesStaysRefused() throws Exception {
+    assertThat(run(load("first", Part.WHOLE, Map.of("d1/a.txt", "ann")))).isNull();
+    for (String id : Arrays.asList(null, "hour")) {
+      Work slow = load(id, Part.WHOLE, Map.of("d2/b.txt", "withdrawn by " + id));
+      Work restatement = load("again-" + id, Part.WHOLE, Map.of("d2/c.txt", "cat"));
+      AtomicBoolean overtaken = new AtomicBoolean();
+      ObjectStore.Hook pausing =
+          () -> {
+            if (store.objects.keySet().stream().anyMatch(key -> key.endsWith(".claim"))
+                && !overtaken.getAndSet(true)) {
+              assertThat(run(restatement)).isNull();
+            }
+          };
+      assertThat(slow.run(store, pausing, () -> 1)).contains("has replaced");
+      assertThat(run(load("once-more-" + id, Part.WHOLE, restatement.files()))).isNull();
+      assertThat(run(slow)).contains("has replaced");
+      assertThat(read()).containsOnlyKeys("d1/a.txt", "d2/c.txt");
+    }
   }
 
   @Test

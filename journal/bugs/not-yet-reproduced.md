@@ -10,6 +10,7 @@ From independent testers and from those who wrote the fixes (all models). Each w
 - Raw 128-bit ids after decimal ones, and decomposed kana or Hangul, get second codes with no kind (seen once). So may ids that `cat` has run together, and an unusual header above words.
 - A renamed JSON field passes if the old one stays as a null (seen once).
 - A late rerun with no id undoes a restatement that the third release made (seen once).
+- A load with no `--id` that gets SIGTERM leaves no claim beside other output (seen once).
 - A mark of size 0 vouches for any code. Spark checks sizes by Parquet's statistics, so not in files that lack them. Where it writes codes that share no mark, a file whose only code is 1 passes.
 - Separate loads on two mounts of an object store don't see each other. A deletion can race a newer output file.
 
@@ -17,6 +18,8 @@ From independent testers and from those who wrote the fixes (all models). Each w
 
 - `create` goes by the leader's memory alone. Hundreds of busy dictionaries, a smaller node or a drain can still fill a heap, and so can one shard's new strings from many hundreds of writers.
 - A caller at just over 8 KiB a second can slow loads on a small node. The gateway can't tell that a JSON caller has gone.
+- Lookups share no progress as loads do, so decodes over a saturated link time out on healthy nodes: 34 calls of 64 threads at 50 Mbit/s, against 9 in the third release (one run each).
+- Many Flight decodes that are sent before any is read take every turn. `Snapshot.checkAfterMiss` may share a `read` caller's survey through the gateway.
 - A stuck move blocks `dropAWastefulFile` in its whole dictionary, and a begun move to a dead, full node blocks its shard. `requireFit` refuses a folder at its own address after `--repair-after`.
 - A cut-off voter's stale doubt may halt a cluster that was resumed. A `chown` of an overlay's lower layer halted one for no reason (seen once).
 - A first-release cluster with a moved voter waited for `give-up` after the upgrade (seen once).
@@ -33,4 +36,5 @@ From independent testers and from those who wrote the fixes (all models). Each w
 | The plant "R4 pages are read unchecked" | Storms caught it at seed 10. Now only `RottenStringTest` does, which takes any exception. |
 | `AdmissionsTest` | A folder with no identity is admitted at a member's address, and `requireFit` has no test of a refusal. |
 | `Contributors`, `FickleCrew` | They skip the check of a crew's strings, so it never meets faults. |
+| `LogCluster`, `LogStorm` | They forget confirmed history at any doubt, and look for needless doubt only if no operator acted. The log's `LostHistoryTest` no longer covers "holds committed changes". |
 | `MemoryTest.aLongValueOnMostRows` | It passes without its fix. |

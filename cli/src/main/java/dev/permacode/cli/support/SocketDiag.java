@@ -30,6 +30,9 @@ final class SocketDiag implements OwnUserAndRoot.Owners {
   private static final short SOCK_DIAG_BY_FAMILY = 20;
   private static final short NLM_F_REQUEST = 1;
 
+  /** Linux fixes its index. It matches sockets that are bound to it, and those bound to none. */
+  private static final int LOOPBACK_DEVICE = 1;
+
   /** An nlmsghdr and an inet_diag_req_v2. */
   private static final int REQUEST_BYTES = 72;
 
@@ -79,7 +82,7 @@ final class SocketDiag implements OwnUserAndRoot.Owners {
     bytes.putShort((short) port.getPort()).order(ByteOrder.nativeOrder());
     bytes.put(Arrays.copyOf(caller.getAddress().getAddress(), 16));
     bytes.put(Arrays.copyOf(port.getAddress().getAddress(), 16));
-    bytes.putInt(/* any interface */ 0).putLong(/* no cookie */ -1);
+    bytes.putInt(LOOPBACK_DEVICE).putLong(/* no cookie */ -1);
     // A socket that was closed has no inode, and names root. One that is gone yields a listener.
     boolean found =
         exchange() >= INODE + Integer.BYTES

@@ -24,6 +24,22 @@ class OwnUserAndRootTest {
     assertThat(new OwnUserAndRoot((_, _) -> OptionalLong.empty(), 1000).own(ANY, ANY)).isFalse();
   }
 
+  @Test
+  void aSocketThatIsBoundToTheDeviceHasItsOwnerToo() throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      server.setSoTimeout(120_000);
+      String url = "http://127.0.0.1:" + server.getLocalPort();
+      Process curl = new ProcessBuilder("curl", "--noproxy", "*", "--interface", "lo", url).start();
+      try (Socket accepted = server.accept()) {
+        InetSocketAddress port = (InetSocketAddress) accepted.getLocalSocketAddress();
+        InetSocketAddress caller = (InetSocketAddress) accepted.getRemoteSocketAddress();
+        assertThat(OwnUserAndRoot.onThisMachine().own(port, caller)).isTrue();
+      } finally {
+        curl.destroy();
+      }
+    }
+  }
+
   /** The kernel says that a closed socket is root's, so anyone could send and then hang up. */
   @Test
   void aSocketHasItsOwnerUntilItIsClosed() throws IOException {

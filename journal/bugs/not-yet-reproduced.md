@@ -36,5 +36,5 @@ From independent testers and from those who wrote the fixes (all models). Each w
 | The plant "R4 pages are read unchecked" | Storms caught it at seed 10. Now only `RottenStringTest` does, which takes any exception. |
 | `AdmissionsTest` | A folder with no identity is admitted at a member's address, and `requireFit` has no test of a refusal. |
 | `Contributors`, `FickleCrew` | They skip the check of a crew's strings, so it never meets faults. |
-| `LogCluster`, `LogStorm` | They forget confirmed history at any doubt, and look for needless doubt only if no operator acted. The log's `LostHistoryTest` no longer covers "holds committed changes". |
+| `LogStorm` | It looks for needless doubt only if no operator acted. The log's `LostHistoryTest` no longer covers "holds committed changes". |
 | `MemoryTest.aLongValueOnMostRows` | It passes without its fix. |

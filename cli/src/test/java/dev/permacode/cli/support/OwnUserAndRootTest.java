@@ -26,7 +26,7 @@ class OwnUserAndRootTest {
 
   @Test
   void aSocketThatIsBoundToTheDeviceHasItsOwnerToo() throws IOException {
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       server.setSoTimeout(120_000);
       String url = "http://127.0.0.1:" + server.getLocalPort();
       Process curl = new ProcessBuilder("curl", "--noproxy", "*", "--interface", "lo", url).start();

@@ -1,11 +1,15 @@
-# A voter's seat stays at an address that no node has
+# A voter's seat stayed at an address that no node had
 
-**Open.** Found by the simulator: `bin/simulate replay 2935`, one of the suite's 4,000 seeds. A change of the workload had changed the schedules.
+**Found by** the simulator (seed 2935, as schedules were then).
 
-**Shows as** `AllIsWell` failing, two minutes after the last load: "These voters are not taking part in the catalog yet: n4:7000". Every listed node is up, none is at that address,
-loads can commit, and no other check fails. It has not been shown on real processes.
+**How it showed.** One of five voters was drained, and waited for a node to take its vote. Another moved to a new address. The moved one was given the drained one's
+seat, and no node was left for its own.
 
-**Cause.** Not traced. Start at `Reseating.keepOrRefill`, which should follow a voter's log to its new address, and at the leader's `Seats`.
+**Cause.** `Seats` knew a seat for vacant only once the log had missed its voter, which can take a second longer than the moved node's join. And it preferred
+a drained voter that was down to a vacant seat.
 
-**Test.** `SimulationTest.aSeatThatIsLeftEmptyIsFilled` is expected to fail. The campaign still runs that seed, and passes over this one failure of it; take that filter out with the fix.
-A change of schedules can make the seed pass by chance, so write a directed test first.
+**Fix.** A vacant seat is filled first, also when the voters grow in number. While a seat has no member and its voter is not yet missed, no change begins, for 10 s at most.
+
+**Test.** `VacatedSeatTest`. `SimulationTest` passes over no failure any more.
+
+**Cost.** A `drain` waits for a voter that is joining or moving.

@@ -69,10 +69,15 @@ final class Scene {
   }
 
   Scene(long seed, int nodes, int shards, long memoryBytes) {
+    this(seed, nodes, 3, shards, memoryBytes);
+  }
+
+  Scene(long seed, int nodes, int voters, int shards, long memoryBytes) {
     world = new World(seed, null);
     cluster =
         Cluster.unwatched(
-            world, new Settings(nodes, 3, shards, 3, 1, 64, 1, memoryBytes, NEVER, LIMIT, NEVER));
+            world,
+            new Settings(nodes, voters, shards, 3, 1, 64, 1, memoryBytes, NEVER, LIMIT, NEVER));
 
     awaitStatus(status -> status.nodes().stream().filter(node -> node.up()).count() == nodes);
     new Client()

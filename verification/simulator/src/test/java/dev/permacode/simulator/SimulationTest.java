@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Coverage;
-import dev.permacode.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -17,30 +15,11 @@ class SimulationTest {
   private static final int SEEDS =
       Math.max(1_000, 125 * Runtime.getRuntime().availableProcessors());
 
-  // A known issue, which the next test shows. Any other failure of that seed still counts.
-  private static final long EMPTY_SEAT_SEED = 2935;
-  private static final String EMPTY_SEAT_FAILS = "seed " + EMPTY_SEAT_SEED + " fails AllIsWell";
-  private static final String EMPTY_SEAT = "These voters are not taking part in the catalog yet";
-
-  @Test
-  void aSeatThatIsLeftEmptyIsFilled() throws Exception {
-    Campaign campaign =
-        new Campaign(
-            "seed",
-            new TreeMap<>(Map.of(EMPTY_SEAT_SEED, Simulation.run(EMPTY_SEAT_SEED, _ -> {}))));
-    KnownIssue.expectFailure(
-        "voters-seat-stays-empty", () -> assertThat(campaign.failures()).isEmpty());
-  }
-
   @Test
   void thePromisesHoldAndEveryCaseIsReached() {
     Campaign campaign = Campaign.run(1, SEEDS, 10);
     System.out.println(campaign.cases() + campaign.summary());
-    assertThat(campaign.failures())
-        .as("see each with: bin/simulate replay SEED")
-        .filteredOn(
-            failure -> !failure.contains(EMPTY_SEAT) || !failure.startsWith(EMPTY_SEAT_FAILS))
-        .isEmpty();
+    assertThat(campaign.failures()).as("see each with: bin/simulate replay SEED").isEmpty();
     assertThat(Case.values()).filteredOn(which -> campaign.seedsThatReached(which) == 0).isEmpty();
     assertThat(campaign.kinds(Coverage::minutesLate))
         .isNotEmpty()

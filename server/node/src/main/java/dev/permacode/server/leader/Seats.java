@@ -43,7 +43,7 @@ final class Seats {
 
   /** Starts a change of voters if one is due and can be made. It does not wait for it. */
   void tend() {
-    if (office.consensus.voters().stream().noneMatch(this::isVacant)) {
+    if (office.consensus.voters().stream().allMatch(this::hasMember)) {
       vacancy.restart();
     }
     var _ = begin(this::isLeaving);
@@ -83,30 +83,43 @@ final class Seats {
   }
 
   private boolean isVacant(Address voter) {
-    return office.catalog.memberAt(voter).isEmpty()
-        && office.consensus.absentVoters().contains(voter);
+    return !hasMember(voter) && office.consensus.absentVoters().contains(voter);
+  }
+
+  private boolean hasMember(Address voter) {
+    return office.catalog.memberAt(voter).isPresent();
   }
 
   private synchronized Optional<CompletableFuture<Boolean>> begin(Predicate<Address> leaves) {
     if (!change.isDone()) {
       return Optional.of(change);
     }
+    // Read first: a voter that has moved is among them only if its seat is seen to have no member.
+    List<Member> members = office.catalog.topology().members();
     List<Address> voters = office.consensus.voters();
-    List<Address> staying = new ArrayList<>(voters);
-    // One that is down goes first, since it holds up the change of any other.
+    if (voters.stream().noneMatch(leaves) && voters.size() >= wantedCount) {
+      return Optional.empty();
+    } else if (!vacancy.passed()
+        && !voters.stream().allMatch(it -> hasMember(it) || isVacant(it))) {
+      return Optional.of(
+          CompletableFuture.failedFuture(
+              PermacodeException.unavailable("A catalog voter is joining or moving. Try again.")));
+    }
+    // A voter that has moved must not take another's seat, and leave its own vacant. Then comes one
+    // that is down, since it holds up the change of any other.
     List<Address> absent = office.consensus.absentVoters();
-    // Nor may a voter that has moved take another's seat, and leave its own vacant.
-    boolean anyLeaves = voters.stream().anyMatch(leaves);
     Optional<Address> leaving =
         voters.stream()
-            .filter(voter -> leaves.test(voter) || (anyLeaves && isVacant(voter)))
-            .min(Comparator.comparing(voter -> !absent.contains(voter)))
+            .filter(voter -> leaves.test(voter) || isVacant(voter))
+            .min(
+                Comparator.comparing((Address voter) -> !isVacant(voter))
+                    .thenComparing(voter -> !absent.contains(voter)))
             .filter(_ -> voters.size() > 1 || wantedCount > 1);
-    leaving.ifPresent(staying::remove);
     if (leaving.isEmpty() && voters.size() >= wantedCount) {
       return Optional.empty();
     }
-    List<Member> members = office.catalog.topology().members();
+    List<Address> staying = new ArrayList<>(voters);
+    leaving.ifPresent(staying::remove);
     Optional<Member> successor =
         choose(
             members.stream().filter(it -> staying.contains(it.address())).toList(),

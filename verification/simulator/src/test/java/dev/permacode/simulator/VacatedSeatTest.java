@@ -1,0 +1,64 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Permacode;
+import dev.permacode.consensus.RaftConsensus;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.wire.Codec;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A voter moves while another waits for a node to take its vote. */
+class VacatedSeatTest {
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,false", "3,false", "1,true", "2,true"})
+  void theMovedVoterTakesItsOwnSeatAndNotTheDrainedOne(long seed, boolean drainedIsDown) {
+    Scene scene = new Scene(seed, 5, 5, 4, 64 << 20);
+    scene.world.runFor(Duration.ofSeconds(6));
+    Host leader = scene.cluster.leader().orElseThrow();
+    List<Host> others = scene.cluster.hosts().stream().filter(it -> !it.equals(leader)).toList();
+    Host drained = others.getFirst();
+    Host moved = others.getLast();
+    CompletableFuture<Boolean> drain =
+        scene.new Client()
+            .start(
+                it -> {
+                  it.drain(drained.address());
+                  return true;
+                });
+    assertThat(scene.finish(drain).exceptionNow()).hasMessageContaining("once you add a node");
+    if (drainedIsDown) {
+      drained.losePower();
+    }
+
+    Drive.Image folder = moved.drive().durableImage();
+    // The log's letters to the old address are lost, so the log is slow to miss the voter.
+    byte[] refusal = Codec.encode(Reply.class, new Reply.Failure(Kind.UNAVAILABLE, "It is gone."));
+    scene.cluster.network.listen(
+        moved.address(),
+        new SimProcess(scene.world, moved.name()),
+        request ->
+            request[0] == RaftConsensus.SERVICE
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(refusal));
+    moved.retire();
+    scene.cluster.addHost(folder);
+    scene.world.runFor(Duration.ofSeconds(20));
+    drained.startIfDown();
+    scene.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(scene.new Client().call(Permacode::status).nodes())
+        .filteredOn(node -> node.voter() && node.up())
+        .extracting(ClusterStatus.NodeStatus::address)
+        .hasSize(5);
+  }
+}

@@ -44,11 +44,17 @@ public interface Disk {
   long modified(String name);
 
   /**
-   * When a file was made, in any unit, or 0 if that can't be told. A rename keeps it, and a copy
-   * doesn't.
+   * When a file of this process's own was made, in any unit, or 0 if that can't be told. A rename
+   * keeps it, and a copy doesn't.
    */
   default long born(String name) {
     return 0;
+  }
+
+  /** Whether the file may be the very one of which {@link #born} said so. It may be anyone's. */
+  default boolean wasBornAt(String name, long time) {
+    long born = born(name);
+    return born == 0 || born == time;
   }
 
   /** Renames atomically, over any file of that name. Open files stay open. */

@@ -98,6 +98,16 @@ public class LocalDisk implements Disk {
         });
   }
 
+  @Override
+  public boolean wasBornAt(String name, long time) {
+    return io(
+        () ->
+            Files.readAttributes(folder.resolve(name), BasicFileAttributes.class)
+                    .creationTime()
+                    .to(TimeUnit.NANOSECONDS)
+                == time);
+  }
+
   /** Where a file system keeps no time of birth, Java gives that of the last change instead. */
   private static boolean followsChanges(Path file, FileTime both) {
     try {

@@ -61,7 +61,10 @@ final class LogFile implements AutoCloseable {
       long end = 0;
       long commit = 0;
       for (LogPage page; (page = readPage(in, end, size)) != null; ) {
-        log = log == null ? Pages.begin(page.head().orElseThrow(), disk.born(NAME)) : log;
+        log =
+            log == null
+                ? Pages.begin(page.head().orElseThrow(), born -> disk.wasBornAt(NAME, born))
+                : log;
         Pages.replay(page, log);
         end = in.position();
         commit = page.commit();

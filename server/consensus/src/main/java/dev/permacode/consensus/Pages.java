@@ -4,6 +4,7 @@ import dev.permacode.records.LogPage;
 import dev.permacode.records.StoredAddress;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /** Turns a {@link Log} into the records that are stored, and back. */
 final class Pages {
@@ -60,11 +61,8 @@ final class Pages {
     return new LogPage.Peer(peer.id(), StoredAddress.of(peer.address()));
   }
 
-  /**
-   * The log as it is before the entries of the page that has this head, in a file that was born
-   * then.
-   */
-  static Log begin(LogPage.Head head, long born) {
+  /** The log as it is before the entries of the page that has this head. */
+  static Log begin(LogPage.Head head, LongPredicate fileWasBornAt) {
     LogPage.Snapshot snapshot = head.snapshot();
     return new Log(
         new Owner(
@@ -72,7 +70,7 @@ final class Pages {
             head.cluster(),
             head.owner().address().toAddress(),
             head.seeds().stream().map(StoredAddress::toAddress).toList(),
-            head.copied() || (head.born() != 0 && born != 0 && head.born() != born),
+            head.copied() || (head.born() != 0 && !fileWasBornAt.test(head.born())),
             head.formerId()),
         new Snapshot(
             new Position(snapshot.term(), snapshot.index()),

@@ -193,6 +193,49 @@ class OldCatalogTest {
     assertThat(load()).isEqualTo(3);
   }
 
+  /** Each history has a resume of its own, and the abandoned one's covers the other's codes. */
+  @Test
+  void anAbandonedHistoryThatWasResumedTooGivesNoLaterVersionUp() {
+    List<Drive.Image> before = scene.copyDisks();
+    resumeAfter(1_000_000);
+    List<Drive.Image> abandoned = scene.copyDisks();
+    restartWith(before, before);
+    resumeAfter(100);
+    load();
+    scene.world.runFor(A_WHILE);
+    List<Drive.Image> newest = scene.copyDisks();
+
+    restartWith(abandoned, newest);
+    scene.world.runFor(A_WHILE.multipliedBy(2));
+
+    refused(Kind.HALTED, it -> scene.load(open(it)));
+    refused(Kind.INVALID, Permacode::resumeWithNothingLost);
+    restartWith(newest, durableDisks());
+    assertThat(load()).isEqualTo(4);
+  }
+
+  @Test
+  void oneResumeIsEnoughAfterARestoreThatLosesAnEarlierOne() {
+    List<Drive.Image> before = scene.copyDisks();
+    resumeAfter(100);
+    load();
+    scene.world.runFor(A_WHILE);
+    restartWith(before, durableDisks());
+    refused(Kind.HALTED, it -> scene.load(open(it)));
+
+    resumeAfter(1000);
+
+    load();
+    hosts.forEach(Host::losePower);
+    hosts.forEach(Host::startIfDown);
+    load();
+  }
+
+  private void resumeAfter(long code) {
+    scene.new Client().call(it -> it.resume(Cluster.DICTIONARY, code));
+    scene.world.runFor(A_WHILE);
+  }
+
   @Test
   void theWordOnOneDictionaryOpensNoOther() {
     scene.new Client().call(it -> it.create("another"));

@@ -2,6 +2,7 @@ package dev.permacode.server.leader;
 
 import dev.permacode.consensus.Position;
 import dev.permacode.core.protocol.Milestone;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,11 @@ final class Milestones {
 
   /** By node. */
   private final Map<Integer, Judged> judged = new ConcurrentSkipListMap<>();
+
+  /**
+   * For each resumption that only nodes know, how many the catalog had when it was first told of.
+   */
+  private final Map<Milestone.Resumption, Integer> rivals = new HashMap<>();
 
   private Milestone current = Milestone.NONE;
 
@@ -60,9 +66,10 @@ final class Milestones {
     if (office.consensus.mayHold(new Position(seen.at().term(), seen.at().index()))) {
       return Finding.HELD;
     }
-    return seen.digest() == current().digest() || isResumedSince(seen)
-        ? Finding.FORGIVEN
-        : Finding.LOST;
+    Milestone now = current();
+    // Two histories that were resumed equally often have one digest.
+    boolean isSame = seen.digest() == now.digest() && seen.resumptions().equals(now.resumptions());
+    return isSame || isResumedSince(seen) ? Finding.FORGIVEN : Finding.LOST;
   }
 
   /** The nodes that have seen a change which the catalog has lost. */
@@ -73,9 +80,19 @@ final class Milestones {
         .toList();
   }
 
-  /** Whether an operator has chosen this history since it parted from the one that was seen. */
-  boolean isResumedSince(Milestone seen) {
-    return !seen.resumptions().containsAll(current().resumptions());
+  /**
+   * Whether an operator has chosen this history since it parted from the one that was seen. If that
+   * was resumed too, nothing tells which word was the later, unless this leader has taken one
+   * since.
+   */
+  synchronized boolean isResumedSince(Milestone seen) {
+    List<Milestone.Resumption> own = current().resumptions();
+    boolean overrulesAll = true;
+    for (Milestone.Resumption theirs : seen.resumptions()) {
+      overrulesAll &=
+          own.contains(theirs) || rivals.computeIfAbsent(theirs, _ -> own.size()) < own.size();
+    }
+    return overrulesAll && !seen.resumptions().containsAll(own);
   }
 
   /** A catalog in which everything is stopped may yet be put aside, so no node remembers it. */

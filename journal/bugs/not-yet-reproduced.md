@@ -7,8 +7,7 @@ From independent testers and from those who wrote the fixes (all models). Each w
 - `born()` may miss a copy whose files the node's user doesn't own. `isResumedSince` may forgive an abandoned history that has a `resume` of its own.
 - `Room` trusts cached pages when other holders verify a shard, and `Departures` releases a shard on one holder's proof that was not read back.
 - While writers of the third release share a dictionary with newer ones, the newer checks on spellings miss what they add during a newer load.
-- Raw 128-bit ids after decimal ones, and decomposed kana or Hangul, get second codes with no kind (seen once). So may ids that `cat` has run together, and an unusual header above words.
-- A renamed JSON field passes if the old one stays as a null (seen once).
+- Raw 128-bit ids after decimal ones, and decomposed kana or Hangul, get second codes with no kind (seen once).
 - A late rerun with no id undoes a restatement that the third release made (seen once).
 - A load with no `--id` that gets SIGTERM leaves no claim beside other output (seen once).
 - A mark of size 0 vouches for any code. Spark checks sizes by Parquet's statistics, so not in files that lack them. Where it writes codes that share no mark, a file whose only code is 1 passes.
@@ -37,4 +36,3 @@ From independent testers and from those who wrote the fixes (all models). Each w
 | `AdmissionsTest` | A folder with no identity is admitted at a member's address, and `requireFit` has no test of a refusal. |
 | `Contributors`, `FickleCrew` | They skip the check of a crew's strings, so it never meets faults. |
 | `LogStorm` | It looks for needless doubt only if no operator acted. The log's `LostHistoryTest` no longer covers "holds committed changes". |
-| `MemoryTest.aLongValueOnMostRows` | It passes without its fix. |

@@ -51,17 +51,23 @@ final class LauncherTest {
 
   @ParameterizedTest
   @CsvSource({
-    "--memory=96m, 56",
-    "--memory=1g, 768",
-    "--memory 2GiB, 1536",
-    "--memory 40g, 30720",
-    "--memory 64G, 49152"
+    "node --memory=96m, 56",
+    "node --memory=256m, 160",
+    "node --memory=1g, 768",
+    "node --memory 2GiB, 1536",
+    "node --memory 40g, 30720",
+    "node --memory 64G, 49152",
+    "load --memory 64m, 48",
+    "load --memory 248m, 160",
+    "bitmap --memory 256m, 160",
+    "gateway --memory 320m, 224",
+    "load --memory 512m, 384"
   })
-  void memorySizesTheHeap(String option, long mebibytes) throws Exception {
+  void memorySizesTheHeap(String line, long mebibytes) throws Exception {
     Result result =
         Cli.in(folder)
             .with("PERMACODE_JAVA_OPTS", "-XX:+PrintCommandLineFlags")
-            .run("node", List.of(option.split(" ", -1)), "--help");
+            .run(List.of(line.split(" ", -1)), "--help");
     assertThat(result.succeeded().err()).contains("-XX:MaxHeapSize=" + (mebibytes << 20) + " ");
   }
 

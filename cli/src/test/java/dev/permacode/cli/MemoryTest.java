@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Input of any shape goes through little memory. */
 final class MemoryTest extends Workbench {
@@ -34,8 +36,10 @@ final class MemoryTest extends Workbench {
     return "u%04d".formatted(number) + "x".repeat(65_530);
   }
 
-  @Test
-  void aLongValueOnMostRows() throws Exception {
+  /** With 256m a wave is large enough that a copy of it does not fit. */
+  @ParameterizedTest
+  @ValueSource(strings = {"64m", "256m"})
+  void aLongValueOnMostRows(String memory) throws Exception {
     List<String> some = new ArrayList<>(Collections.nCopies(10, longest(1)));
     some.addAll(List.of("ann", longest(2), "bob"));
     ByteArrayOutputStream member = new ByteArrayOutputStream();
@@ -50,7 +54,7 @@ final class MemoryTest extends Workbench {
       }
     }
 
-    run("load", "a.txt.gz", "--out", "out", "--memory", "256m").succeeded();
+    run("load", "a.txt.gz", "--out", "out", "--memory", memory).succeeded();
     model.load(some);
     assertThat(cli.launchedBy("zcat").run("out/a.txt.gz").succeeded().out().lines())
         .isEqualTo(model.codes(rows));

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -87,6 +88,14 @@ public final class SystemScheduler implements Scheduler {
         }
         LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
       }
+    }
+  }
+
+  /** After an interrupt, a task that ran on would write into what its caller uses again. */
+  @Override
+  public void parallel(int count, int atOnce, IntConsumer task) {
+    try (BusyThreads busy = new BusyThreads()) {
+      Scheduler.super.parallel(count, atOnce, index -> busy.run(() -> task.accept(index)));
     }
   }
 

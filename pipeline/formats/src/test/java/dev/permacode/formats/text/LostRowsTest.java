@@ -174,6 +174,7 @@ class LostRowsTest extends TextTestBase {
         arguments("errors in a log", ".tsv", "id\tq\nu1\t" + ERROR + "\n", "id", "", 1),
         arguments("short ids", ".txt", rows(999, "%d\n") + "7", null, "", 1000),
         arguments("other events", ".jsonl", named + bots + named, "id", "", 90),
+        arguments("said nulls", ".jsonl", named + bots.replace("{", "{\"id\":null,"), "id", "", 60),
         arguments("said to be nulls", ".jsonl", named + bots, "id", "--allow-absent", 60),
         arguments("flat name", ".jsonl", "{\"u\":1,\"u.id\":2}\n{\"u\":null}\n", "u.id", "", 2));
   }

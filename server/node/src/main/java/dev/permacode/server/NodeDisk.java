@@ -113,6 +113,11 @@ final class NodeDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public boolean wasBornAt(String name, long time) {
+    return disk.wasBornAt(name, time);
+  }
+
+  @Override
   public void rename(String from, String to) {
     runUnlessClosed(() -> disk.rename(from, to));
   }

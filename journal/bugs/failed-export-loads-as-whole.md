@@ -11,6 +11,7 @@ Cases: failed-export-loads-as-whole, row-of-types-becomes-a-user, row-of-totals-
 **Fix.** Each is refused by its own evidence: the error's text (`FailedExport`), a row of nothing but types right below the header (`TypeNames`), a last row that is named or set apart as totals (`Totals`), and the start of a JSON
 document of several lines (`Misnamed`). A general rule, "the last value is the only word", was rejected: it refuses `guest` after UUIDs.
 
-The first fix looked at the chosen cell alone, and a second tester (a model) had it refuse a first group called `IPv4` (first-row-ipv4-is-refused).
+The first fix looked at the chosen cell alone, and a second tester (a model) had it refuse a first group called `IPv4` (first-row-ipv4-is-refused). A third found
+that the list of names lacked the geometric types and intervals (row-of-types-with-a-polygon-is-a-user).
 
 **Test.** `LostRowsTest.isRefused` and `isRead`. **Cost:** a real user called `Total` in the last row needs `--exact`.

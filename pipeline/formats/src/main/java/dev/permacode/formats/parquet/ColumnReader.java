@@ -233,6 +233,12 @@ final class ColumnReader implements AutoCloseable {
 
   @Override
   public void close() {
+    // The next reader may take this one's memory before this one is garbage.
+    dictionary = null;
+    presence = null;
+    encodedValues = null;
+    values = null;
+    unchecked = null;
     pageBuffer.close();
     dictionaryBuffer.close();
     try (var _ = memory) {

@@ -84,6 +84,7 @@ final class RangeReader implements AutoCloseable {
 
   @Override
   public void close() {
+    bytes = new byte[0];
     buffer.close();
     try {
       channel.close();

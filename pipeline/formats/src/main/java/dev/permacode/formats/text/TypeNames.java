@@ -10,15 +10,19 @@ final class TypeNames {
   private static final Pattern NAME =
       Pattern.compile(
           "\"?((U?Int|B?Float|Decimal|Enum|Date|DateTime|Time)\\d*|(Fixed)?String|UUID|IPv[46]|Bool"
-              + "|Nullable|LowCardinality|Array|Map|Tuple|Nested|Variant|Dynamic|JSON|Object|Point"
+              + "|Nullable|LowCardinality|Array|Map|Tuple|Nested|Variant|Dynamic|JSON|Object|Nothing|QBit"
+              + "|(Multi)?(Point|LineString|Polygon)|Ring|Geometry|Interval[A-Z][a-z]+"
               + "|(Simple)?AggregateFunction)\"?");
+
+  /** An enum's label, which may hold brackets. */
+  private static final Pattern LABEL = Pattern.compile("'[^']*'");
 
   private TypeNames() {}
 
   static boolean areAllOf(Rows row, Delimiter delimiter) {
     StringBuilder outsideBrackets = new StringBuilder();
     int depth = 0;
-    for (char next : row.text().toCharArray()) {
+    for (char next : LABEL.matcher(row.text()).replaceAll("").toCharArray()) {
       depth += next == '(' ? 1 : 0;
       if (depth == 0) {
         outsideBrackets.append(next);

@@ -14,6 +14,8 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Input;
 import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -66,6 +68,32 @@ class ReadingTest {
       }
     }
     return rows;
+  }
+
+  /** The next reader takes its share of the heap at once, while this one may still be held. */
+  @Test
+  void aClosedReaderHoldsNoPage() throws Exception {
+    duck(file, "COPY (SELECT md5(i::TEXT) AS id FROM range(100000) AS t(i)) TO $");
+    Batches<Strings> batches = open(file, "id").readValues(0);
+    batches.next();
+    assertThat(largestArrayIn(batches)).isGreaterThan(3 << 20);
+    batches.close();
+    assertThat(largestArrayIn(batches)).isLessThan(1 << 20);
+  }
+
+  private static int largestArrayIn(Object holder) throws IllegalAccessException {
+    if (holder instanceof byte[] bytes) {
+      return bytes.length;
+    }
+    int largest = 0;
+    if (holder != null && holder.getClass().getPackageName().endsWith(".parquet")) {
+      for (Field field : holder.getClass().getDeclaredFields()) {
+        if (!Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()) {
+          largest = Math.max(largest, largestArrayIn(field.get(holder)));
+        }
+      }
+    }
+    return largest;
   }
 
   @SuppressWarnings("deprecation") // Writers of version 1 pages still use PLAIN_DICTIONARY.

@@ -99,6 +99,11 @@ class LostRowsTest extends TextTestBase {
             "--as integer",
             "query that failed"),
         table(
+            "rarer types",
+            ".tsv",
+            "id\ta\tb\tc\nString\tMultiPolygon\tIntervalDay\tEnum8(':)' = 1)\nu1\t[]\t1\t:)\n",
+            "columns' types"),
+        table(
             "types",
             ".csv",
             "\"n\",\"id\"\n\"Decimal(9, 2)\",\"Nullable(String)\"\n",

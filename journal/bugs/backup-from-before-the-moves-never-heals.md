@@ -1,13 +1,16 @@
-# A voter's backup from before the cluster moved never heals (open)
+# A voter's backup from before the cluster moved never healed
 
-- **Found by:** An independent tester (a model), on real nodes.
-- **Steps:** Back up a voter of three. Move the voters to new addresses one at a time, and replace the seeds as you go, until no old address
-  is left. Load something. Put the backup in place of that voter's folder, while the other two run.
-- **Shows as:** Its log never takes part again, and restarting it does nothing. The catalog goes on with two voters, so the next restart of
-  either stops loads. The node itself waits for the old addresses, and advises giving them up. Nothing is lost.
-- **Cause:** `Owner.clusterAt` takes a log whose address, seeds and roster share nothing with its new place for part of a copied cluster, and
-  gives it a new identity. `Voter.enlist` then refuses the leader, since the log is not empty and is another cluster's.
-- **Meanwhile:** Start that node with an empty folder.
-- **Fix to try:** Keep the new identity provisional until the log has taken part under it. Until then, let a leader of the identity that is
-  stored in the log enlist it, which sets the old log aside. A copied cluster must still never join its original.
-- **Test:** `BackupOfAMovedVoterTest.soDoesOneFromBefore`, expected to fail. A backup from after the moves heals.
+**Found by** an independent tester (a model), on real nodes.
+
+**How it showed.** Three voters moved one at a time, and got new seeds, until no old address was left. One was then restored from a backup of before. Its log never took part
+again, and it advised giving the old addresses up, which would have led to a second cluster.
+
+**Cause.** `Owner.clusterAt` takes a log whose address, seeds and roster share nothing with its new place for part of a copied cluster, and gives it a new identity.
+`Voter.enlist` then refused the leader.
+
+**Fix.** While such a log has not passed its gate, and a voter of the cluster that wrote it runs at one of its seeds, that cluster's leader may enlist it. The old log is set aside,
+and never replaced if it has a committed entry that the leader lacks. Meanwhile it takes no `give-up`. A real copy has seeds of its own, and is left alone.
+
+**Test.** `BackupOfAMovedVoterTest`.
+
+**Cost.** None. If no voter runs at any of its seeds, it still passes for a copy.

@@ -29,6 +29,7 @@ final class Follower {
   private long round;
   private long savedCommit;
   private boolean refused;
+  private boolean cannotCall;
   private long heardAtNanos;
 
   Follower(Leadership leadership, Peer peer) {
@@ -63,6 +64,11 @@ final class Follower {
     return voter.read(() -> refused) || silence().compareTo(FIRST_TIMEOUT) > 0;
   }
 
+  /** Whether it follows, and says that its own calls don't reach the leader. */
+  boolean cannotCall() {
+    return voter.read(() -> cannotCall) && !isAbsent();
+  }
+
   /** Whether it might look for the wrong voters after a restart. */
   boolean hasOldRoster() {
     return voter.read(() -> round > 0 && savedCommit < log.rosterSince());
@@ -73,6 +79,7 @@ final class Follower {
       refused = reply.filter(this::counts).isEmpty();
       if (reply.isPresent() && heed(reply.get())) {
         savedCommit = pulseRound >= round ? reply.get().index() : savedCommit;
+        cannotCall = reply.get().cannotCall();
         round = Math.max(round, pulseRound);
       }
     }

@@ -22,6 +22,7 @@ final class Heartbeats {
   private static final Duration INTERVAL = Duration.ofMillis(100);
   private static final Duration PULSE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration HUNG_DISK = Duration.ofSeconds(3);
+  private static final Duration CLOSED_PORT = Duration.ofSeconds(3);
   private static final int MAX_UNANSWERED = 32;
 
   /** Rounds are counted, not time, so that a process that was paused doesn't resign at once. */
@@ -69,6 +70,7 @@ final class Heartbeats {
 
   void run() {
     Deadline disk = new Deadline(voter.scheduler, HUNG_DISK);
+    Deadline port = new Deadline(voter.scheduler, CLOSED_PORT);
     long savedBefore = 0;
     long confirmed = 0;
     for (int missed = 0; leadership.isHeld(); ) {
@@ -89,17 +91,23 @@ final class Heartbeats {
       if (saved != savedBefore || saved >= voter.read(voter.log::commit)) {
         disk.restart();
       } else if (disk.passed()) {
-        System.getLogger(Heartbeats.class.getName())
-            .log(
-                Level.WARNING,
-                "This node's disk does not sync, so it gives up the catalog's lead.");
-        voter.spawn(leadership::handOver);
+        giveUpLead("This node's disk does not sync");
         disk.restart();
+      }
+      if (port.passed() && voter.read(() -> leadership.hasQuorum(false, Follower::cannotCall))) {
+        giveUpLead("The other voters can't call this node");
+        port.restart();
       }
       savedBefore = saved;
       wake.await(() -> voter.read(() -> wanted), Collections.min(List.of(next.left(), INTERVAL)));
     }
     unanswered.values().forEach(all -> all.forEach(it -> it.sent().future().cancel(false)));
+  }
+
+  private void giveUpLead(String why) {
+    System.getLogger(Heartbeats.class.getName())
+        .log(Level.WARNING, why + ", so it gives up the catalog's lead.");
+    voter.spawn(leadership::handOver);
   }
 
   private void resign() {

@@ -6,7 +6,7 @@ import dev.permacode.client.Dictionary;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.testkit.KnownIssue;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -39,18 +39,37 @@ class UnreachableLeaderTest {
   }
 
   @Test
-  void loadsGoOnWhileTheLeadersPortIsClosed() throws Exception {
+  void loadsGoOnWhileTheLeadersPortIsClosed() {
     closePortOf(leader);
-    CompletableFuture<Long> load = load();
-    KnownIssue.expectFailure(
-        "leader-closed-to-callers-keeps-the-lead", () -> assertThat(load).isCompleted());
+    assertThat(load()).isCompleted();
   }
 
   @Test
-  void loadsGoOnWhileWritersCannotReachTheLeader() throws Exception {
+  void loadsGoOnWhileWritersCannotReachTheLeader() {
     cutWritersOffFrom(leader);
-    CompletableFuture<Long> load = load();
-    KnownIssue.expectFailure(
-        "leader-that-writers-cannot-reach-stays", () -> assertThat(load).isCompleted());
+    assertThat(load()).isCompleted();
+  }
+
+  /** Calls hang instead of failing, and only the first request waits to find that out. */
+  @Test
+  void aWriterWhoseCallsToTheLeaderVanishKeepsItsDetour() {
+    Cluster.CLIENT_HOSTS.forEach(client -> scene.cluster.network.swallow(client, leader.name()));
+    Scene.Client lost = scene.new Client();
+    Dictionary its = lost.open();
+    assertThat(lost.<Long>call(_ -> scene.load(its))).isEqualTo(1);
+
+    long start = scene.world.nanos();
+    assertThat(lost.<Long>call(_ -> its.latest().version())).isEqualTo(1);
+
+    assertThat(scene.since(start)).isLessThan(Duration.ofMillis(200));
+    assertThat(scene.cluster.leader()).contains(leader);
+  }
+
+  @Test
+  void theLeadersRefusalComesBackThatWayToo() {
+    cutWritersOffFrom(leader);
+
+    assertThat(scene.finish(writer.start(it -> it.create(Cluster.DICTIONARY))).exceptionNow())
+        .hasMessageContaining("exists already");
   }
 }

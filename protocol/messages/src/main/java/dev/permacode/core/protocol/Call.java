@@ -41,6 +41,12 @@ public final class Call<R extends Reply> {
     return new Call<>(scheduler, transport, topology.member(node).address(), envelope);
   }
 
+  public static <R extends Reply> Call<R> toCatalog(
+      Scheduler scheduler, Transport transport, Address voter, long cluster, Request<R> request) {
+    return new Call<>(
+        scheduler, transport, voter, new Envelope(cluster, Envelope.ANY_NODE, 0, request));
+  }
+
   public static Call<Reply.Identified> identify(
       Scheduler scheduler, Transport transport, Address address) {
     Envelope envelope =
@@ -97,7 +103,8 @@ public final class Call<R extends Reply> {
     return (R) reply;
   }
 
-  Reply reply() {
+  /** Whatever the node has replied. Throws if it has not: the call is then given up. */
+  public Reply reply() {
     if (future.cancel(false)) {
       throw late(address);
     }

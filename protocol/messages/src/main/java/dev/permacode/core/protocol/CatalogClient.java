@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +24,15 @@ import org.jspecify.annotations.Nullable;
  * Finds a voter that can answer, and asks it. A silent voter is not given up at once: the others
  * are asked as well, so a frozen leader costs no more than its election, and a slow one is not
  * flooded. The longer a search has lasted, the less often it asks, so that a thousand callers leave
- * the voters time to elect a leader.
+ * the voters time to elect a leader. If a voter follows a leader that stays out of this caller's
+ * reach, it is asked to pass the request on.
  */
 public final class CatalogClient {
+  /** After this, nobody waits for a voter's answer any more. */
+  public static final Duration PRESUME_LOST_AFTER = Duration.ofSeconds(5);
+
   private static final Duration ASK_OTHERS_AFTER = Duration.ofMillis(200);
   private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(100);
-  private static final Duration PRESUME_LOST_AFTER = Duration.ofSeconds(5);
   private static final int MAX_ADDRESSES = 16;
 
   /** Pauses add at most a fifth to the time that a caller must wait anyway. */
@@ -39,12 +43,25 @@ public final class CatalogClient {
   /** A leader that refuses because its own credential is bad loses its followers sooner. */
   private static final Duration TO_DEPOSE = Duration.ofSeconds(3);
 
+  /** After this a silent leader is probed, since one that is only slow answers that at once. */
+  private static final Duration PROBE_AFTER = Duration.ofMillis(500);
+
+  /** Longer than it takes to replace a leader that has died. */
+  private static final Duration DETOUR_AFTER = Duration.ofSeconds(1);
+
+  private static final Duration KEEP_DETOUR_FOR = Duration.ofSeconds(10);
+
+  private record Detour(Address via, Address leader, Deadline kept) {}
+
   private record Denial(PermacodeException why, Deadline stands) {}
 
   private final Scheduler scheduler;
   private final Transport transport;
   private volatile List<Address> addresses;
   private volatile long cluster = Envelope.ANY_CLUSTER;
+
+  /** The one that last brought an answer. It is taken at once, beside the direct way. */
+  private volatile @Nullable Detour provenDetour;
 
   public CatalogClient(Scheduler scheduler, Transport transport, List<Address> addresses) {
     this.scheduler = scheduler;
@@ -91,7 +108,8 @@ public final class CatalogClient {
 
   /** One request, and who has been asked it. For one thread at a time. */
   public final class Search<R extends Reply> {
-    private final Envelope envelope;
+    private final CatalogRequest<R> request;
+    private final long pinned = cluster;
     private final Duration patience;
     private final long startNanos = scheduler.nanoTime();
     private final Signal answered = new Signal(scheduler);
@@ -107,9 +125,17 @@ public final class CatalogClient {
     private final Map<Address, PermacodeException> tooNewFor = new HashMap<>();
     private final Map<Address, Denial> deniedBy = new HashMap<>();
 
+    /** Those that have been called and have not replied since, with the time of the first call. */
+    private final Map<Address, Long> silentSinceNanos = new HashMap<>();
+
+    private final Map<Address, Call<Reply.Vitals>> probes = new LinkedHashMap<>();
+    private @Nullable Detour detour;
+    private @Nullable Call<R> passedOn;
+
     private Search(CatalogRequest<R> request) {
-      envelope = new Envelope(cluster, Envelope.ANY_NODE, 0, request);
+      this.request = request;
       patience = ASK_OTHERS_AFTER.plus(request.heldFor());
+      detour = Optional.ofNullable(provenDetour).filter(it -> !it.kept().passed()).orElse(null);
     }
 
     /** As {@link CatalogClient#call}. After a failure it may be called again, and carries on. */
@@ -123,6 +149,11 @@ public final class CatalogClient {
             cancel();
             return answer;
           }
+        }
+        R passedBack = followDetour();
+        if (passedBack != null) {
+          cancel();
+          return passedBack;
         }
         // One node with a bad credential, or of another release, is only a node that is down.
         PermacodeException denied = denial;
@@ -148,15 +179,85 @@ public final class CatalogClient {
     private void cancel() {
       asking.values().forEach(Call::cancel);
       asking.clear();
+      probes.values().forEach(Call::cancel);
+      if (passedOn != null) {
+        passedOn.cancel();
+      }
+    }
+
+    private Call<R> send(Address voter, Request<R> message) {
+      Call<R> call = Call.toCatalog(scheduler, transport, voter, pinned, message);
+      answered.raiseAfter(call.future());
+      return call;
+    }
+
+    private void planDetour(Address via, Address leader) {
+      Long since = silentSinceNanos.get(leader);
+      if (detour != null
+          || since == null
+          || deniedBy.containsKey(leader)
+          || scheduler.since(since).compareTo(PROBE_AFTER.plus(request.heldFor())) < 0) {
+        return;
+      }
+      Call<Reply.Vitals> probe =
+          probes.computeIfAbsent(
+              leader,
+              to -> Call.toCatalog(scheduler, transport, to, pinned, new NodeRequest.Probe()));
+      if (probe.isDone() && !probe.future().isCompletedExceptionally()) {
+        noteReached(leader);
+      } else if (probe.age().compareTo(DETOUR_AFTER) > 0) {
+        detour = new Detour(via, leader, new Deadline(scheduler, KEEP_DETOUR_FOR));
+      }
+    }
+
+    private void noteReached(Address address) {
+      silentSinceNanos.remove(address);
+      Optional.ofNullable(probes.remove(address)).ifPresent(Call::cancel);
+      Detour proven = provenDetour;
+      if (proven != null && proven.leader().equals(address)) {
+        provenDetour = null;
+      }
+    }
+
+    /** The voter is still asked as any other meanwhile, since it may be the next leader. */
+    private @Nullable R followDetour() {
+      Detour taken = detour;
+      Call<R> call = passedOn;
+      if (taken == null || (call != null && isAwaited(call))) {
+        return null;
+      } else if (call == null) {
+        passedOn = send(taken.via(), new NodeRequest.Forward<>(request));
+        return null;
+      }
+      detour = null;
+      passedOn = null;
+      Reply reply;
+      try {
+        reply = call.reply();
+      } catch (PermacodeException unreachable) {
+        return null;
+      }
+      // The second is from an earlier release, which passes on only what it relays.
+      if (reply instanceof Reply.Elsewhere
+          || (reply instanceof Reply.Failure failure
+              && (failure.kind() == Kind.WRONG_NODE || failure.kind() == Kind.TOO_NEW))) {
+        return null;
+      }
+      provenDetour =
+          new Detour(taken.via(), taken.leader(), new Deadline(scheduler, KEEP_DETOUR_FOR));
+      return answerIn(reply, taken.leader());
+    }
+
+    private boolean isAwaited(Call<R> call) {
+      return !call.isDone() && call.age().compareTo(PRESUME_LOST_AFTER) < 0;
     }
 
     private void askNext() {
       Address next = namedLeader != null ? namedLeader : pause.passed() ? longestRested() : null;
       namedLeader = null;
       if (next != null && !asking.containsKey(next)) {
-        Call<R> call = new Call<>(scheduler, transport, next, envelope);
-        asking.put(next, call);
-        answered.raiseAfter(call.future());
+        silentSinceNanos.putIfAbsent(next, scheduler.nanoTime());
+        asking.put(next, send(next, request));
       }
     }
 
@@ -193,10 +294,9 @@ public final class CatalogClient {
       pause = new Deadline(scheduler, half.plus(scheduler.randomUpTo(half)));
     }
 
-    @SuppressWarnings("unchecked") // As in Call.result.
     private @Nullable R check(Address address) {
       Call<R> call = asking.get(address);
-      if (call == null || (!call.isDone() && call.age().compareTo(PRESUME_LOST_AFTER) < 0)) {
+      if (call == null || isAwaited(call)) {
         return null;
       }
       asking.remove(address);
@@ -213,6 +313,7 @@ public final class CatalogClient {
         return null;
       }
       deniedBy.remove(address);
+      noteReached(address);
       if (reply instanceof Reply.Failure failure && failure.kind() == Kind.TOO_NEW) {
         PermacodeException tooNew =
             new PermacodeException(
@@ -233,16 +334,27 @@ public final class CatalogClient {
           deniedBy.clear();
           throw byLeader.why();
         }
+        if (follows) {
+          planDetour(address, elsewhere.voters().get(0));
+        }
         return null;
-      } else if (reply instanceof Reply.Failure failure) {
-        noteRefusal(address, failure.message());
+      }
+      R answer = answerIn(reply, address);
+      if (answer != null && !addresses.get(0).equals(address)) {
+        prefer(List.of(address));
+      }
+      return answer;
+    }
+
+    /** Nothing, if it is a failure that may pass. */
+    @SuppressWarnings("unchecked") // As in Call.result.
+    private @Nullable R answerIn(Reply reply, Address from) {
+      if (reply instanceof Reply.Failure failure) {
+        noteRefusal(from, failure.message());
         if (failure.kind() != Kind.UNAVAILABLE && failure.kind() != Kind.WRONG_NODE) {
           throw new PermacodeException(failure.kind(), failure.message());
         }
         return null;
-      }
-      if (!addresses.get(0).equals(address)) {
-        prefer(List.of(address));
       }
       return (R) reply;
     }

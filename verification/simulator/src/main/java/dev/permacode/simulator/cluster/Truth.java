@@ -89,7 +89,8 @@ public final class Truth implements Observer {
 
   @Override
   public void request(SimProcess from, SimProcess to, Request<?> request) {
-    if (request instanceof CatalogRequest.Report report) {
+    // A voter that passes a report on is not its writer.
+    if (request instanceof CatalogRequest.Report report && inputByWriter.containsKey(from.name())) {
       inputByRun.put(report.writer().run(), inputByWriter.get(from.name()));
       Arrays.stream(report.crew()).forEach(crewRuns::add);
     }

@@ -63,7 +63,14 @@ public final class Wiretap implements Network.Tap {
   public static String kindOf(byte[] request) {
     return request[0] == RaftConsensus.SERVICE
         ? "the log's " + RaftConsensus.kindOf(request)
-        : kindOf(Envelope.decode(request).request());
+        : kindOf(Envelope.decode(request));
+  }
+
+  private static String kindOf(Envelope envelope) {
+    return envelope.request() instanceof NodeRequest.Forward<?>
+            && envelope.node() == Envelope.ANY_NODE
+        ? "Forward to the leader"
+        : kindOf(envelope.request());
   }
 
   private static String kindOf(Request<?> request) {

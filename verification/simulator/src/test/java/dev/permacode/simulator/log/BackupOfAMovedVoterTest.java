@@ -6,7 +6,6 @@ import dev.permacode.consensus.Consensus;
 import dev.permacode.core.env.Address;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.World;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,13 +49,34 @@ class BackupOfAMovedVoterTest {
   }
 
   @Test
-  void soDoesOneFromBefore() throws Exception {
+  void soDoesOneFromBefore() {
     Drive.Image backup = restored.drive.durableImage();
     moveAll();
-    boolean healed = healsFrom(backup);
+    assertThat(healsFrom(backup)).as("%s", restored).isTrue();
+    assertThat(restored.drive.names()).anyMatch(name -> name.startsWith("set-aside-"));
+  }
 
-    KnownIssue.expectFailure(
-        "backup-from-before-the-moves-never-heals",
-        () -> assertThat(healed).as("%s", restored).isTrue());
+  @Test
+  void meanwhileNobodyIsToldToGiveTheOldAddressesUp() {
+    Drive.Image backup = restored.drive.durableImage();
+    moveAll();
+    Stories.detain(cluster, "Enlist");
+
+    assertThat(healsFrom(backup)).isFalse();
+
+    assertThat(restored.waitingFor()).contains("voters moved").doesNotContain("give-up");
+    assertThat(restored.log().orElseThrow().silentVoters()).isEmpty();
+  }
+
+  /** It has a voter's address, as when a machine is given to a drill, but seeds of its own. */
+  @Test
+  void aCopyWhoseSeedsAreNotTheClustersIsLeftAlone() {
+    Drive.Image backup = restored.drive.durableImage();
+    moveAll();
+    restored.moveTo(restored.address(), List.of(restored.address(), new Address("copy", 7000)));
+
+    assertThat(healsFrom(backup)).isFalse();
+
+    assertThat(restored.drive.names()).noneMatch(name -> name.startsWith("set-aside-"));
   }
 }

@@ -122,4 +122,39 @@ class LeadershipTest {
           cluster.settle(3);
         });
   }
+
+  @Test
+  void aLeaderThatNobodyCanCallHandsOver() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode closed = cluster.leader();
+          Stories.followers(cluster).forEach(follower -> cluster.cutCallsOf(follower, closed));
+
+          cluster.await("another leader", () -> !cluster.leader().equals(closed));
+
+          cluster.commit(3);
+          cluster.mendCalls();
+          Stories.endWithLateLetters(cluster, 3);
+        });
+  }
+
+  @Test
+  void followersThatCanCallNobodyCostItNothing() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          cluster.withhold(0);
+          long term = cluster.leader().log().orElseThrow().leadingTerm();
+          for (LogNode follower : Stories.followers(cluster)) {
+            cluster.nodes.forEach(other -> cluster.cutCallsOf(follower, other));
+          }
+
+          cluster.world.runFor(Stories.A_WHILE.multipliedBy(4));
+
+          assertThat(cluster.leader().log().orElseThrow().leadingTerm()).isEqualTo(term);
+        });
+  }
 }

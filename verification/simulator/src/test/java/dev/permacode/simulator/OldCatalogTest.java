@@ -10,12 +10,14 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A catalog goes back in time, or loses its voters, and an operator deals with that. */
@@ -234,6 +236,66 @@ class OldCatalogTest {
   private void resumeAfter(long code) {
     scene.new Client().call(it -> it.resume(Cluster.DICTIONARY, code));
     scene.world.runFor(A_WHILE);
+  }
+
+  @Test
+  void aReadOfALostVersionIsNotToldThatThereIsNone() {
+    List<Drive.Image> old = scene.copyDisks();
+    load();
+    restartWith(old, durableDisks());
+    scene.world.runFor(A_WHILE);
+
+    assertThat(refused(Kind.HALTED, it -> open(it).at(2)))
+        .hasMessageContaining("has seen a version 2");
+    assertThat(scene.new Client().<Long>call(it -> open(it).at(1).version())).isOne();
+  }
+
+  @Test
+  void aDictionaryThatCannotBeResumedKeepsNoOtherFromBeingCreated() {
+    List<Drive.Image> old = scene.copyDisks();
+    load();
+    scene.world.runFor(A_WHILE);
+    restartWith(scene.copyDisks().stream().map(Drive.Image::copied).toList(), old);
+    scene.world.runFor(A_WHILE);
+    refused(Kind.UNAVAILABLE, it -> it.resume(Cluster.DICTIONARY, 1000));
+
+    scene.new Client().call(it -> it.create("another"));
+
+    // It would be lost if newer folders were put back, so it too waits for the operator's word.
+    assertThat(refused(Kind.HALTED, it -> scene.load(it.dictionary("another"))))
+        .hasMessageContaining("permacode resume another");
+    scene.new Client().call(it -> it.resume("another", 0));
+    scene.new Client().call(it -> scene.load(it.dictionary("another")));
+    refused(Kind.HALTED, it -> open(it).latest());
+  }
+
+  @Test
+  void oneThatCanBeResumedMustBeFirst() {
+    List<Drive.Image> copies = scene.copyDisks().stream().map(Drive.Image::copied).toList();
+    restartWith(copies, copies);
+    scene.world.runFor(A_WHILE);
+
+    refused(Kind.HALTED, it -> it.create("another"));
+  }
+
+  /** As the manual has it: every catalog, and later each data folder as it is at one moment. */
+  @Test
+  void aBackupOfRunningNodesCanBeResumedThoughTheirFilesWereMergedMeanwhile() {
+    List<Drive.Image> catalogs = scene.copyDisks().stream().map(Drive.Image::copied).toList();
+    List<String> packs = hosts.getFirst().drive().packs();
+    List<Drive.Image> data = new ArrayList<>();
+    for (Host host : hosts) {
+      IntStream.range(0, 4).forEach(_ -> load());
+      data.add(host.drive().imageAfterPowerLoss());
+    }
+    assertThat(hosts.getFirst().drive().packs()).doesNotContainAnyElementsOf(packs);
+    restartWith(catalogs, data);
+    scene.world.runFor(A_WHILE);
+
+    resumeAfter(1000);
+
+    assertThat(load()).isEqualTo(3);
+    assertThat(scene.new Client().call(it -> open(it).verify(3)).problems()).isEmpty();
   }
 
   @Test

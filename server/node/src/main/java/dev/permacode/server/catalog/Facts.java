@@ -66,7 +66,7 @@ public final class Facts {
     for (long version = request.from();
         version <= request.to() && hasRoom(versions, entries);
         version++) {
-      VersionRecord record = record(request.dictionary(), version);
+      VersionRecord record = recordForReader(request.dictionary(), version);
       versions.add(record.version());
       entries += record.shards().length;
     }
@@ -85,7 +85,7 @@ public final class Facts {
     for (long code : request.codes()) {
       long version = catalog.read(request.dictionary(), log -> log.versionOf(code));
       if (version != previous && hasRoom(spreads, entries)) {
-        spreads.add(record(request.dictionary(), version).spread());
+        spreads.add(recordForReader(request.dictionary(), version).spread());
         entries += spreads.getLast().shards().length;
         previous = version;
       }
@@ -110,6 +110,14 @@ public final class Facts {
 
   private static boolean hasRoom(List<?> versions, int entries) {
     return versions.size() < MAX_VERSIONS && entries < MAX_SHARD_ENTRIES;
+  }
+
+  /** A stopped dictionary can't deny a later version, which may be one that it has lost. */
+  private VersionRecord recordForReader(long dictionary, long version) {
+    if (version > catalog.head(dictionary).version()) {
+      catalog.refuseIfClosed(dictionary);
+    }
+    return record(dictionary, version);
   }
 
   private VersionRecord record(long dictionary, long version) {

@@ -10,6 +10,10 @@ public final class LostHistory {
   public static final String PRICE_OF_GOING_BACK =
       "That loses whatever any dictionary has committed since they were last in use, so first stop all loads, and check 'permacode versions' for such. After a 'resume' it is too late.";
 
+  /** The evidence for a dictionary that is created while no other can be resumed. */
+  public static final String BORN_STOPPED =
+      "It was created while every other dictionary was stopped. Unless it takes the place of one that the catalog has lost, its highest code is 0.";
+
   static final String PUT_BACK =
       "If the voters' newest catalog folders still exist, stop the voters and put those back, and restart the other nodes too. "
           + PRICE_OF_GOING_BACK;

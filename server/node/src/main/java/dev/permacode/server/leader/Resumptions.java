@@ -71,6 +71,21 @@ final class Resumptions {
    * theirs.
    */
   private void requireEveryShard(Layout layout, Head head) {
+    int lacked = firstShardLacked(layout, head);
+    if (lacked < layout.spec().shards()) {
+      throw PermacodeException.unavailable(
+          "No running holder of shard %d of '%s' has version %d whole. Start its nodes. If they were restored, their data/ must be whole, and no older than the voters' catalog/. If no copy has its strings, create another dictionary."
+              .formatted(lacked, layout.spec().name(), head.version()));
+    }
+  }
+
+  /** Whether the running nodes have all of the dictionary that the catalog has. */
+  boolean isPossible(Layout layout) {
+    return firstShardLacked(layout, catalog.head(layout.spec().id())) == layout.spec().shards();
+  }
+
+  /** The number of shards, if each has a running holder of that version. */
+  private int firstShardLacked(Layout layout, Head head) {
     Topology topology = catalog.topology();
     List<Call<Reply.Proved>> calls =
         Arrays.stream(layout.nodes())
@@ -88,14 +103,10 @@ final class Resumptions {
       try {
         Arrays.stream(call.await(deadline.left()).shards()).forEach(proved::set);
       } catch (PermacodeException anotherHolderMayHaveIt) {
-        // The message below names the shard.
+        // A shard that none has is named.
       }
     }
-    if (proved.cardinality() < layout.spec().shards()) {
-      throw PermacodeException.unavailable(
-          "No running holder of shard %d of '%s' has version %d whole. Start its nodes. If they were restored, their data/ must be no older than the voters' catalog/."
-              .formatted(proved.nextClearBit(0), layout.spec().name(), head.version()));
-    }
+    return proved.nextClearBit(0);
   }
 
   /** So that the operator's next command finds no node that still holds the abandoned versions. */

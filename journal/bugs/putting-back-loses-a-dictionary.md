@@ -8,6 +8,6 @@
 
 **Fix.** Nodes also keep a `Milestone`: a place in the log at or after the last change of any rule or placement. A lost version or milestone closes every dictionary. A node deletes nothing until the leader has accounted for its milestone, and no replica moves before the nodes are heard. A `resume` that the node has not seen forgives it. Recording the newest committed place instead would let one folder from a history of mere elections stop everything. Copies now stop loads by themselves, so the cases were run with their folders linked instead of copied, which doesn't show.
 
-**Test.** `OldCatalogTest`, and the node's `LostHistoryTest`, four of whose tests expected other dictionaries to go on.
+**Test.** `OldCatalogTest`, `RestoredVotersTest` for nodes that run on, and the node's `LostHistoryTest`, four of whose tests expected other dictionaries to go on.
 
 **Cost.** Each dictionary needs a `resume`, also after a restore that lost only a move. A new small file on each node, and a field in the pulse and its answer. An `alter` waits for most nodes to sync that file.

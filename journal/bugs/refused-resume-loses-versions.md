@@ -8,6 +8,6 @@
 
 **Fix.** The voter with the best log checks the name and asks the running nodes before it offers to give voters up. `drain` checks first, one drain at a time. Whatever fails once a `resume`, `drain` or `alter` may have acted is `OUTCOME_UNKNOWN`, exit status 3, and says so. A returning voter's log is kept if it has more.
 
-**Test.** `OldCatalogTest.aRefusedResumeGivesNoVoterUp`, `OperatorsChangesTest`, `VoterDrainTest.aRefusedDrainOfTheOnlyVoterChangesNothing`.
+**Test.** `OldCatalogTest.aRefusedResumeGivesNoVoterUp`, `RestoredVotersTest.aResumeThatHasCommittedIsNotRefusedWhenAHigherCodeTurnsUp`, `OperatorsChangesTest`, `VoterDrainTest.aRefusedDrainOfTheOnlyVoterChangesNothing`.
 
 **Cost.** Some failures exit with 3 instead of 1. Whether every shard has a holder can be checked only under a leader, so that refusal may be one of them.

@@ -41,7 +41,7 @@ final class LogStorm {
     for (int round = 0; round < 4; round++) {
       storm.round();
     }
-    if (storm.cluster.history().contains(LogCluster.DOUBT) && storm.cluster.words() == 0) {
+    if (storm.cluster.history().contains(LogCluster.DOUBT)) {
       throw new Violation("Doubt", "copies of a minority needed an operator");
     }
     return storm.cluster;

@@ -7,7 +7,7 @@
 **Cause:** The JDK's server reads a request on a worker, and a node had four.
 
 **Fix:** Each request has a virtual thread, as in the gateway. Connections are limited by the heap, and only /restartable, which asks the leader, takes turns.
-Whoever opens that many connections, some 300 at 256m, can still keep others out for 30 s.
+Hundreds of connections needed [another fix](idle-connections-block-health.md).
 
 **Test:** `NodePortsTest.requestsThatNeverEndDoNotHoldHealthUp`.
 

@@ -1,10 +1,9 @@
-# Some hundred idle connections keep others out of a node's HTTP port (open)
+# Some hundred idle connections kept others out of a node's HTTP port
 
-- **Found by:** A developer (a model), as what remains of [four-bytes-block-health](four-bytes-block-health.md).
-- **Steps:** Start a node with `--memory 256m` and `--http`. Open 500 connections to that port, send one byte on each, and ask for `/health`.
-- **Shows as:** The node hangs up without an answer, until the others close or their 30 s run out. A supervisor may take it for dead.
-- **Cause:** `Monitor` allows one connection for each 512 KiB of heap, and at most 2,048 (`WebServer.allowConnections`). At that limit the JDK's
-  server closes the newest connection, and has no way to close the idlest.
-- **Meanwhile:** Let only monitoring reach the port.
-- **Fix to try:** Serve the port with Netty, and at the limit close the connection that has waited longest without a whole request.
-- **Test:** `IdleConnectionsTest`, expected to fail.
+- **Found by:** A developer (a model), as what remained of [four-bytes-block-health](four-bytes-block-health.md).
+- **Showed as:** With 500 connections that had sent one byte each, a node of 256m hung up on `/health`.
+- **Cause:** The limit was on connections, and at that limit the JDK's server closes the newest.
+- **Fix:** The limit is on requests, which are what takes memory. At it, the thread that has waited longest for its caller is interrupted, which closes its connection (`Workers`).
+  Connections that send nothing are cheap, and may number 64 for each MiB of heap, or a quarter of the limit on open files. Only that many still keep others out, for 30 s.
+- **Test:** `IdleConnectionsTest`.
+- **Cost:** None.

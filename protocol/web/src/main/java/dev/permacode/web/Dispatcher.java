@@ -23,8 +23,10 @@ final class Dispatcher implements HttpHandler {
   private final Map<String, Route> routes = new TreeMap<>();
   private final SiteGuard guard;
   private final PortSecurity security;
+  private final Workers workers;
 
-  Dispatcher(List<Route> routes, SiteGuard guard, PortSecurity security) {
+  Dispatcher(List<Route> routes, SiteGuard guard, PortSecurity security, Workers workers) {
+    this.workers = workers;
     routes.forEach(route -> this.routes.put(route.path(), route));
     this.guard = guard;
     this.security = security;
@@ -113,7 +115,7 @@ final class Dispatcher implements HttpHandler {
     byte[] body = exchange.getRequestBody().readNBytes(route.maxBodyBytes() + 1);
     // The credential may have expired while the request waited, or its body came.
     roleOf(exchange).require(route.role());
-    return body.length > route.maxBodyBytes() ? null : route.handler().answer(body);
+    return body.length > route.maxBodyBytes() ? null : workers.answer(route, body);
   }
 
   private static void refuse(HttpExchange exchange, int status, Kind kind, String why)

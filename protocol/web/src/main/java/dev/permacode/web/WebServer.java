@@ -1,5 +1,6 @@
 package dev.permacode.web;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsParameters;
@@ -8,20 +9,28 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.PortSecurity;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 
 /** An HTTP port that lets a request through only with the role that its route needs. */
 public final class WebServer implements AutoCloseable {
   private static final String MAX_CONNECTIONS = "jdk.httpserver.maxConnections";
+  private static final String MAX_IDLE_CONNECTIONS = "sun.net.httpserver.maxIdleConnections";
   private static final int MOST_CONNECTIONS = 2048;
+
+  /** A request's buffers and headers take half of this. */
+  private static final int HEAP_BYTES_PER_REQUEST = 512 << 10;
+
+  /** Far more than one takes that has sent nothing. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
+
+  private static final int DESCRIPTORS_PER_CONNECTION = 4;
+
   private static final String USUAL_CONNECTIONS = String.valueOf(MOST_CONNECTIONS);
 
   static {
@@ -36,7 +45,7 @@ public final class WebServer implements AutoCloseable {
             "sun.net.httpserver.nodelay",
             "true",
             // Beyond this number it would hang up on callers without telling them.
-            "sun.net.httpserver.maxIdleConnections",
+            MAX_IDLE_CONNECTIONS,
             USUAL_CONNECTIONS,
             MAX_CONNECTIONS,
             USUAL_CONNECTIONS)
@@ -44,25 +53,43 @@ public final class WebServer implements AutoCloseable {
   }
 
   private final HttpServer server;
-  private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
+  private final Workers workers;
   private final Address address;
 
-  private WebServer(HttpServer server, String host) {
+  private WebServer(HttpServer server, String host, Workers workers) {
+    this.workers = workers;
     this.server = server;
     address = new Address(host, server.getAddress().getPort());
     server.setExecutor(workers);
     server.start();
   }
 
-  /** Lowers the limit on connections for every server of this process, if none has started. */
-  public static void allowConnections(long most) {
-    System.getProperties()
-        .replace(
-            MAX_CONNECTIONS, USUAL_CONNECTIONS, String.valueOf(Math.min(most, MOST_CONNECTIONS)));
+  /**
+   * For a port that must answer whoever else connects, in a process that has better uses for its
+   * memory. The limits on connections hold for every server of this process, if none has started.
+   */
+  public static WebServer startFrugal(Address address, PortSecurity security, List<Route> routes) {
+    long heap = Runtime.getRuntime().maxMemory();
+    int requests = (int) Math.min(heap / HEAP_BYTES_PER_REQUEST, MOST_CONNECTIONS);
+    long descriptors =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Long.MAX_VALUE;
+    long connections =
+        Math.min(heap / HEAP_BYTES_PER_CONNECTION, descriptors / DESCRIPTORS_PER_CONNECTION);
+    System.getProperties().replace(MAX_CONNECTIONS, USUAL_CONNECTIONS, String.valueOf(connections));
+    int share = (int) Math.min(requests, connections / 4);
+    System.getProperties().replace(MAX_IDLE_CONNECTIONS, USUAL_CONNECTIONS, String.valueOf(share));
+    return start(address, security, routes, new Workers(share));
   }
 
   /** Answers each connection's request at once. Costly routes belong behind a {@link Gate}. */
   public static WebServer start(Address address, PortSecurity security, List<Route> routes) {
+    return start(address, security, routes, new Workers(Integer.MAX_VALUE));
+  }
+
+  private static WebServer start(
+      Address address, PortSecurity security, List<Route> routes, Workers workers) {
     MetricsPage.preload();
     InetSocketAddress local = security.resolve(address);
     Credential credential = security.credential().orElse(null);
@@ -71,8 +98,8 @@ public final class WebServer implements AutoCloseable {
           credential == null ? HttpServer.create(local, 0) : https(local, credential.sslContext());
       SiteGuard guard =
           credential == null ? SiteGuard.forPlainText(address.host()) : SiteGuard.forTls();
-      server.createContext("/", new Dispatcher(routes, guard, security));
-      return new WebServer(server, address.host());
+      server.createContext("/", new Dispatcher(routes, guard, security, workers));
+      return new WebServer(server, address.host(), workers);
     } catch (IOException e) {
       throw PortSecurity.cannotListen(address, e);
     }
@@ -105,13 +132,12 @@ public final class WebServer implements AutoCloseable {
 
   /** Hangs up on further requests, and gives those that have begun this long to be answered. */
   public void finish(Duration time) throws InterruptedException {
-    workers.shutdown();
-    workers.awaitTermination(time.toNanos(), TimeUnit.NANOSECONDS);
+    workers.finish(time);
   }
 
   @Override
   public void close() {
     server.stop(0);
-    workers.shutdownNow();
+    workers.close();
   }
 }

@@ -1,5 +1,6 @@
 package dev.permacode.monitor;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Recent;
 import dev.permacode.core.env.SystemScheduler;
@@ -24,9 +25,6 @@ import java.util.concurrent.Semaphore;
 public final class Monitor {
   private static final int COSTLY_AT_ONCE = 4;
 
-  /** Anyone may connect, and have a request's buffers and headers take half of this. */
-  private static final int HEAP_BYTES_PER_CONNECTION = 512 << 10;
-
   private static final Duration PAGE_LIFE = Duration.ofSeconds(2);
 
   private Monitor() {}
@@ -40,11 +38,15 @@ public final class Monitor {
     Semaphore turns = new Semaphore(COSTLY_AT_ONCE, true);
     Gate costly =
         () -> {
-          turns.acquireUninterruptibly();
+          try {
+            turns.acquire();
+          } catch (InterruptedException madeWay) {
+            Thread.currentThread().interrupt();
+            throw PermacodeException.unavailable("Too many requests are open.");
+          }
           return turns::release;
         };
-    WebServer.allowConnections(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
-    return WebServer.start(
+    return WebServer.startFrugal(
         address,
         security,
         List.of(

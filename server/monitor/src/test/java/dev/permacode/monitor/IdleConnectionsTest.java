@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Cli.Running;
-import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.TestCluster;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -52,8 +51,7 @@ class IdleConnectionsTest {
         socket.close();
       }
       Cli.waitUntil(() -> health().contains("It is running."));
-      KnownIssue.expectFailure(
-          "idle-connections-block-health", () -> assertThat(answer).contains("It is running."));
+      assertThat(answer).contains("It is running.");
     }
   }
 }

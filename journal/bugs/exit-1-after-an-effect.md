@@ -1,11 +1,8 @@
-# Open: a `create` that times out exits with 1, and may take effect
+# A `create` that timed out exited with 1, and could take effect
 
-**Found by** an independent tester (a model), reading the code. Case: `exit-1-after-an-effect`.
-
-**How it showed.** With a slow disk, `create`, `alter` and `resume` each exited with 1, and took effect.
-
-**Cause.** The client ends every unanswered call to the catalog as `UNAVAILABLE`.
-
-**Fix.** `alter` and `resume` [now exit with 3](refused-resume-loses-versions.md). `create` does not: it is a program's first request, and the client can't yet tell one that reached no node from one that got no answer. Running it again settles it.
-
-**Test.** `OperatorsChangesTest.soMayACreate`, expected to fail.
+- **Found by:** An independent tester (a model), reading the code.
+- **Showed as:** With a slow disk, `create`, `alter` and `resume` each exited with 1, and took effect.
+- **Cause:** The client ended every unanswered call to the catalog as `UNAVAILABLE`.
+- **Fix:** They exit with 3 ([`alter` and `resume`](refused-resume-loses-versions.md)). Like `drain`, `create` first asks the leader for its status, so a cluster that can't be reached still gives 1.
+- **Test:** `OperatorsChangesTest.soMayACreate`.
+- **Cost:** One more request for each `create`.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.simulator.cluster.Cluster;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -55,10 +54,8 @@ class OperatorsChangesTest {
   }
 
   @Test
-  void soMayACreate() throws Exception {
+  void soMayACreate() {
     PermacodeException.Kind kind = failureWithFullDisks(it -> it.create("another"));
-    KnownIssue.expectFailure(
-        "exit-1-after-an-effect",
-        () -> assertThat(kind).isEqualTo(PermacodeException.Kind.OUTCOME_UNKNOWN));
+    assertThat(kind).isEqualTo(PermacodeException.Kind.OUTCOME_UNKNOWN);
   }
 }

@@ -32,7 +32,9 @@ public record ClientContext(
       return catalog.call(request, options.timeout());
     } catch (PermacodeException e) {
       boolean isChange =
-          request instanceof CatalogRequest.Alter || request instanceof CatalogRequest.Drain;
+          request instanceof CatalogRequest.Create
+              || request instanceof CatalogRequest.Alter
+              || request instanceof CatalogRequest.Drain;
       if (isChange && e.kind() == PermacodeException.Kind.UNAVAILABLE) {
         throw new PermacodeException(
             PermacodeException.Kind.OUTCOME_UNKNOWN,

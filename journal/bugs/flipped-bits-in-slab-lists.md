@@ -5,8 +5,7 @@
   misses from a list of slabs or a seed that both searches share.
 - **Cause:** Nothing else had to agree with them.
 - **Fix:** The drops have a digest, checked when the segment gets its codes. Links and chains have seals, checked before each second search.
-  The seed is held against the files' seals when a dictionary is opened, if there are two sealed slabs or more; after that each search has
-  its own copy. Not fixed: a bit in the leader's record of a commit, before the log's checksum covers it, can still stop loads into that
-  dictionary. It gives no wrong answer.
+  The seed is held against the files' seals when a dictionary is opened. If none agrees, as in formats 1 and 2, the digests of the smallest
+  slabs decide (`SeedCheck`). After that each search has its own copy, and the count of shards is compared with a second one.
 - **Test:** `ChangedMemoryTest`.
 - **Cost:** A few multiplications for each link and shard in a request that misses. Not measured.

@@ -11,5 +11,5 @@
   directory reads and is wrong: the simulator caught a first try deleting one after a passing read error. Shrinking a file in place
   was rejected: files never change, and backups may share them.
 - **Test:** `BadFileTest.aRuinedOneMakesRoomOnceBothOtherHoldersHaveItsStrings`, and `OnlyCopyTest`'s two tests of wasteful files.
-- **Cost:** Those shards are one replica short until they are fetched again. With one or two replicas, a sound file still needs room to be
-  rewritten.
+- **Cost:** Those shards are one replica short until they are fetched again. With one or two replicas, a sound file's shards
+  [move away instead](full-node-with-few-replicas-frees-nothing.md).

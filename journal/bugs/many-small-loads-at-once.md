@@ -1,13 +1,9 @@
-# Hundreds of loads at once fail, and blame nodes that are up (open)
+# Hundreds of loads at once failed, and blamed nodes that were up
 
-**Found by:** an independent tester (a model), reading the code.
-
-**How it showed:** Of 500 loads, 154 committed, and 29 were told to bring back nodes.
-
-**Cause:** Nothing admits loads in turn, so their calls time out in the same queues. `Quorums.explain` takes any such node to be down.
-
-**Fix:** Not tried. Loads need to wait for a turn to stage, and the advice needs to ask the pulses.
-
-**Test:** `SlowNodesTest.aLoadIsNotToldToBringBackNodesThatAreOnlyBusy`, which is expected to fail. It shows the advice, and not the overload.
-
-**Cost:** None yet.
+- **Found by:** An independent tester (a model), reading the code.
+- **Showed as:** Of 1,000 loads on four cores, 346 committed, 209 were told to bring back nodes, and the catalog lost its leader.
+- **Cause:** Nothing admitted loads in turn, so their calls timed out in the same queues. `Quorums.explain` took any such node to be down.
+- **Fix:** 32 loads of a dictionary stage at once, and the rest wait in line (`Entrance`). Commits ahead of a load count as its progress. One that has had 3 s no longer counts, so
+  large or stalled loads stop no others. The advice asks the pulses.
+- **Test:** `SlowNodesTest`: `hundredsOfLoadsAtOnceStageAFewAtATime`, `aLoadIsNotToldToBringBackNodesThatAreOnlyBusy`.
+- **Cost:** A load may wait 3 s for each 32 large or stalled ones that were ready just before it. Each dictionary has its own line.

@@ -1,15 +1,10 @@
-# A slow node is behind for as long as small loads come (open)
+# A slow node counted as behind for as long as small loads came (also slow-node-is-never-restartable)
 
-**Found by:** an independent tester (a model), reading the code.
-
-**How it showed:** With slow syncs on one node, its shards were degraded at every look (`slow-node-stays-behind`), and `/restartable` never said 200
-(`slow-node-is-never-restartable`).
-
-**Cause:** Commits do not wait for it, it stages each load as a file of its own, and any gap counts as behind.
-
-**Fix:** Not tried. Overlooking a small gap would also call a shard whole that has only two copies of its last loads. The node should rather skip
-staging while it is behind, and repair many loads in one file.
-
-**Test:** `SlowNodesTest.aNodeThatIsOnlyAFewLoadsBehindIsWholeNowAndThen`, which is expected to fail.
-
-**Cost:** None yet.
+- **Found by:** An independent tester (a model), reading the code.
+- **Showed as:** With slow syncs on one node, its shards were degraded at every look, and `/restartable` never said 200.
+- **Cause:** Commits do not wait for it, so it never has the head, and any gap counted as behind.
+- **Fix:** A replica that has trailed for 10 s, and has every version older than that, counts as whole while it and the loads keep moving (`Lag`). It must have reached a head that this
+  process was told of, and have no damage, so all that it lacks was committed by a majority without it. That is as safe as the moment after any commit. Making commits wait for it
+  would have slowed every load, and left it whole only for instants.
+- **Test:** `SlowNodesTest`: `aNodeThatIsOnlyAFewLoadsBehindIsWholeNowAndThen`, `oneWhoseDiskThenHangsIsNotWhole`.
+- **Cost:** On such a node, a disk that hangs shows 5 s later. While another node restarts, commits wait for the slow one.

@@ -3,6 +3,7 @@ package dev.permacode.storage;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.protocol.Progress;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.records.Frame;
 import dev.permacode.records.PackDirectory;
 import java.util.Collection;
@@ -53,7 +54,7 @@ public final class Ballast {
   }
 
   /**
-   * Lets go of a file that is much unused and too large to rewrite, so that a repair fetches the
+   * Lets go of a file that is partly unused and too large to rewrite, so that a repair fetches the
    * rest. It is out of use before the others are asked, so no two holders count on each other.
    *
    * @param seemElsewhere a quick look, so that few files are taken out of use in vain
@@ -75,6 +76,26 @@ public final class Ballast {
     } finally {
       slabs.forEach(Slab::recover);
     }
+  }
+
+  /** What is in use of the file that {@link #dropWasteful} would take. */
+  public Optional<Reply.Stranded> stranded(long freeBytes) {
+    return Compaction.tooLargeToShrink(holdings, freeBytes)
+        .map(file -> shardsOf(holdings.slabsInUse(file).toList()))
+        .map(
+            shards ->
+                new Reply.Stranded(
+                    holdings.spec().id(),
+                    shards.stream().mapToInt(Integer::intValue).toArray(),
+                    shards.stream()
+                        .flatMap(shard -> holdings.find(shard).stream())
+                        .mapToLong(Ballast::bytesOf)
+                        .max()
+                        .orElse(0)));
+  }
+
+  private static long bytesOf(ShardHolding shard) {
+    return shard.chain().links().stream().mapToLong(Link::liveBytes).sum();
   }
 
   /** Whether it is gone, or its directory reads and is wrong. An error from the disk may pass. */

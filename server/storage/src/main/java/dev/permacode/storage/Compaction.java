@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Merges a dictionary's pack files, checking the result before it replaces them (R8). */
@@ -18,6 +19,9 @@ public final class Compaction {
 
   /** So many files at once mean that merging has fallen behind, which slows every lookup. */
   private static final int OVERDUE_FILES = 16;
+
+  /** A full disk rewrites or fetches no more than this for each byte that it gains. */
+  private static final int BYTES_PER_WASTED_BYTE = 100;
 
   private final Disk disk;
   private final Holdings holdings;
@@ -34,8 +38,11 @@ public final class Compaction {
   /**
    * Claims a merge that is due, of files that are newer than those of any running one. It must then
    * be run.
+   *
+   * @param needsRoom whether even a few shards that have left a file are worth rewriting it for
    */
-  public static Optional<Compaction> claim(Disk disk, Holdings holdings, long maxBytes) {
+  public static Optional<Compaction> claim(
+      Disk disk, Holdings holdings, long maxBytes, boolean needsRoom) {
     long free = disk.freeBytes();
     synchronized (holdings.merging) {
       // Shards that are behind count too, or a moment's lag would make the largest file look
@@ -47,8 +54,12 @@ public final class Compaction {
               .toList()
               .reversed();
       List<MergePolicy.Candidate<PackFile>> chosen = choose(files, Math.min(maxBytes, free / 2));
-      if (chosen.isEmpty() && free < holdings.bytes()) {
-        chosen = MergePolicy.toShrink(files, Math.min(maxBytes, roomToShrink(free)));
+      if (chosen.isEmpty() && (needsRoom || free < holdings.bytes())) {
+        Predicate<MergePolicy.Candidate<PackFile>> wasteful =
+            needsRoom ? wastefulWhenFull(holdings) : MergePolicy::isWasteful;
+        chosen =
+            MergePolicy.toShrink(
+                files.stream().filter(wasteful).toList(), Math.min(maxBytes, roomToShrink(free)));
       }
       if (chosen.isEmpty()) {
         return Optional.empty();
@@ -60,6 +71,20 @@ public final class Compaction {
     }
   }
 
+  /** Goes by the shards that have left, since even a new file has some bytes that are not live. */
+  private static Predicate<MergePolicy.Candidate<PackFile>> wastefulWhenFull(Holdings holdings) {
+    List<Integer> kept = holdings.departed();
+    return file -> {
+      long released =
+          file.file().slabs().stream()
+              .map(Slab::header)
+              .filter(slab -> holdings.find(slab.shard()).isEmpty() && !kept.contains(slab.shard()))
+              .mapToLong(SlabHeader::length)
+              .sum();
+      return MergePolicy.isWasteful(file) || released * BYTES_PER_WASTED_BYTE > file.bytes();
+    };
+  }
+
   private static long roomToShrink(long freeBytes) {
     return freeBytes - freeBytes / 8;
   }
@@ -68,7 +93,7 @@ public final class Compaction {
   static Optional<PackFile> tooLargeToShrink(Holdings holdings, long freeBytes) {
     synchronized (holdings.merging) {
       return filesOf(holdings.shards().stream().map(ShardHolding::chain).toList()).stream()
-          .filter(MergePolicy::isWasteful)
+          .filter(wastefulWhenFull(holdings))
           .min(Comparator.comparingLong(MergePolicy.Candidate::liveBytes))
           .filter(file -> holdings.merging.isEmpty() && file.liveBytes() > roomToShrink(freeBytes))
           .map(MergePolicy.Candidate::file);

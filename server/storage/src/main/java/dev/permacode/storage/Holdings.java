@@ -329,10 +329,10 @@ public final class Holdings implements AutoCloseable {
     return !replacementsToRead().isEmpty();
   }
 
-  /** Throws if the files were sealed under another seed, with which every search would miss. */
+  /** Throws if the files were made under another seed, with which every search would miss. */
   public void requireOwnSeed() {
-    List<SlabHeader> sealed = headers().filter(header -> header.seal() != 0).toList();
-    if (sealed.size() > 1 && sealed.stream().noneMatch(header -> header.hasSealOf(spec))) {
+    if (SeedCheck.disproves(
+        spec, files().stream().flatMap(file -> file.slabs().stream()).toList())) {
       throw PermacodeException.damaged(
           "The seed of '%s' is not that of its files. Restart this node, and test its memory."
               .formatted(spec.name()));

@@ -39,15 +39,16 @@ final class MergePolicy {
         .toList();
   }
 
-  /** For a disk that is short of room: the largest file that fits, and is a quarter unused. */
+  /** For a disk that is short of room: the largest of these wasteful files that fits. */
   static <F> List<Candidate<F>> toShrink(List<Candidate<F>> files, long maxBytes) {
     return files.stream()
-        .filter(file -> isWasteful(file) && file.liveBytes() <= maxBytes)
+        .filter(file -> file.liveBytes() <= maxBytes)
         .max(Comparator.comparingLong(Candidate::bytes))
         .stream()
         .toList();
   }
 
+  /** Whether a quarter of it is unused. */
   static boolean isWasteful(Candidate<?> file) {
     return file.bytes() > SMALLEST_SIZE + file.liveBytes() + file.liveBytes() / 3;
   }

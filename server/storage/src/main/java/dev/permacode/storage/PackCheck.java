@@ -59,7 +59,20 @@ public final class PackCheck {
    */
   public static Optional<String> findDamage(Holdings holdings, PackFile pack, LongConsumer pace) {
     List<Slab> trusted = holdings.slabsInUse(pack).filter(slab -> !slab.isDamaged()).toList();
-    PackCheck check = new PackCheck(pack, pack.name(), trusted, pace);
+    return findDamage(holdings, pack, trusted, pace);
+  }
+
+  /** The same for one replica, before another node gives up its own copy (R8). */
+  public static Optional<String> findDamage(Holdings holdings, Chain chain) {
+    return chain.links().stream()
+        .map(Link::slab)
+        .flatMap(slab -> findDamage(holdings, slab.file(), List.of(slab), _ -> {}).stream())
+        .findFirst();
+  }
+
+  private static Optional<String> findDamage(
+      Holdings holdings, PackFile pack, List<Slab> slabs, LongConsumer pace) {
+    PackCheck check = new PackCheck(pack, pack.name(), slabs, pace);
     // A file that a merge has replaced meanwhile is gone for a good reason.
     return holdings.files().contains(pack) ? check.markFaults() : Optional.empty();
   }

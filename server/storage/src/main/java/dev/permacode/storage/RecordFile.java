@@ -5,14 +5,22 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.records.Frame;
+import java.lang.System.Logger.Level;
+import java.nio.file.AccessDeniedException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A small file that holds one record, and is replaced whole. */
 public final class RecordFile<T> {
+  private static final System.Logger LOG = System.getLogger(RecordFile.class.getName());
   private static final int MAX_BYTES = 16 << 20;
 
+  private static final int TRIES_TO_OPEN = 6;
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(500);
+
+  private final Scheduler scheduler;
   private final Disk disk;
   private final String name;
   private final Class<T> type;
@@ -22,6 +30,7 @@ public final class RecordFile<T> {
   private volatile @Nullable T known;
 
   public RecordFile(Scheduler scheduler, Disk disk, String name, Class<T> type) {
+    this.scheduler = scheduler;
     this.disk = disk;
     this.name = name;
     this.type = type;
@@ -37,14 +46,35 @@ public final class RecordFile<T> {
     return unlessDamaged(this::readOrFail);
   }
 
-  /** As {@link #read}, but an error from the disk is thrown: the record may well be intact. */
+  /** As {@link #read}, but an error in reading is thrown: the record may well be intact. */
   public Optional<T> readOrFail() {
     Optional<T> found = readFromDisk();
     found.ifPresent(record -> known = record);
     return found;
   }
 
+  /**
+   * A file that keeps failing to open in a folder that works is as good as garbled. Not so one that
+   * this user may not read, which is whole.
+   */
   private Optional<T> readFromDisk() {
+    for (int tries = 1; ; tries++) {
+      try {
+        return readOnce();
+      } catch (PermacodeException e) {
+        if (e.kind() != PermacodeException.Kind.UNAVAILABLE
+            || e.getCause() instanceof AccessDeniedException) {
+          throw e;
+        } else if (!disk.list().contains(name) || tries == TRIES_TO_OPEN) {
+          LOG.log(Level.WARNING, "File {0} counts as lost. {1}", name, e.getMessage());
+          return Optional.empty();
+        }
+        scheduler.sleep(BETWEEN_TRIES);
+      }
+    }
+  }
+
+  private Optional<T> readOnce() {
     if (disk.size(name).isEmpty()) {
       return Optional.empty();
     }

@@ -23,7 +23,7 @@ class BusyFilesTest {
   }
 
   private Compaction claim() {
-    return Compaction.claim(replica.disk, replica.holdings, Long.MAX_VALUE).orElseThrow();
+    return Compaction.claim(replica.disk, replica.holdings, Long.MAX_VALUE, false).orElseThrow();
   }
 
   @Test

@@ -73,10 +73,13 @@ class ChangedMemoryTest {
     replica.assertAnswers(reference.head());
   }
 
-  @Test
-  void inTheSeed() {
-    TestReplica.load(numbered(0, 10), replica);
-    TestReplica.load(numbered(10, 20), replica);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 8})
+  void inTheSeed(int strings) {
+    for (int i = 0; i < strings; i++) {
+      TestReplica.load(numbered(i, i + 1), replica);
+      replica.tidy();
+    }
     DictionarySpec spec = reference.spec;
     DictionarySpec wrong = new DictionarySpec(spec.id(), "test", spec.seed() ^ 4, 1, 3, 64, 1);
 

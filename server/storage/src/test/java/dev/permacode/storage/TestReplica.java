@@ -98,7 +98,7 @@ final class TestReplica {
   }
 
   boolean merge() {
-    Optional<Compaction> due = Compaction.claim(disk, holdings, Compaction.MAX_FILE_BYTES);
+    Optional<Compaction> due = Compaction.claim(disk, holdings, Compaction.MAX_FILE_BYTES, false);
     due.ifPresent(merge -> merge.run(scheduler, _ -> {}));
     return due.isPresent();
   }

@@ -3,22 +3,15 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
-import dev.permacode.records.Command;
-import dev.permacode.records.Frame;
-import dev.permacode.server.catalog.Catalog;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.DiskError;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One small record goes bad, on one disk or in one node's memory. */
+/** One small record goes bad on one disk. */
 class BadRecordTest {
   private static final Duration A_WHILE = Duration.ofSeconds(10);
 
@@ -32,8 +25,8 @@ class BadRecordTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"identity", "witness"})
-  void aNodeStartsThoughOneCannotBeOpened(String bad) throws Exception {
+  @ValueSource(strings = {"identity", "witness", "milestone"})
+  void aNodeStartsThoughOneCannotBeOpened(String bad) {
     Host odd = scene.host(2);
     assertThat(odd.drive().names()).contains(bad);
     scene.cluster.observe(
@@ -49,32 +42,9 @@ class BadRecordTest {
     odd.startIfDown();
     scene.world.runFor(A_WHILE);
 
-    KnownIssue.expectFailure(
-        "unopenable-identity-stops-a-node",
-        () -> assertThat(odd.process().isAlive()).as("the node runs").isTrue());
-  }
-
-  @Test
-  void loadsGoOnAfterABitFlipsInTheLeadersRecordOfACommit() throws Exception {
-    scene.world.allowLoggedErrors(true);
-    AtomicBoolean flipped = new AtomicBoolean();
-    scene.cluster.log.garbleCommands(
-        bytes -> {
-          if (Frame.decode(Command.class, bytes, "log") instanceof Command.Commit commit
-              && !flipped.getAndSet(true)) {
-            commit.segmentDigests()[0] ^= 1;
-            return Catalog.encode(commit);
-          }
-          return bytes;
-        });
-    var _ = scene.finish(client.start(_ -> scene.load(ids)));
-    assertThat(flipped).isTrue();
-    scene.cluster.hosts().forEach(Host::losePower);
-    scene.cluster.hosts().forEach(Host::startIfDown);
-    scene.world.runFor(A_WHILE);
-
-    CompletableFuture<Long> next = scene.finish(client.start(_ -> scene.load(ids)));
-
-    KnownIssue.expectFailure("flipped-record-stops-loads", () -> assertThat(next).isCompleted());
+    assertThat(odd.process().isAlive()).as("the node runs").isTrue();
+    scene.host(0).losePower();
+    long version = client.call(_ -> scene.load(ids));
+    assertThat(version).as("with this node in every majority").isEqualTo(2);
   }
 }

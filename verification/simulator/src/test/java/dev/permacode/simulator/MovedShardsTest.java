@@ -10,6 +10,7 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.storage.PackFile;
 import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.Base64;
@@ -128,7 +129,17 @@ class MovedShardsTest {
     load(8000);
     double before = packBytes();
     int held = replicasHeld();
-    odd.drive().leaveRoomFor((long) (before * freeShare));
+    leaveRoomFor((long) (before * freeShare));
+    addNodes(nodesAdded);
+    scene.world.runFor(A_WHILE);
+    assertThat(readAll()).isCompleted();
+    assertThat(replicasHeld()).isLessThan(held - 1);
+    return packBytes() / before;
+  }
+
+  /** Each file that is deleted then gives its room back. */
+  private void leaveRoomFor(long bytes) {
+    odd.drive().leaveRoomFor(bytes);
     scene.cluster.observe(
         new Observer() {
           @Override
@@ -140,11 +151,6 @@ class MovedShardsTest {
             }
           }
         });
-    addNodes(nodesAdded);
-    scene.world.runFor(A_WHILE);
-    assertThat(readAll()).isCompleted();
-    assertThat(replicasHeld()).isLessThan(held - 1);
-    return packBytes() / before;
   }
 
   private int replicasHeld() {
@@ -171,18 +177,37 @@ class MovedShardsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void aFullOneDoesSoWithFewerThanThree(int replicas) throws Exception {
-    double kept = shareKept(replicas, 0.01, 4);
-
-    KnownIssue.expectFailure(
-        "full-node-with-few-replicas-frees-nothing", () -> assertThat(kept).isLessThan(0.75));
+  void aFullOneDoesSoWithFewerThanThree(int replicas) {
+    assertThat(shareKept(replicas, 0.01, 4)).isLessThan(0.75);
   }
 
   @Test
-  void aFullOneDoesSoWhenOnlyAFewHaveLeft() throws Exception {
-    double kept = shareKept(3, 0.01, 1);
+  void aFullOneDoesSoWhenOnlyAFewHaveLeft() {
+    assertThat(shareKept(3, 0.01, 1)).isLessThan(0.95);
+  }
 
-    KnownIssue.expectFailure(
-        "adding-a-few-nodes-frees-nothing", () -> assertThat(kept).isLessThan(0.95));
+  @Test
+  void aMoveThatIsStuckDoesNotKeepItFull() {
+    create(3);
+    load(8000);
+    int before = packBytes();
+    leaveRoomFor(before / 100);
+    IntStream.range(0, 4).forEach(_ -> scene.cluster.addHost());
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void disk(SimProcess process, String operation, String file) {
+            if (process.equals(scene.host(7).process())
+                && operation.equals("sync")
+                && file.contains(PackFile.SUFFIX)) {
+              process.sleep(Duration.ofHours(1));
+            }
+          }
+        });
+    scene.world.runFor(A_WHILE.multipliedBy(7));
+
+    assertThat(scene.host(7).drive().packs()).isEmpty();
+    assertThat(packBytes()).isLessThan(before * 19 / 20);
+    assertThat(readAll()).isCompleted();
   }
 }

@@ -39,7 +39,7 @@ record Plant(String name, String command, Edit... edits) {
                   "server.replica.Replica", "holding.provenThrough(version)", "holding.chain()")),
           new Plant(
               "R4 pages are read unchecked",
-              "test RottenStringTest itIsRefusedThoughEveryCopyHasTheSameBadBit",
+              "test RottenStringTest itIsReadRightWhicheverCopyHasTheBadBit",
               new Edit(
                   "storage.Slab", "!Pages.isSound(into, start, header.salt(), page)", "false")),
           new Plant(

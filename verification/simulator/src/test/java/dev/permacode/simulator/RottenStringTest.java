@@ -3,6 +3,7 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.Permacode;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
@@ -11,26 +12,56 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Storms seldom read a string's page between its rotting and its repair. */
 class RottenStringTest {
-  @Test
-  void itIsRefusedThoughEveryCopyHasTheSameBadBit() {
-    Scene scene = new Scene(1, 3, 1, 64 << 20);
-    Scene.Client client = scene.new Client();
-    Dictionary ids = client.open();
+  private final Scene scene = new Scene(1, 3, 1, 64 << 20);
+  private final Scene.Client client = scene.new Client();
+  private final Dictionary ids = client.open();
+  private final String value;
+
+  RottenStringTest() {
     byte[] noise = new byte[1500];
     new Random(1).nextBytes(noise);
-    client.call(_ -> ids.load(Strings.of(List.of(Base64.getEncoder().encodeToString(noise)))));
+    value = Base64.getEncoder().encodeToString(noise);
+    client.call(_ -> ids.load(Strings.of(List.of(value))));
     scene.world.runFor(Duration.ofSeconds(2));
-    for (Host host : scene.cluster.hosts()) {
-      host.drive()
-          .damage(host.drive().packs().getFirst(), new Damage(Damage.Shape.BIT_FLIPS, 700, 701));
-    }
+  }
 
-    var decoded = scene.finish(client.start(_ -> ids.latest().decode(new Codes(new long[] {1}))));
+  private static void rot(Host host) {
+    host.drive()
+        .damage(host.drive().packs().getFirst(), new Damage(Damage.Shape.BIT_FLIPS, 700, 701));
+  }
+
+  private CompletableFuture<String> decode() {
+    return scene.finish(client.start(_ -> ids.latest().decode(new Codes(new long[] {1})).text(0)));
+  }
+
+  /** Only a wrong answer fails this, as in a storm. The copy that was read is then mended. */
+  @Test
+  void itIsReadRightWhicheverCopyHasTheBadBit() {
+    for (Host host : scene.cluster.hosts()) {
+      rot(host);
+
+      assertThat(decode()).isCompletedWithValue(value);
+
+      client.call(_ -> ids.verify(1));
+      scene.world.runFor(Duration.ofSeconds(5));
+      assertThat(client.call(_ -> ids.verify(1)).problems()).isEmpty();
+    }
+  }
+
+  @Test
+  void itIsRefusedThoughEveryCopyHasTheSameBadBit() {
+    scene.cluster.hosts().forEach(RottenStringTest::rot);
+
+    CompletableFuture<String> decoded = decode();
 
     assertThat(decoded).isCompletedExceptionally();
+    assertThat(decoded.exceptionNow()).hasMessageContaining("No replica of shard 0");
+    assertThat(client.call(Permacode::status).nodes())
+        .allMatch(node -> node.up() && node.trouble().contains("no running node has code 1"));
   }
 }

@@ -3,17 +3,24 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Request;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.Wiretap;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that are up and sound, and can't keep pace with small loads. */
@@ -24,27 +31,22 @@ class SlowNodesTest implements Observer {
   private final Scene.Client client = scene.new Client();
   private final Dictionary ids = client.open();
   private long version;
+  private Duration sync = SYNC;
 
   @Override
   public void disk(SimProcess process, String operation, String file) {
     if (process.equals(scene.host(2).process())
         && operation.equals("sync")
         && file.contains(PackFile.SUFFIX)) {
-      process.sleep(SYNC);
+      process.sleep(sync);
     }
   }
 
   /** Also the test of slow-node-is-never-restartable, since /restartable reads this count. */
   @Test
-  void aNodeThatIsOnlyAFewLoadsBehindIsWholeNowAndThen() throws Exception {
+  void aNodeThatIsOnlyAFewLoadsBehindIsWholeNowAndThen() {
     scene.cluster.observe(this);
-    var loads =
-        client.start(
-            _ -> {
-              while (true) {
-                version = scene.load(ids);
-              }
-            });
+    CompletableFuture<Long> loads = keepLoading();
     scene.world.runFor(SYNC.multipliedBy(4));
     List<Integer> degraded = new ArrayList<>();
     while (degraded.size() < 10) {
@@ -54,22 +56,98 @@ class SlowNodesTest implements Observer {
     assertThat(loads).isNotDone();
     assertThat(version).isGreaterThan(10);
 
-    KnownIssue.expectFailure("slow-node-stays-behind", () -> assertThat(degraded).contains(0));
+    assertThat(degraded).contains(0);
   }
 
   /**
    * Hundreds of loads at once fill the queue that these requests wait in. Pulses have their own.
    */
   @Test
-  void aLoadIsNotToldToBringBackNodesThatAreOnlyBusy() throws Exception {
+  void aLoadIsNotToldToBringBackNodesThatAreOnlyBusy() {
     scene.cluster.network.setDetainer((request, _, _) -> Wiretap.kindOf(request).equals("Stage"));
     CompletableFuture<Long> load = client.start(_ -> scene.load(ids));
     assertThat(scene.world.runUntil(load::isDone, Scene.LIMIT.multipliedBy(10))).isTrue();
     assertThat(client.call(Permacode::status).nodes()).allMatch(ClusterStatus.NodeStatus::up);
     Throwable failure = load.exceptionNow();
 
-    KnownIssue.expectFailure(
-        "many-small-loads-at-once",
-        () -> assertThat(failure).hasMessageNotContaining("Bring these nodes back"));
+    assertThat(failure).hasMessageNotContaining("Bring these nodes back");
+  }
+
+  @Test
+  void oneWhoseDiskThenHangsIsNotWhole() {
+    aNodeThatIsOnlyAFewLoadsBehindIsWholeNowAndThen();
+    sync = Duration.ofHours(1);
+    scene.world.runFor(Duration.ofSeconds(12));
+
+    assertThat(client.call(Permacode::status).dictionaries().getFirst().shardsDegraded())
+        .isEqualTo(2);
+  }
+
+  /** Nodes have threads for 256 such requests, which those that wait for copies would fill. */
+  @Test
+  void hundredsOfLoadsAtOnceStageAFewAtATime() {
+    Set<Long> staging = new HashSet<>();
+    AtomicInteger most = new AtomicInteger();
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            if (request instanceof NodeRequest.Stage stage && staging.add(stage.attempt())) {
+              most.accumulateAndGet(staging.size() - (int) version, Math::max);
+            }
+          }
+        });
+    var loads =
+        Stream.generate(() -> client.start(_ -> version = Math.max(scene.load(ids), version)))
+            .limit(300)
+            .toList();
+    assertThat(
+            scene.world.runUntil(
+                () -> loads.stream().allMatch(CompletableFuture::isDone),
+                Scene.LIMIT.multipliedBy(5)))
+        .isTrue();
+
+    assertThat(loads).allSatisfy(load -> assertThat(load).isCompleted());
+    assertThat(version).isEqualTo(300);
+    assertThat(most).hasValueLessThan(100);
+  }
+
+  @Test
+  void aBusyDictionaryHoldsUpNoOthersRepair() {
+    Dictionary quiet =
+        client.call(it -> it.create("quiet", DictionaryOptions.defaults().withShards(2)));
+    client.call(_ -> scene.load(quiet));
+    scene.world.runFor(SYNC);
+    String file = scene.host(2).drive().packs().getFirst();
+    // It then gets each of the busy one's loads by a repair, which is never done.
+    int slow =
+        client.call(Permacode::status).nodes().stream()
+            .filter(node -> node.address().equals(scene.host(2).address().toString()))
+            .findAny()
+            .orElseThrow()
+            .id();
+    scene.cluster.network.setDetainer(
+        (request, _, _) ->
+            Wiretap.kindOf(request).equals("Stage") && Envelope.decode(request).node() == slow);
+    scene.cluster.observe(this);
+    CompletableFuture<Long> loads = keepLoading();
+    scene.world.runFor(SYNC.multipliedBy(5));
+    scene.host(2).drive().loseFile(file);
+    scene.world.runFor(SYNC.multipliedBy(10));
+
+    assertThat(loads).isNotDone();
+    assertThat(client.call(Permacode::status).dictionaries())
+        .filteredOn(each -> each.name().equals("quiet"))
+        .singleElement()
+        .returns(0, ClusterStatus.DictionaryStatus::shardsDegraded);
+  }
+
+  private CompletableFuture<Long> keepLoading() {
+    return client.start(
+        _ -> {
+          while (true) {
+            version = scene.load(ids);
+          }
+        });
   }
 }

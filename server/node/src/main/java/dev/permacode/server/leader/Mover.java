@@ -38,6 +38,7 @@ final class Mover {
   /** How many of a node's shards may be being copied, from it or from their other holders. */
   private static final int MOVES_FROM_A_NODE = 48;
 
+  private static final Duration LONGER_THAN_A_RESTART = Duration.ofSeconds(30);
   private static final Duration PROOF_TIMEOUT = Call.HOLD.plusMillis(300);
 
   /** Kept while the members stay the same, since a shard half way there looks like neither end. */
@@ -275,22 +276,31 @@ final class Mover {
     Set<Move> lastResorts = new HashSet<>();
     for (int shard = 0; shard < layout.spec().shards(); shard++) {
       for (Move move : movesOf(layout, target, shard)) {
-        if (staying.contains(move.from()) || !isFull(move.to())) {
+        if (staying.contains(move.from()) || !isStuck(move.to())) {
           possible.add(move);
         } else {
           List<Move> others = standIns(layout, move, eligible).toList();
           possible.addAll(others);
           if (others.isEmpty()) {
-            // A disk that counts as full may well have room for this replica.
             possible.add(move);
-            lastResorts.add(move);
+            // A disk that counts as full may well have room for this replica.
+            if (isFull(move.to())) {
+              lastResorts.add(move);
+            }
           }
         }
       }
     }
     Set<Move> begun = Set.copyOf(layout.moves());
+    possible.removeIf(
+        move -> !hasRoom(move.to()) && !begun.contains(move) && !lastResorts.contains(move));
+    if (possible.stream().noneMatch(move -> hasRoom(move.to()))) {
+      possible.addAll(
+          new Evacuation(pulses, layout, move -> standIns(layout, move, eligible)).plan(eligible));
+    }
     possible.sort(
         Comparator.<Move, Boolean>comparing(move -> staying.contains(move.from()))
+            .thenComparing(move -> isStuck(move.to()))
             .thenComparing(move -> !begun.contains(move)));
     int[] incoming = new int[office.catalog.topology().members().size()];
     int[] outgoing = new int[incoming.length];
@@ -300,7 +310,6 @@ final class Mover {
       int[] sources = layout.holdersOf(move.shard());
       if (incoming[move.to()] < MOVES_TO_A_NODE
           && Arrays.stream(sources).allMatch(node -> outgoing[node] < MOVES_FROM_A_NODE)
-          && (hasRoom(move.to()) || begun.contains(move) || lastResorts.contains(move))
           && moving.add(move.shard())) {
         incoming[move.to()]++;
         Arrays.stream(sources).filter(pulses::isUp).forEach(node -> outgoing[node]++);
@@ -311,11 +320,16 @@ final class Mover {
     return moves;
   }
 
+  /** A move to such a node gives way to any other that its shard needs. */
+  private boolean isStuck(int node) {
+    return isFull(node) || pulses.silence(node).compareTo(LONGER_THAN_A_RESTART) > 0;
+  }
+
   private boolean isFull(int node) {
     return pulses.health(node).filter(Reply.Health::full).isPresent();
   }
 
-  /** Other homes for a replica that must move and whose own is full, in a new rack if possible. */
+  /** Other homes for a replica that must move and whose own is stuck, in a new rack if possible. */
   private Stream<Move> standIns(Layout layout, Move move, List<Member> eligible) {
     Set<String> racks =
         eligible.stream()

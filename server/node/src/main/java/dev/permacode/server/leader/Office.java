@@ -37,6 +37,7 @@ final class Office {
   private final Transport transport;
   private final long term;
   private final Map<Long, Permits> turns = new ConcurrentHashMap<>();
+  private final Map<Long, Entrance> entrances = new ConcurrentHashMap<>();
   private final Deadline settling;
   private volatile boolean left;
 
@@ -77,14 +78,22 @@ final class Office {
     return turns.computeIfAbsent(dictionary, id -> new Permits(scheduler, 1));
   }
 
+  Entrance entrance(long dictionary) {
+    return entrances.computeIfAbsent(dictionary, _ -> new Entrance(scheduler));
+  }
+
   /** Returns once the command has been applied. If this throws, it still may be. */
   void propose(Command command) {
     await(submit(command));
   }
 
   CompletableFuture<byte[]> submit(Command command) {
+    return consensus.submit(encode(command));
+  }
+
+  byte[] encode(Command command) {
     FormatLevel.requireAllowed(Command.class, command, catalog.topology().level());
-    return consensus.submit(Catalog.encode(command));
+    return Catalog.encode(command);
   }
 
   /** Returns once the local catalog is as new as any that existed at the call. */

@@ -8,6 +8,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +23,10 @@ final class Quorums<T> {
   private final List<@Nullable T> said;
 
   private final List<@Nullable T> agreed;
+
+  /** The same as {@code agreed}, in another holder's words if there is one. */
+  private final List<@Nullable T> seconded;
+
   private final BitSet disputed = new BitSet();
   private int reached;
 
@@ -28,6 +34,7 @@ final class Quorums<T> {
     this.layout = layout;
     this.said = blanks(layout.holders().length);
     this.agreed = blanks(layout.spec().shards());
+    this.seconded = blanks(layout.spec().shards());
   }
 
   private List<@Nullable T> blanks(int count) {
@@ -41,18 +48,21 @@ final class Quorums<T> {
   /** Counts the node once, and only if it holds the shard. */
   void count(int node, int shard, T answer) {
     int alike = 0;
+    T other = answer;
     for (int slot = firstSlot(shard); slot < firstSlot(shard + 1); slot++) {
       if (layout.holders()[slot] == node) {
         said.set(slot, answer);
       }
       if (answer.equals(said.get(slot))) {
         alike++;
+        other = layout.holders()[slot] == node ? other : said.get(slot);
       } else if (said.get(slot) != null) {
         disputed.set(shard);
       }
     }
     if (agreed.get(shard) == null && alike >= layout.spec().majority()) {
       agreed.set(shard, answer);
+      seconded.set(shard, other);
       reached++;
     }
   }
@@ -88,6 +98,10 @@ final class Quorums<T> {
     return agreed.stream().map(Objects::requireNonNull);
   }
 
+  Stream<T> seconded() {
+    return seconded.stream().map(Objects::requireNonNull);
+  }
+
   /** The shards on which two holders have differed. */
   IntStream disputed() {
     return disputed.stream();
@@ -108,23 +122,41 @@ final class Quorums<T> {
   }
 
   /** Says which nodes keep a shard from its majority, given the trouble that some are in. */
-  String explain(Topology topology, Map<Integer, String> trouble) {
-    return explain(topology, trouble, "Bring these nodes back.");
+  String explain(Topology topology, Map<Integer, String> trouble, IntPredicate isUp) {
+    return explainWith(
+        topology,
+        trouble,
+        nodes ->
+            nodes.allMatch(isUp)
+                ? "These nodes are running. See whether they are overloaded, or their disks or links fail."
+                : "Bring these nodes back.");
   }
 
   String explain(Topology topology, Map<Integer, String> trouble, String advice) {
+    return explainWith(topology, trouble, _ -> advice);
+  }
+
+  private String explainWith(
+      Topology topology, Map<Integer, String> trouble, Function<IntStream, String> advice) {
     return unreached()
         .mapToObj(
             shard -> {
-              String reasons =
+              int[] nodes =
                   Arrays.stream(layout.holdersOf(shard))
                       .filter(node -> !hasAnswered(node, shard) && trouble.containsKey(node))
+                      .toArray();
+              String reasons =
+                  Arrays.stream(nodes)
                       .mapToObj(node -> topology.member(node) + ": " + trouble.get(node))
                       .collect(Collectors.joining(" "));
               return reasons.isEmpty()
                   ? ""
                   : "Shard %d (one of %d) lacks a majority of its replicas. %s %s"
-                      .formatted(shard, agreed.size() - reached, reasons, advice);
+                      .formatted(
+                          shard,
+                          agreed.size() - reached,
+                          reasons,
+                          advice.apply(Arrays.stream(nodes)));
             })
         .filter(sentence -> !sentence.isEmpty())
         .findFirst()

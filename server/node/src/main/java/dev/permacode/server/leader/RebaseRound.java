@@ -1,5 +1,6 @@
 package dev.permacode.server.leader;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
@@ -16,7 +17,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Gathers, for one head and epoch, matching acknowledgements from a majority of each shard (R7). A
@@ -94,7 +97,27 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   }
 
   Command.Commit commit() {
-    List<Acknowledgement> added = acknowledged.agreed().filter(c -> c.count() > 0).toList();
+    return commitOf(acknowledged.agreed());
+  }
+
+  /**
+   * The record under its checksum. No replica could follow one with a wrong bit, so it is worked
+   * out again from other holders' answers.
+   */
+  byte[] encode(Command.Commit commit) {
+    byte[] record = office.encode(commit);
+    if (!Arrays.equals(
+            record, office.encode(commitOf(acknowledged.seconded()).with(commit.values())))
+        || !StagingId.of(commit.attempt(), commit.runs()).equals(request.staging())) {
+      String fault = "The record of a commit changed in memory. Test this machine's memory.";
+      LOG.log(Level.WARNING, fault);
+      throw PermacodeException.unavailable(fault);
+    }
+    return record;
+  }
+
+  private Command.Commit commitOf(Stream<Acknowledgement> shards) {
+    List<Acknowledgement> added = shards.filter(c -> c.count() > 0).toList();
     return new Command.Commit(
         request.staging().attempt(),
         request.parent(),
@@ -107,13 +130,13 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
         office.era);
   }
 
-  String waitingFor() {
+  String waitingFor(IntPredicate isUp) {
     return acknowledged
         .unreached()
         .filter(shard -> acknowledged.doubted(shard).length > 0)
         .mapToObj(shard -> describeDispute(shard) + " Start its other nodes, if any are down.")
         .findFirst()
-        .orElseGet(() -> acknowledged.explain(topology, trouble));
+        .orElseGet(() -> acknowledged.explain(topology, trouble, isUp));
   }
 
   private String describeDispute(int shard) {

@@ -15,8 +15,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Lets go of the shards that are no longer placed here, once a holder proves that it has them. A
- * placement alone is not enough (R8): a catalog that has lost a move names nodes that have none.
+ * Lets go of the shards that are no longer placed here, once a holder has read them from its disk.
+ * A placement alone is not enough (R8): a catalog that has lost a move names nodes that have none.
  */
 final class Departures {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -29,6 +29,7 @@ final class Departures {
     // A proof of the surviving versions says nothing of the later ones, which may yet return.
     boolean mayRelease = !progress.inDoubt() && !shards.isInDoubt();
     Layout layout = shards.layout();
+    OtherCopies others = new OtherCopies(shards, head);
     Set<Integer> lacked = new TreeSet<>(shards.holdings.departed());
     Map<Integer, Call<Reply.Proved>> calls = new TreeMap<>();
     for (int node : layout.nodes()) {
@@ -43,7 +44,9 @@ final class Departures {
           try {
             for (int shard : call.await(PATIENCE).shards()) {
               lacked.remove(shard);
-              if (mayRelease) {
+              if (mayRelease
+                  && shards.holdings.departed().contains(shard)
+                  && others.hasOnDisk(node, shard)) {
                 shards.holdings.release(shard);
               }
             }

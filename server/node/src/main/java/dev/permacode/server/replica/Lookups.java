@@ -33,6 +33,7 @@ final class Lookups {
   private final DictionarySpec spec;
   private final KeyedHash hash;
   private final KeyedHash secondHash;
+  private final int secondShardCount;
   private final Holdings holdings;
   private final Proof proof;
 
@@ -40,6 +41,7 @@ final class Lookups {
     this.holdings = holdings;
     this.spec = holdings.spec();
     this.secondHash = spec.hash();
+    this.secondShardCount = spec.shards();
     this.hash = spec.hash();
     this.proof = proof;
   }
@@ -82,6 +84,11 @@ final class Lookups {
 
   /** A miss is worked out twice (R4). A hit is its own proof. */
   private void confirmMisses(Head version, Strings strings, long[] codes) {
+    if (spec.shards() != secondShardCount) {
+      throw PermacodeException.damaged(
+          "The shard count of '%s' has changed in memory. Restart this node, and test its memory."
+              .formatted(spec.name()));
+    }
     Strings misses = new Strings(0, 0);
     for (int i = 0; i < codes.length; i++) {
       if (codes[i] == Codes.NONE) {

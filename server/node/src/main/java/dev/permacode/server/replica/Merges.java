@@ -6,6 +6,7 @@ import dev.permacode.storage.Compaction;
 import dev.permacode.storage.Holdings;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -22,11 +23,18 @@ final class Merges {
   private final Scheduler scheduler;
   private final Disk disk;
   private final Supplier<List<Holdings>> dictionaries;
+  private final BooleanSupplier needsRoom;
   private final LongConsumer pace;
   private final List<Lane> lanes;
   private volatile boolean stopped;
 
-  Merges(Scheduler scheduler, Disk disk, Supplier<List<Holdings>> dictionaries, LongConsumer pace) {
+  Merges(
+      Scheduler scheduler,
+      Disk disk,
+      Supplier<List<Holdings>> dictionaries,
+      BooleanSupplier needsRoom,
+      LongConsumer pace) {
+    this.needsRoom = needsRoom;
     this.scheduler = scheduler;
     this.disk = disk;
     this.dictionaries = dictionaries;
@@ -74,7 +82,10 @@ final class Merges {
     }
 
     private void mergeOnce(Holdings holdings) {
-      Compaction merge = isOpen() ? Compaction.claim(disk, holdings, maxBytes).orElse(null) : null;
+      Compaction merge =
+          isOpen()
+              ? Compaction.claim(disk, holdings, maxBytes, needsRoom.getAsBoolean()).orElse(null)
+              : null;
       if (merge != null) {
         runningBytes = merge.bytes();
         try {

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * Fetches the segments that a dictionary's shards lack. Any holder will do for any stretch of
@@ -56,23 +57,26 @@ final class Repair {
   }
 
   /**
-   * Repairs until nothing more can be had. Throws, saying why, if a shard is still behind.
+   * Makes one pass, and returns whether it gained anything. If not, it throws, saying why, if a
+   * shard is still behind.
    *
    * @param asksEveryNode in the last resort, since a restored catalog may have forgotten a move
    */
-  static void run(Shards shards, boolean asksEveryNode) {
+  static boolean run(Shards shards, Predicate<ShardHolding> chosen, boolean asksEveryNode) {
     shards.holdings.shards().stream()
-        .filter(ShardHolding::isDoubted)
+        .filter(chosen.and(ShardHolding::isDoubted))
         .forEach(shard -> settleDoubt(shards, shard));
-    Repair repair;
-    do {
+    shards.retryBehind();
+    Repair repair = new Repair(shards, asksEveryNode);
+    if (repair.pass(chosen)) {
       shards.retryBehind();
-      repair = new Repair(shards, asksEveryNode);
-    } while (repair.pass());
+      return true;
+    }
     if (!repair.trouble.isEmpty()) {
       PackCheck.reconsider(shards.holdings);
       throw PermacodeException.unavailable(repair.trouble);
     }
+    return false;
   }
 
   /** The fault was in the shard's files, which are then marked for repair, or else in memory. */
@@ -86,11 +90,11 @@ final class Repair {
     shard.forgetRebases();
   }
 
-  private boolean pass() {
+  private boolean pass(Predicate<ShardHolding> chosen) {
     long target = shards.target();
     List<ShardHolding> behind =
         shards.holdings.shards().stream()
-            .filter(s -> s.isBehind() && Shards.lacks(s, target))
+            .filter(s -> s.isBehind() && Shards.lacks(s, target) && chosen.test(s))
             .toList();
     // A shard that nobody can supply must not hold up those that are further along.
     while (!behind.isEmpty()) {

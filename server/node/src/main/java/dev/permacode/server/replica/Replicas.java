@@ -3,6 +3,7 @@ package dev.permacode.server.replica;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.protocol.Progress;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Reply.Witnessed;
 import dev.permacode.storage.Holdings;
 import java.util.Collection;
@@ -26,6 +27,7 @@ final class Replicas implements AutoCloseable {
   private final Permits opening;
   private volatile boolean stopping;
   private volatile boolean diskFull;
+  private volatile Reply.Space space = Reply.Space.NONE;
 
   Replicas(Machine machine, CheckLog checks) {
     this.checks = checks;
@@ -114,8 +116,20 @@ final class Replicas implements AutoCloseable {
   /** In the background, since a disk may hang. */
   void measureRoom() {
     long stored = holdings().stream().mapToLong(Holdings::bytes).sum();
-    diskFull =
-        machine.disk().freeBytes() < Math.max(LEAST_FREE_BYTES, stored / STORED_PER_FREE_BYTE);
+    long spare =
+        machine.disk().freeBytes() - Math.max(LEAST_FREE_BYTES, stored / STORED_PER_FREE_BYTE);
+    diskFull = spare < 0;
+    space = diskFull ? new Reply.Space(0, stranded()) : new Reply.Space(spare, List.of());
+  }
+
+  private List<Reply.Stranded> stranded() {
+    return allOpen().stream()
+        .flatMap(replica -> replica.room().flatMap(Room::stranded).stream())
+        .toList();
+  }
+
+  Reply.Space space() {
+    return space;
   }
 
   boolean isDiskFull() {

@@ -1,31 +1,28 @@
 package dev.permacode.server.replica;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Layout;
-import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Progress;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.storage.Ballast;
-import dev.permacode.storage.ShardHolding;
-import java.time.Duration;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /** Makes room on a full disk, by giving up {@link Ballast} whose strings can be fetched again. */
 final class Room {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-  private static final Duration PATIENCE_PER_STRING = Duration.ofNanos(100_000);
-
   private final Shards shards;
   private final Progress progress;
   private final Layout layout;
   private final Ballast ballast;
+  private final OtherCopies others;
 
   Room(Shards shards, Progress progress) {
     this.shards = shards;
     this.progress = progress;
     this.layout = shards.layout();
+    this.others = new OtherCopies(shards, progress.head());
     this.ballast = new Ballast(shards.holdings, progress);
   }
 
@@ -38,16 +35,33 @@ final class Room {
 
   /** For a disk that is full of shards that have left. A majority keeps those that have not. */
   void dropAWastefulFile() {
-    if (isTrusted()
-        && shards.spec.replicas() > shards.spec.majority()
-        && layout.moves().isEmpty()
-        && shards.holdings.departed().isEmpty()
-        && shards.holdings.shards().stream().noneMatch(ShardHolding::isBehind)) {
+    if (canSpareACopy() && isSettled()) {
       ballast.dropWasteful(
           shards.machine.disk().freeBytes(),
-          some -> othersPass(some, this::has),
+          some -> othersPass(some, others::has),
           this::areVerified);
     }
+  }
+
+  /** The shards that keep a wasteful file here, if only their moving away can free it. */
+  Optional<Reply.Stranded> stranded() {
+    return canSpareACopy() || !isTrusted()
+        ? Optional.empty()
+        : ballast.stranded(shards.machine.disk().freeBytes());
+  }
+
+  private boolean canSpareACopy() {
+    return shards.spec.replicas() > shards.spec.majority();
+  }
+
+  /** Waits for moves, or a file would be fetched again for each shard that leaves. */
+  private boolean isSettled() {
+
+    return isTrusted()
+        && (layout.moves().isEmpty() || shards.sinceMovesChanged().compareTo(others.patience()) > 0)
+        && shards.holdings.departed().isEmpty()
+        && shards.holdings.shards().stream()
+            .noneMatch(shard -> shard.isBehind() && shards.isHeld(shard));
   }
 
   private boolean isTrusted() {
@@ -55,7 +69,7 @@ final class Room {
   }
 
   private boolean areVerified(Set<Integer> wanted) {
-    return othersPass(wanted, this::has) && othersPass(wanted, this::verifies);
+    return othersPass(wanted, others::has) && othersPass(wanted, others::verifies);
   }
 
   /** Whether each shard passes on a majority without this node, or of two replicas on the other. */
@@ -71,25 +85,5 @@ final class Room {
   private IntStream othersOf(int shard) {
     return Arrays.stream(layout.holdersOf(shard))
         .filter(node -> node != shards.machine.membership().id());
-  }
-
-  private boolean has(int node, int shard) {
-    var prove = new NodeRequest.Prove(shards.spec.id(), progress.head(), new int[] {shard});
-    try {
-      return shards.machine.membership().call(node, prove).await(PATIENCE).shards().length == 1;
-    } catch (PermacodeException no) {
-      return false;
-    }
-  }
-
-  private boolean verifies(int node, int shard) {
-    long strings = (progress.head().size() - shards.spec.emptyHead().size()) / shards.spec.shards();
-    Duration patience = PATIENCE.plus(PATIENCE_PER_STRING.multipliedBy(strings));
-    var verify = new NodeRequest.Verify(shards.spec.id(), progress.head(), shard);
-    try {
-      return shards.machine.membership().call(node, verify).await(patience).problem().isEmpty();
-    } catch (PermacodeException no) {
-      return false;
-    }
   }
 }

@@ -18,6 +18,7 @@ import dev.permacode.storage.Salvage;
 import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.SlabHeader;
 import dev.permacode.storage.StagedSegment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -63,6 +64,7 @@ final class Shards {
 
   private long revision;
   private volatile Layout layout;
+  private volatile long movesChangedNanos;
 
   /** The newest version whose record this node has read. */
   private volatile long confirmed;
@@ -75,6 +77,7 @@ final class Shards {
     this.machine = machine;
     this.revision = topology.revision();
     this.layout = topology.layout(dictionary);
+    this.movesChangedNanos = machine.scheduler().nanoTime();
     this.spec = layout.spec();
     this.history = new History(machine, spec);
 
@@ -153,11 +156,23 @@ final class Shards {
   synchronized Layout layout() {
     Topology topology = machine.membership().topology();
     if (topology.revision() > revision) {
+      if (!topology.layout(spec.id()).moves().equals(layout.moves())) {
+        movesChangedNanos = machine.scheduler().nanoTime();
+      }
       revision = topology.revision();
       layout = topology.layout(spec.id());
       holdings.place(placed(layout, machine.membership().id()));
     }
     return layout;
+  }
+
+  /** As against one that is moving here. */
+  boolean isHeld(ShardHolding shard) {
+    return layout.holds(machine.membership().id(), shard.shard());
+  }
+
+  Duration sinceMovesChanged() {
+    return machine.scheduler().since(movesChangedNanos);
   }
 
   /** Notes a version that the leader says is committed, for shards that are behind to aim at. */

@@ -74,7 +74,7 @@ class RebaseRoundTest {
     running.putAll(Map.of(0, WRONG, 1, RIGHT));
     try (RebaseRound round = begin()) {
       assertThat(mayCommit(round)).isFalse();
-      assertThat(round.waitingFor())
+      assertThat(round.waitingFor(_ -> true))
           .contains("disagree", "node:1", "node:2")
           .doesNotContain("node:3");
     }

@@ -82,7 +82,8 @@ class StatusReportTest {
         Optional.empty(),
         false,
         false,
-        Optional.empty());
+        Optional.empty(),
+        Reply.Space.NONE);
   }
 
   @Test

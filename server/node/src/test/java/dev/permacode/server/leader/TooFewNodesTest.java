@@ -30,30 +30,58 @@ class TooFewNodesTest {
     Mover mover = new Mover(office, pulses, new Loads(office, pulses), Duration.ofSeconds(5));
 
     for (clock.seconds = 10; clock.seconds < 20; clock.seconds++) {
-      long revision = office.catalog.topology().revision();
-      for (int node : new int[] {0, 3}) {
-        pulses.answered(
-            node,
-            new Reply.Health(
-                revision,
-                0,
-                List.of(),
-                List.of(),
-                "",
-                true,
-                0,
-                0,
-                Reply.Start.DONE,
-                Optional.empty(),
-                false,
-                false,
-                Optional.empty()));
-      }
+      hear(office, pulses, 0, 3);
       mover.step(1);
     }
 
     Layout layout = office.catalog.topology().layout(1);
     assertThat(layout.shardsOf(0)).hasSize(12);
     assertThat(layout.shardsOf(3)).hasSize(12);
+  }
+
+  @Test
+  void aLostReplicaDoesNotWaitForANewHomeThatHasDiedToo(@TempDir Path folder) {
+    ManualClock clock = new ManualClock();
+    Office office = FakeNodes.office(clock, folder, (_, _) -> new Reply.Proved(new int[0]));
+    FakeNodes.createOnThree(office, 4, 3);
+    office.propose(new Command.Admit(Envelope.ANY_NODE, FakeNodes.address(3), ""));
+    office.propose(new Command.Admit(Envelope.ANY_NODE, FakeNodes.address(4), ""));
+    Pulses pulses = new Pulses(office);
+    Mover mover = new Mover(office, pulses, new Loads(office, pulses), Duration.ofMinutes(10));
+    clock.seconds = 700;
+    hear(office, pulses, 0, 1, 3, 4);
+    mover.step(1);
+    assertThat(office.catalog.topology().layout(1).moves()).anyMatch(move -> move.to() == 4);
+
+    clock.seconds += 60;
+    hear(office, pulses, 0, 1, 3);
+    mover.step(1);
+
+    assertThat(office.catalog.topology().layout(1).moves())
+        .hasSize(4)
+        .allMatch(move -> move.from() == 2 && move.to() == 3);
+  }
+
+  private static void hear(Office office, Pulses pulses, int... nodes) {
+    long revision = office.catalog.topology().revision();
+    for (int node : nodes) {
+      pulses.answered(
+          node,
+          new Reply.Health(
+              revision,
+              0,
+              List.of(),
+              List.of(),
+              "",
+              true,
+              0,
+              0,
+              Reply.Start.DONE,
+              Optional.empty(),
+              false,
+              false,
+              Optional.empty(),
+              Reply.Space.NONE));
+    }
   }
 }

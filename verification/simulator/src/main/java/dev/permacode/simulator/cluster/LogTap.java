@@ -18,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * Stands between every node's log and its catalog. The first node to apply a command tells the
@@ -30,7 +29,6 @@ public final class LogTap {
   private final List<byte[]> history = new ArrayList<>();
   private final boolean follows;
   private int restores;
-  private UnaryOperator<byte[]> garbler = UnaryOperator.identity();
 
   /** A cluster that starts from old disks can't be followed: its first commands are not seen. */
   LogTap(World world, Truth truth, boolean follows) {
@@ -42,11 +40,6 @@ public final class LogTap {
   /** How often a node has gone on from a snapshot. */
   public int restores() {
     return restores;
-  }
-
-  /** Changes commands before the log's checksum covers them, as a fault in memory would. */
-  public void garbleCommands(UnaryOperator<byte[]> garbler) {
-    this.garbler = garbler;
   }
 
   private void note(int place, byte[] step, Runnable tellTruth) {
@@ -115,7 +108,7 @@ public final class LogTap {
         (_, method, arguments) -> {
           if (method.getName().equals("submit")) {
             network.mayStall(process);
-            arguments[0] = garbler.apply((byte[]) arguments[0]);
+
             truth.beforeLogged((byte[]) arguments[0]);
             process.nanoTime();
           }

@@ -1,0 +1,60 @@
+package dev.permacode.server.replica;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.storage.ShardHolding;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/** How the repair of some of a dictionary's shards is going, from one pass to the next. */
+final class Repairs {
+  /** How often a repair that is stuck asks every node, and not only the shard's holders. */
+  private static final Duration BETWEEN_WIDE_SEARCHES = Duration.ofSeconds(5);
+
+  private final Shards shards;
+  private final Predicate<ShardHolding> chosen;
+  private final Deadline nextWideSearch;
+  private volatile boolean fails;
+  private boolean lacksRoom;
+  private boolean gainsByWideSearch;
+
+  Repairs(Shards shards, Predicate<ShardHolding> chosen) {
+    this.shards = shards;
+    this.chosen = chosen;
+    this.nextWideSearch = new Deadline(shards.machine.scheduler(), BETWEEN_WIDE_SEARCHES);
+  }
+
+  /** Returns whether it gained anything. For one thread at a time. */
+  boolean pass() {
+    boolean wide = gainsByWideSearch || (fails && nextWideSearch.passed());
+    gainsByWideSearch = false;
+    try {
+      boolean gained = isDue() && Repair.run(shards, chosen, wide);
+      gainsByWideSearch = wide && gained && isDue();
+      fails = false;
+      lacksRoom = false;
+      return gained;
+    } catch (PermacodeException e) {
+      if (wide || !fails) {
+        nextWideSearch.restart();
+      }
+      fails = true;
+      lacksRoom = e.kind() == PermacodeException.Kind.DISK_FULL;
+      throw e;
+    }
+  }
+
+  private boolean isDue() {
+    return shards.holdings.shards().stream()
+        .filter(chosen)
+        .anyMatch(shard -> shard.isBehind() || shard.isDoubted());
+  }
+
+  boolean fails() {
+    return fails;
+  }
+
+  boolean lacksRoom() {
+    return lacksRoom && isDue();
+  }
+}

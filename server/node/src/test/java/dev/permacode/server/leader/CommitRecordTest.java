@@ -1,0 +1,60 @@
+package dev.permacode.server.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.core.env.Signal;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Reply.Acknowledgement;
+import dev.permacode.records.Command;
+import dev.permacode.server.ManualClock;
+import dev.permacode.server.catalog.Catalog;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A bit flips in the leader's record of a commit, before a checksum covers it. */
+class CommitRecordTest {
+  private static Reply acknowledge(int node, NodeRequest.Rebase rebase) {
+    return new Reply.Rebased(
+        node,
+        rebase.rebase(),
+        rebase.parent().digest(),
+        List.of(new Acknowledgement(0, 5, 77), new Acknowledgement(1, 6, 88)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"digest", "count", "shard", "run"})
+  void itNeverReachesTheLog(String field, @TempDir Path folder) {
+    Office office =
+        FakeNodes.office(
+            new ManualClock(),
+            folder,
+            (_, call) -> acknowledge(call.node(), (NodeRequest.Rebase) call.request()));
+    FakeNodes.createOnThree(office, 2, 3);
+    office.propose(new Command.Begin(1, "hour", 1));
+    try (RebaseRound round =
+        new RebaseRound(
+            office,
+            new Signal(office.scheduler),
+            office.catalog.attempts().getFirst(),
+            new long[] {9})) {
+      round.advance();
+      assertThat(round.advance()).isTrue();
+      Command.Commit commit = round.commit();
+      assertThat(round.encode(commit)).isEqualTo(Catalog.encode(commit));
+
+      switch (field) {
+        case "digest" -> commit.segmentDigests()[0] ^= 1;
+        case "count" -> commit.counts()[1] ^= 1;
+        case "shard" -> commit.shards()[0] ^= 1;
+        default -> commit.runs()[0] ^= 1;
+      }
+
+      assertThatThrownBy(() -> round.encode(commit)).hasMessageContaining("changed in memory");
+    }
+  }
+}

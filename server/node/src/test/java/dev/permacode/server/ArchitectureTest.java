@@ -21,6 +21,7 @@ class ArchitectureTest {
       Set.of(
           "SystemScheduler",
           "InOrder",
+          "BusyThreads",
           "LocalDisk",
           "MappedDisk",
           "DirectFile",

@@ -6,5 +6,5 @@
 - **Fix:** A replica that has trailed for 10 s, and has every version older than that, counts as whole while it and the loads keep moving (`Lag`). It must have reached a head that this
   process was told of, and have no damage, so all that it lacks was committed by a majority without it. That is as safe as the moment after any commit. Making commits wait for it
   would have slowed every load, and left it whole only for instants.
-- **Test:** `SlowNodesTest`: `aNodeThatIsOnlyAFewLoadsBehindIsWholeNowAndThen`, `oneWhoseDiskThenHangsIsNotWhole`.
+- **Test:** `SlowNodesTest.aNodeThatIsOnlyAFewLoadsBehindIsWholeNowAndThen`.
 - **Cost:** On such a node, a disk that hangs shows 5 s later. While another node restarts, commits wait for the slow one.

@@ -57,6 +57,12 @@ class SlowNodesTest implements Observer {
     assertThat(version).isGreaterThan(10);
 
     assertThat(degraded).contains(0);
+
+    sync = Duration.ofHours(1);
+    scene.world.runFor(Duration.ofSeconds(12));
+    assertThat(client.call(Permacode::status).dictionaries().getFirst().shardsDegraded())
+        .as("once its disk hangs")
+        .isEqualTo(2);
   }
 
   /**
@@ -71,16 +77,6 @@ class SlowNodesTest implements Observer {
     Throwable failure = load.exceptionNow();
 
     assertThat(failure).hasMessageNotContaining("Bring these nodes back");
-  }
-
-  @Test
-  void oneWhoseDiskThenHangsIsNotWhole() {
-    aNodeThatIsOnlyAFewLoadsBehindIsWholeNowAndThen();
-    sync = Duration.ofHours(1);
-    scene.world.runFor(Duration.ofSeconds(12));
-
-    assertThat(client.call(Permacode::status).dictionaries().getFirst().shardsDegraded())
-        .isEqualTo(2);
   }
 
   /** Nodes have threads for 256 such requests, which those that wait for copies would fill. */

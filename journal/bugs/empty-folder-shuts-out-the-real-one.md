@@ -1,13 +1,16 @@
-# An empty node at a moved folder's old address shuts that folder out (open)
+# An empty node at a moved folder's old address shut that folder out
 
-- **Found by:** An independent tester (a model), on real nodes.
-- **Steps:** On four nodes, create a dictionary with one replica and load it. Stop the node that is no voter, and move its folder. Start an
-  empty node at the old address, as a supervisor might, and then the real folder at a new one.
-- **Shows as:** The real folder is refused, and its node exits 2. It has the only copy of its shards, so reads and loads that need them time
-  out. Nothing is lost, unless someone takes the refusal's last advice and empties the folder.
-- **Cause:** `Admissions.formerSelf` gives an empty folder the id of the member at its address. `Admissions.refuseIfRunning` then prefers
-  whichever node runs with that id, whatever it holds.
-- **Meanwhile:** Stop the empty node, and start the real folder again.
-- **Fix to try:** Record in the catalog that a member was taken over by an empty folder, until that has proved its shards. Meanwhile let a
-  folder that brings the id take it back, and make the other a new member. This changes the catalog's format.
-- **Test:** `MovedShardsTest.evenIfTheEmptyNodeStartsFirst`, expected to fail. The other order works.
+**Found by** an independent tester (a model), on real nodes.
+
+**How it showed.** A node with the only copy of some shards was moved. A supervisor started an empty node at its old address first. The real folder was refused, so reads and loads that needed it timed out.
+
+**Cause.** An empty folder gets the id of the member at its address, and of two folders with one id the running one kept its place, whatever it held.
+
+**Fix.** A node tells of which dictionaries it has files. The running one gives way if it lacks shards of a dictionary with one replica, of which the other has files. It must have no file of any such dictionary itself,
+none may be on its way to it, and every other node must be up and whole. So the two can't take turns, and the change is the one that stopping the empty node would make. The empty node is refused at its next join.
+
+Not done: refusing the empty folder, which would keep a lost disk from healing; and making it a new member, which could be given only copies while the real folder is merely unmounted.
+
+**Test.** `MovedShardsTest.evenIfTheEmptyNodeStartsFirst` and `butNotOnceThatHasTheOnlyCopyOfSomethingElse`.
+
+**Cost.** A field in the answer to `Identify`, and a listing of the folder for it. Where the conditions don't hold, the refusal is as before, and says to stop the other node.

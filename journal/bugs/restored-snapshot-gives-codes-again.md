@@ -8,6 +8,11 @@
 
 **Fix.** None is possible without waiting for an operator at every full restart. Waiting for every node would only help where some node was not restored, and would make a restart with one dead node need a command. A node or client that remembers more stops loads when it is heard, and marks keep the two histories apart.
 
+**Voters that a `resume` went on without.** A `resume` is for when they can't be reached, so it writes nothing on their disks. When a majority of them return, they have the bytes that they had before the outage.
+Their gate asks every other voter of their roster. One that has the resumed log shows the fork, and a silent one holds the gate shut. So the `resume` is undone only if each voter that knew of it is emptied, restored
+or given up, and no running node has its milestone or a later version. The returning voters then get just the answers that they would get had those disks been lost and no `resume` been run, and in that case they hold every
+version and must go on. An old copy of the survivor's log does show as a copy, but so it would after a harmless restore of one voter in a full stop.
+
 **Test.** `LimitsTest`, expected to fail.
 
 **Cost.** None.

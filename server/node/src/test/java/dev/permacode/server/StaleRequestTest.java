@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +28,9 @@ class StaleRequestTest extends InlineScheduler {
     Address address = SoloNode.ADDRESS;
     CatalogRequest.Join join = new CatalogRequest.Join(Envelope.ANY_NODE, address, "");
     byte[] identified =
-        Codec.encode(Reply.class, new Reply.Identified(Envelope.ANY_CLUSTER, join, List.of()));
+        Codec.encode(
+            Reply.class,
+            new Reply.Identified(Envelope.ANY_CLUSTER, join, List.of(), Optional.empty()));
     try (Node node =
         new Node(
             NodeOptions.defaults(address, List.of(address)),

@@ -11,7 +11,6 @@ import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -88,11 +87,29 @@ class MovedShardsTest {
   }
 
   @Test
-  void evenIfTheEmptyNodeStartsFirst() throws Exception {
-    CompletableFuture<Strings> read = readAfterAMove(true);
+  void evenIfTheEmptyNodeStartsFirst() {
+    assertThat(readAfterAMove(true)).isCompleted();
+    assertThat(odd.isRetired()).as("the empty node has been refused").isTrue();
+    load(100);
+  }
 
-    KnownIssue.expectFailure(
-        "empty-folder-shuts-out-the-real-one", () -> assertThat(read).isCompleted());
+  @Test
+  void butNotOnceThatHasTheOnlyCopyOfSomethingElse() {
+    create(1);
+    load(100);
+    Drive.Image folder = odd.drive().durableImage();
+    odd.stopWith(Drive.Image.EMPTY);
+    odd.startIfDown();
+    scene.world.runFor(A_WHILE);
+    DictionaryOptions single = DictionaryOptions.defaults().withShards(16).withReplicas(1);
+    scene.new Client().call(it -> scene.load(it.create("later", single)));
+    assertThat(odd.drive().packs()).isNotEmpty();
+
+    Host real = scene.cluster.addHost(folder);
+    scene.world.runFor(A_WHILE.multipliedBy(2));
+
+    assertThat(real.isRetired()).isTrue();
+    assertThat(odd.isRetired()).isFalse();
   }
 
   /** Stops the voters, and starts them with these catalogs beside the data that they have. */
@@ -120,6 +137,26 @@ class MovedShardsTest {
 
     restartVotersWith(newest);
 
+    assertThat(readAll()).isCompleted();
+  }
+
+  @Test
+  void aMoveThatTheCatalogHasForgottenNeedsNoCopyingByHand() {
+    scene.world.allowLoggedErrors(true);
+    create(1);
+    load(8000);
+    List<Drive.Image> old = scene.copyDisks();
+    addNodes(4);
+    scene.cluster.hosts().forEach(Host::losePower);
+
+    restartVotersWith(old);
+
+    for (int look = 0; look < 10; look++) {
+      assertThat(scene.new Client().call(Permacode::status).toString())
+          .doesNotContain("copy its files");
+      scene.world.runFor(Duration.ofSeconds(1));
+    }
+    scene.new Client().call(it -> it.resume(NAME, strings));
     assertThat(readAll()).isCompleted();
   }
 

@@ -56,8 +56,7 @@ final class Departures {
         });
     if (!lacked.isEmpty()) {
       throw PermacodeException.unavailable(
-          ("It may have the only copy of shard %d of '%s', whose holders lack version %d. If that"
-                  + " lasts, copy its files data/%s-* to one of them, and restart that one.")
+          "It may have the only copy of shard %d of '%s', whose holders lack version %d. They fetch it by themselves. Only if they stay as far behind for minutes, copy its files data/%s-* to one of them, and restart that one."
               .formatted(
                   lacked.iterator().next(),
                   shards.spec.name(),

@@ -7,6 +7,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.NodeIdentity;
@@ -26,6 +27,8 @@ import java.util.regex.Pattern;
 final class IdentityFiles {
   private static final String RECORD = "identity";
   private static final Pattern LABEL = Pattern.compile("member-([0-9]{1,9})-of-([0-9a-f]{16})");
+
+  private static final Pattern OF_A_DICTIONARY = Pattern.compile("([0-9a-f]{16})-.*");
 
   final RecordFile<NodeIdentity> record;
   private final Scheduler scheduler;
@@ -67,6 +70,22 @@ final class IdentityFiles {
     long cluster = Long.parseUnsignedLong(labels.getFirst().group(2), 16);
     int node = Integer.parseInt(labels.getFirst().group(1));
     return Optional.of(new NodeIdentity(cluster, node, FormatLevel.OLDEST));
+  }
+
+  /** Empty if the folder can't be listed. */
+  Optional<Reply.Contents> contents() {
+    try {
+      return Optional.of(
+          new Reply.Contents(
+              disk.list().stream()
+                  .map(OF_A_DICTIONARY::matcher)
+                  .filter(Matcher::matches)
+                  .map(it -> it.group(1))
+                  .distinct()
+                  .toList()));
+    } catch (PermacodeException unreadable) {
+      return Optional.empty();
+    }
   }
 
   /** A folder that has lost its id takes one only if no other member's shards suit it better. */

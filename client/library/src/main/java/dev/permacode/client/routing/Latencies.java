@@ -4,16 +4,17 @@ import dev.permacode.core.protocol.Call;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How long nodes take to answer, so that a slow node can be told from a busy cluster. */
 final class Latencies {
   private static final class Watch {
-    final Set<Call<?>> open = new LinkedHashSet<>();
+    /** Oldest first, each with its age when one before it was last answered. */
+    final Map<Call<?>, Duration> open = new LinkedHashMap<>();
+
     long averageNanos;
 
     /** The call that ended the last time when none was open. */
@@ -23,7 +24,7 @@ final class Latencies {
     long nanos() {
       return open.isEmpty()
           ? averageNanos
-          : Math.max(averageNanos, open.iterator().next().age().toNanos());
+          : Math.max(averageNanos, open.keySet().iterator().next().age().toNanos());
     }
   }
 
@@ -32,7 +33,31 @@ final class Latencies {
   synchronized void started(int node, Call<?> call) {
     Watch watch = byNode.computeIfAbsent(node, id -> new Watch());
     watch.first = watch.open.isEmpty() ? call : watch.first;
-    watch.open.add(call);
+    watch.open.put(call, Duration.ZERO);
+  }
+
+  /** The calls that were made after this one have moved up in the queue. */
+  synchronized void arrived(int node, Call<?> call) {
+    Watch watch = byNode.computeIfAbsent(node, id -> new Watch());
+    Duration age = call.age();
+    for (Map.Entry<Call<?>, Duration> other : watch.open.entrySet()) {
+      if (other.getKey().age().compareTo(age) < 0) {
+        other.setValue(other.getKey().age());
+      }
+    }
+  }
+
+  synchronized boolean movedUpWithin(int node, Call<?> call, Duration time) {
+    return !movedAt(node, call).isZero() && stoodStill(node, call).compareTo(time) < 0;
+  }
+
+  /** How long the call has neither been answered nor moved up. */
+  synchronized Duration stoodStill(int node, Call<?> call) {
+    return call.age().minus(movedAt(node, call));
+  }
+
+  private Duration movedAt(int node, Call<?> call) {
+    return byNode.computeIfAbsent(node, id -> new Watch()).open.getOrDefault(call, Duration.ZERO);
   }
 
   /** How long there has been an open call to the node, without a break. */

@@ -42,8 +42,9 @@ final class Patience {
     long leniency = 1L << Math.min(route.strikes(), MAX_DOUBLINGS);
     long limit = least.toNanos() * leniency;
     long age = call.age().toNanos();
+    long still = latencies.stoodStill(route.node(), call).toNanos();
     if (shardMap.spec.replicas() == 1) {
-      return age >= PRESUME_LOST.toNanos();
+      return still >= PRESUME_LOST.toNanos();
     } else if (age < limit / 4) {
       return false;
     }
@@ -64,7 +65,7 @@ final class Patience {
     }
     long usual = latencies.usualWithout(route.node()).orElse(USUAL_IF_UNKNOWN).toNanos();
     boolean late = age >= LATE_FACTOR * usual * leniency;
-    boolean ancient = age >= PRESUME_LOST.toNanos() * leniency;
+    boolean ancient = still >= PRESUME_LOST.toNanos() * leniency;
     Reply.Vitals vitals = suspect.vitals();
     if (vitals != null
         && late
@@ -74,7 +75,7 @@ final class Patience {
     }
     // If the node has nothing to do, the request or its reply is lost, or on a slow link.
     boolean working = vitals != null && vitals.working();
-    return working ? late && ancient : ancient || (late && age >= IDLE_FACTOR * limit);
+    return working ? late && ancient : ancient || (late && still >= IDLE_FACTOR * limit);
   }
 
   private static boolean isSlow(Reply.Vitals suspect, List<Checkup> others) {

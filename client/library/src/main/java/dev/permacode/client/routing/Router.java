@@ -225,6 +225,9 @@ public final class Router {
               Errand<P> errand = errands.of(load);
               Call<Reply.Blocks> call = shardMap.call(node, errand.request());
               patience.latencies.started(node, call);
+              if (choice.anyHolder) {
+                var unused = call.future().thenRun(() -> patience.latencies.arrived(node, call));
+              }
               trips.add(
                   new Trip<>(load, new Route(node, routing.of(node)), call, errand.receiver()));
             });
@@ -240,11 +243,20 @@ public final class Router {
     boolean waiting = true;
     while (waiting && !scheduler.await(trip.call().future(), LOOK_EVERY)) {
       waiting =
-          !isOver.getAsBoolean()
+          (!isOver.getAsBoolean() || isMovingUp(trip))
               && !isRerouted(trip.route())
               && !patience.isOut(trip.call(), trip.route(), trip.parcels().get(0).shard());
     }
     return trip.call().result();
+  }
+
+  /**
+   * Lookups queue on a full link. Only answers to earlier ones count for a lookup, so that one
+   * which is lost still ends among others that are answered.
+   */
+  private boolean isMovingUp(Trip<?> trip) {
+    return patience.latencies.movedUpWithin(
+        trip.route().node(), trip.call(), shardMap.context.options().timeout());
   }
 
   /**

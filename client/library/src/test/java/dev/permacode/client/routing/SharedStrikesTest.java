@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.LocalDisk;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.DictionarySpec;
@@ -57,24 +58,28 @@ class SharedStrikesTest extends InlineScheduler implements Transport {
     return super.await(future, timeout);
   }
 
-  @Test
-  void aLookupKeepsItsPlace(@TempDir Path folder) {
+  /** For reads of one shard on one node. */
+  static Router routerOver(Scheduler scheduler, Transport transport, Path folder) {
     ClientContext context =
         new ClientContext(
-            this,
-            this,
+            scheduler,
+            transport,
             new LocalDisk(folder),
             Optional.empty(),
             List.of(),
-            new CatalogClient(this, this, List.of(NODE)),
+            new CatalogClient(scheduler, transport, List.of(NODE)),
             ClientOptions.defaults(),
             Tree.FAN_OUT);
     List<Layout> layouts = List.of(new Layout(SPEC, 1, new int[] {0}, List.of()));
     List<Member> members = List.of(new Member(0, NODE, "", false));
-    Router router =
-        Router.forReads(
-            new ShardMap(context, new Topology(1, 1, members, layouts, FormatLevel.newest())),
-            Duration.ofMinutes(1));
+    return Router.forReads(
+        new ShardMap(context, new Topology(1, 1, members, layouts, FormatLevel.newest())),
+        Duration.ofMinutes(1));
+  }
+
+  @Test
+  void aLookupKeepsItsPlace(@TempDir Path folder) {
+    Router router = routerOver(this, this, folder);
     othersAreRefused =
         () -> router.choice.merge(Strikes.NONE.with(0, router.choice.strikes().of(0) + 1));
 

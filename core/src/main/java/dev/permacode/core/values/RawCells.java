@@ -16,6 +16,9 @@ final class RawCells {
   /** About one digest in a billion is of these characters alone. */
   private static final Pattern WORDS = Pattern.compile("[\\w .:/()-]*");
 
+  /** So many raw ids with no version are no accident, whatever is beside them. */
+  private static final int SOME_DIGESTS = 3;
+
   private RawCells() {}
 
   /** The cells of 16 bytes that nothing in this batch shows to be UUIDs. */
@@ -30,13 +33,13 @@ final class RawCells {
       if (cells.length(row) == Uuids.BYTES && isBinary(bytes, start)) {
         anySure = anySure || isSure(bytes, start);
         binary++;
-        withVersion += Uuids.hasVersion(bytes, start) ? 1 : 0;
+        withVersion += Uuids.hasVersion(bytes, start) || Uuids.isGuid(bytes, start) ? 1 : 0;
       }
       anyInText |= cells.length(row) >= 2 * Uuids.BYTES;
     }
     boolean mayBeRaw = anySure || !anyInText;
     // Only among ids with no version, such as digests, is one now and then text by chance.
-    boolean amongDigests = 2 * withVersion < binary;
+    boolean amongDigests = 2 * withVersion < binary || binary - withVersion >= SOME_DIGESTS;
     Set<String> doubted = new LinkedHashSet<>();
     for (int row = 0; row < cells.count(); row++) {
       int start = cells.start(row);
@@ -58,7 +61,8 @@ final class RawCells {
         return true;
       }
     }
-    return Uuids.hasVersion(bytes, start) && !Cells.isUtf8(bytes, start, start + Uuids.BYTES);
+    return (Uuids.hasVersion(bytes, start) || Uuids.isGuid(bytes, start))
+        && !Cells.isUtf8(bytes, start, start + Uuids.BYTES);
   }
 
   private static boolean isBinary(byte[] bytes, int start) {

@@ -102,8 +102,17 @@ public final class Uuids {
   }
 
   static boolean hasVersion(byte[] bytes, int start) {
-    int version = (bytes[start + 6] & 0xFF) >> 4;
-    return version >= 1 && version <= 8 && (bytes[start + 8] & 0xC0) == 0x80;
+    return areVersionAndVariant(bytes[start + 6], bytes[start + 8]);
+  }
+
+  /** Whether it has a version where Microsoft's byte order puts it. */
+  static boolean isGuid(byte[] bytes, int start) {
+    return areVersionAndVariant(bytes[start + 7], bytes[start + 8]);
+  }
+
+  private static boolean areVersionAndVariant(byte first, byte second) {
+    int version = (first & 0xFF) >> 4;
+    return version >= 1 && version <= 8 && (second & 0xC0) == 0x80;
   }
 
   /** The standard text of a cell of 16 bytes, whatever they are. */

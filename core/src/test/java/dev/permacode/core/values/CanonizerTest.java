@@ -3,6 +3,7 @@ package dev.permacode.core.values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.strings.Strings;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -94,6 +95,28 @@ final class CanonizerTest {
     for (String words : List.of("unknown_user_id_", "NULL            ", "9f86d081884c7d65")) {
       assertThat(read(UUIDS, withControl, withNone, words)).endsWith(INVALID);
     }
+  }
+
+  @Test
+  void rawGuidsInMicrosoftsByteOrderAreIdsInAnyCompany() {
+    String likeLatin1 = RulingTest.raw("41424344-4546-f748-894a-4b4c4d4e4f50");
+    String withBothVersions = RulingTest.raw("01f1e2d3-c4b5-4647-8879-6a5b4c3d2e20");
+    assertThat(read(UUIDS, likeLatin1)).doesNotContain(INVALID);
+    assertThat(read(UUIDS, withBothVersions, likeLatin1)).doesNotContain(INVALID);
+  }
+
+  @Test
+  void digestsMayBeTextByChanceWhereTheyAreTheFewer() {
+    List<String> cells = new ArrayList<>();
+    for (int n = 0; n < 20; n++) {
+      cells.add(RulingTest.raw(RulingTest.uuid(n)));
+    }
+    cells.add("k]7~Q{x!0aZ@p#R;");
+    assertThat(read(UUIDS, cells.toArray(String[]::new))).endsWith(INVALID);
+    for (int n = 0; n < 3; n++) {
+      cells.add(RulingTest.raw("01f1e2d3-c4b5-0697-0879-6a5b4c3d2e2" + n));
+    }
+    assertThat(read(UUIDS, cells.toArray(String[]::new))).doesNotContain(INVALID);
   }
 
   @Test

@@ -11,8 +11,7 @@ a cache. Where marks did not mix it left Spark's choice.
 
 **Fix.** It follows caches, and reads the footers of the files that may be scanned (`Scan.possibleFiles`). The written mark vouches for no more than those
 did (`Marks.sharedBy`). If they don't mix, it is the latest that mixes with all. If a file has codes beyond its mark, it is no larger than that mark. If
-none will do, it is version 0 with size 1. Refusing the write was the other way, but a column may hold two dictionaries' codes on purpose. Code 1 of two
-dictionaries still passes for one, since no mark can vouch for nothing.
+none will do, it vouches for no code. Refusing the write was the other way, but a column may hold two dictionaries' codes on purpose.
 
 **Test.** `MarkChecks.aCopyVouchesForNoCodeThatItsSourcesDidNot`, `aMarkThatIsOnlyInAFooterGoesWithItsCodesIntoATable` and
 `aCopyHasTheMarkOfAllThatItIsMadeOf`.

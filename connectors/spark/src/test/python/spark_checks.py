@@ -1,10 +1,12 @@
 """Checks of the PySpark wrapper. SparkTest submits them after the example in docs/spark.md."""
 
+import tempfile
 import unittest
 from typing import Any
 
 from permacode_spark import Dictionary, PermacodeError
-from pyspark.sql import SparkSession
+from pyspark.sql import DataFrame, SparkSession
+from pyspark.sql.streaming.readwriter import DataStreamWriter
 
 spark = SparkSession.builder.getOrCreate()
 
@@ -60,6 +62,49 @@ class WrapperChecks(unittest.TestCase):
         expression: Any = frame.id
         with self.assertRaisesRegex(PermacodeError, "column's name"):
             Dictionary(spark, "user_id").load(frame, expression)
+
+
+class MarkChecks(unittest.TestCase):
+    """What only Python has, or what a test in Java can't call in every Spark."""
+
+    def setUp(self) -> None:
+        users = Dictionary(spark, "user_id")
+        self.first, self.second = (
+            users.load(spark.sql(f"SELECT '{name} {self.id()}' AS id"), "id").frame.drop("id")
+            for name in ("first", "second")
+        )
+        self.folder = self.enterContext(tempfile.TemporaryDirectory())
+        self.copy = self.folder + "/copy"
+
+    def stream_of(self, name: str, *hours: DataFrame) -> DataStreamWriter:
+        for number, hour in enumerate(hours):
+            hour.write.parquet(f"{self.folder}/{name}/hour={number}")
+        rows = spark.readStream.schema(self.first.schema).parquet(f"{self.folder}/{name}")
+        progress = f"{self.folder}/{name}-progress"
+        return rows.writeStream.option("checkpointLocation", progress).trigger(availableNow=True)
+
+    def assert_copy_has_the_later_mark(self) -> None:
+        written = spark.read.parquet(self.copy).schema["id_code"].metadata
+        self.assertEqual(written, self.second.schema["id_code"].metadata)
+
+    def test_a_function_keeps_the_marks_of_all_of_a_union(self) -> None:
+        both = self.first.union(self.second)
+        both.mapInArrow(lambda batches: batches, both.schema).write.parquet(self.copy)
+        self.assert_copy_has_the_later_mark()
+
+    def test_a_batch_is_written_with_the_mark_of_its_files(self) -> None:
+        stream = self.stream_of("days", self.first, self.second)
+        query = stream.foreachBatch(lambda batch, _: batch.write.parquet(self.copy)).start()
+        query.awaitTermination()
+        self.assert_copy_has_the_later_mark()
+
+    def test_a_stream_gives_no_file_the_mark_of_another_dictionary(self) -> None:
+        foreign = self.first.withMetadata("id_code", {"permacode.mark": "00000000000000ab:1:0"})
+        foreign = spark.createDataFrame([(1,)], foreign.schema)
+        self.stream_of("sound", self.first, self.second).start(self.copy).awaitTermination()
+        mixed = self.stream_of("mixed", self.first, foreign).start(self.folder + "/other")
+        with self.assertRaisesRegex(Exception, "different dictionaries.*foreachBatch"):
+            mixed.awaitTermination()
 
 
 if __name__ == "__main__":

@@ -27,7 +27,8 @@ import java.util.stream.LongStream;
  * in the same era.
  *
  * @param dictionary its {@linkplain Dictionary#identity identity}
- * @param size the version's highest code, or 0 if that is not known
+ * @param size the version's highest code. With no eras, 0 means that it is not known, so version 0,
+ *     which has no codes, has the size 1.
  * @param eras those that have begun by the version, as in {@link #toString}. Versions before the
  *     first are in era 0.
  */
@@ -45,7 +46,22 @@ public record Mark(String dictionary, long version, long size, String eras)
 
   static Mark of(DictionarySpec spec, Lineage lineage) {
     Head head = lineage.head();
-    return new Mark(spec.identity(), head.version(), head.size(), Eras.of(lineage.eras()));
+    return head.version() == 0
+        ? ofNoCode(spec.identity())
+        : new Mark(spec.identity(), head.version(), head.size(), Eras.of(lineage.eras()));
+  }
+
+  /** It mixes with every history of the dictionary, and vouches for no code. */
+  public static Mark ofNoCode(String dictionary) {
+    return new Mark(dictionary, 0, 1, "");
+  }
+
+  /** The highest code that it can be the mark of. */
+  public long vouchesUpTo() {
+    if (size == 0 && eras.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    return version == 0 ? 0 : size;
   }
 
   /** For codes that release 0.1.0 gave, which had no eras. An unknown version is 0. */
@@ -164,12 +180,13 @@ public record Mark(String dictionary, long version, long size, String eras)
    * @param advice says how to go on
    */
   public void checkVouchesFor(Codes codes, String holder, String advice) {
+    long highest = vouchesUpTo();
     for (long code : codes.array()) {
-      if (size > 0 && code > size) {
+      if (code > highest) {
         throw PermacodeException.invalid(
             ("The mark of %s is for codes up to %d, but it has the code %d. Rows were added after"
                     + " it was marked, and may be from another dictionary or history. %s")
-                .formatted(holder, size, code, advice));
+                .formatted(holder, highest, code, advice));
       }
     }
   }

@@ -27,10 +27,7 @@ import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.ParquetReadOptions;
-import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.hadoop.ParquetFileReader;
-import org.apache.parquet.hadoop.metadata.BlockMetaData;
-import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.spark.SparkContext;
@@ -50,11 +47,11 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
   /**
    * A mark, and a file that has it.
    *
-   * @param highestCode of those that the mark must vouch for, or 0 if the file does not tell
+   * @param highestCode of those that the mark must vouch for, or 0
    */
   record Finding(Mark mark, String file, long highestCode) implements Serializable {
     boolean isBeyondItsMark() {
-      return mark.size() > 0 && highestCode > mark.size();
+      return highestCode > mark.vouchesUpTo();
     }
 
     Finding orHigher(Finding other) {
@@ -95,33 +92,34 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
     Map<Mark, Finding> findings = new LinkedHashMap<>();
     while (files.hasNext()) {
       String file = files.next();
-      ParquetMetadata footer = footer(new Path(file));
-      if (footer == null) {
-        continue;
-      }
-      List<Mark> marks = marksIn(keysOf(footer));
-      for (Mark mark : marks) {
-        boolean vouches = Mark.latest(marks).orElseThrow().equals(mark);
-        Finding finding = new Finding(mark, file, vouches ? highestIn(footer) : 0);
-        findings.merge(mark, finding, Finding::orHigher);
-      }
+      findIn(file).forEach(found -> findings.merge(found.mark, found, Finding::orHigher));
     }
     return new ArrayList<>(findings.values());
   }
 
-  private long highestIn(ParquetMetadata footer) {
-    long highest = 0;
-    for (BlockMetaData rowGroup : footer.getBlocks()) {
-      for (ColumnChunkMetaData chunk : rowGroup.getColumns()) {
-        if (chunk.getPath().toDotString().equalsIgnoreCase(column)) {
-          Statistics<?> statistics = chunk.getStatistics();
-          if (statistics.hasNonNullValue() && statistics.genericGetMax() instanceof Number most) {
-            highest = Math.max(highest, most.longValue());
-          }
-        }
+  private List<Finding> findIn(String file) throws IOException {
+    try (ParquetFileReader reader = open(new Path(file))) {
+      if (reader == null) {
+        return List.of();
       }
+      List<Mark> marks = marksIn(keysOf(reader.getFooter()));
+      Mark latest = Mark.latest(marks).orElse(null);
+      long highest = latest == null ? 0 : highestIn(reader);
+      return marks.stream()
+          .map(mark -> new Finding(mark, file, mark.equals(latest) ? highest : 0))
+          .toList();
     }
-    return highest;
+  }
+
+  private long highestIn(ParquetFileReader reader) throws IOException {
+    try {
+      return HighestCode.in(reader, column);
+    } catch (IOException | RuntimeException unreadable) {
+      if (!ignoreCorruptFiles) {
+        throw unreadable;
+      }
+      return 0;
+    }
   }
 
   private List<Mark> marksIn(Map<String, String> footer) throws IOException {
@@ -170,11 +168,10 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
     return keys;
   }
 
-  private @Nullable ParquetMetadata footer(Path file) throws IOException {
+  private @Nullable ParquetFileReader open(Path file) throws IOException {
     ParquetReadOptions options = HadoopReadOptions.builder(hadoop.value(), file).build();
-    try (ParquetFileReader reader =
-        ParquetFileReader.open(HadoopInputFile.fromPath(file, hadoop.value()), options)) {
-      return reader.getFooter();
+    try {
+      return ParquetFileReader.open(HadoopInputFile.fromPath(file, hadoop.value()), options);
     } catch (FileNotFoundException gone) {
       // Its rows may be cached. If they are not, the scan fails or skips it, as it is set to.
     } catch (IOException | RuntimeException unreadable) {

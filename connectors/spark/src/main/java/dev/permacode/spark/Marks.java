@@ -4,13 +4,20 @@ import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.spark.Footers.Finding;
+import dev.permacode.spark.plan.Checkpoint;
 import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Scan;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.types.Metadata;
@@ -22,7 +29,14 @@ final class Marks {
       "If their values are beside them, encode those again. If you know that they are the same, set"
           + " spark.permacode.assumeSame to true.";
 
+  /** The latest whole mark of each dictionary that has been opened, by its identity. */
+  private static final Map<String, Supplier<Mark>> OPENED = new ConcurrentHashMap<>();
+
   private Marks() {}
+
+  static void remember(String dictionary, Supplier<Mark> latest) {
+    OPENED.put(dictionary, latest);
+  }
 
   static Metadata asMetadata(Mark mark) {
     return new MetadataBuilder().putString(Mark.KEY, mark.toString()).build();
@@ -39,39 +53,76 @@ final class Marks {
       in(column.metadata())
           .forEach(mark -> marks.putIfAbsent(mark, "column '" + column.name() + "'"));
     }
-    for (Scan scan : provenance.scans()) {
-      for (Footers.Finding found : Footers.marks(scan, Scan::chosenFiles)) {
-        marks.putIfAbsent(found.mark(), found.file());
-        if (mustVouch) {
-          Codes highest = new Codes(new long[] {found.highestCode()});
-          found.mark().checkVouchesFor(highest, found.file(), TO_VOUCH);
-        }
-      }
-    }
+    Stream.concat(
+            provenance.scans().stream()
+                .flatMap(scan -> Footers.marks(scan, Scan::chosenFiles).stream()),
+            provenance.checkpoints().stream().flatMap(each -> Checkpoints.marks(each).stream()))
+        .forEach(
+            found -> {
+              marks.putIfAbsent(found.mark(), found.file());
+              if (mustVouch) {
+                Codes highest = new Codes(new long[] {found.highestCode()});
+                found.mark().checkVouchesFor(highest, found.file(), TO_VOUCH);
+              }
+            });
     return marks;
   }
 
+  static boolean isOn(Attribute column) {
+    return isIn(column.metadata());
+  }
+
+  private static boolean isIn(Metadata metadata) {
+    return metadata.contains(Mark.KEY) || metadata.contains(MarkKeys.OF_FIRST_RELEASE);
+  }
+
+  /** The marks that the codes were given first, which Spark has not chosen for them. */
+  static List<Finding> behind(Provenance codes, boolean readFooters) {
+    String holder = "column '" + codes.columns().get(0).name() + "'";
+    Function<Metadata, List<Finding>> inMetadata =
+        metadata -> in(metadata).map(mark -> new Finding(mark, holder, 0)).toList();
+    Set<Finding> all = new LinkedHashSet<>();
+    codes.origins().forEach(origin -> all.addAll(inMetadata.apply(origin)));
+    for (Scan scan : codes.scans()) {
+      List<Finding> found = readFooters ? Footers.marks(scan, Scan::possibleFiles) : List.of();
+      all.addAll(found.isEmpty() ? inMetadata.apply(scan.column().metadata()) : found);
+    }
+    for (Checkpoint checkpoint : codes.checkpoints()) {
+      List<Finding> found = Checkpoints.marks(checkpoint);
+      all.addAll(found.isEmpty() ? inMetadata.apply(checkpoint.column().metadata()) : found);
+    }
+    return List.copyOf(all);
+  }
+
+  /** Spark's sink for files writes the mark that its stream began with, and asks no rule. */
+  static void checkForSink(Attribute column, List<Finding> batch) {
+    Map<Mark, String> holders = new LinkedHashMap<>();
+    in(column.metadata()).forEach(mark -> holders.put(mark, "the stream's schema"));
+    batch.forEach(found -> holders.putIfAbsent(found.mark(), found.file()));
+    try {
+      Mark.mergeAll(holders, tooFarToTell -> {});
+    } catch (PermacodeException doNotMix) {
+      throw PermacodeException.invalid(
+          doNotMix.getMessage()
+              + " The stream would write them all under its schema's mark. Write it in foreachBatch.");
+    }
+  }
+
   /** With a mark that vouches for no more than the codes' own marks did, if they have any. */
-  static Metadata toWrite(Metadata chosen, Provenance codes, boolean isForTable) {
-    boolean areKnownAsCodes =
-        codes.columns().stream().anyMatch(column -> in(column.metadata()).findAny().isPresent());
-    if (!(isForTable ? areKnownAsCodes : chosen.contains(Mark.KEY))) {
+  static Metadata toWrite(Metadata chosen, Provenance codes) {
+    Stream<Metadata> had =
+        Stream.concat(codes.columns().stream().map(Attribute::metadata), codes.origins().stream());
+    if (had.noneMatch(Marks::isIn)) {
       return chosen;
     }
-    List<Mark> marks = new ArrayList<>(codes.origins().stream().flatMap(Marks::in).toList());
-    long maxSize = Long.MAX_VALUE;
-    for (Scan scan : codes.scans()) {
-      List<Footers.Finding> findings = Footers.marks(scan, Scan::possibleFiles);
-      if (findings.isEmpty()) {
-        in(scan.column().metadata()).forEach(marks::add);
-      }
-      for (Footers.Finding found : findings) {
-        marks.add(found.mark());
-        if (found.isBeyondItsMark()) {
-          maxSize = Math.min(maxSize, found.mark().size());
-        }
-      }
-    }
+    List<Finding> findings = behind(codes, true);
+    List<Mark> marks = findings.stream().map(Finding::mark).toList();
+    long maxSize =
+        findings.stream()
+            .filter(Finding::isBeyondItsMark)
+            .mapToLong(found -> found.mark().vouchesUpTo())
+            .min()
+            .orElse(Long.MAX_VALUE);
     if (marks.isEmpty()) {
       return chosen;
     }
@@ -84,7 +135,7 @@ final class Marks {
 
   /**
    * The latest mark, of this size at most, under which a code means what it does under all. Readers
-   * refuse the codes beyond it. If there is none it has the size 1, since 0 stands for any.
+   * refuse the codes beyond it.
    */
   private static Mark sharedBy(List<Mark> marks, long maxSize) {
     Optional<Mark> merged = merged(marks);
@@ -96,17 +147,26 @@ final class Marks {
     return merged
         .filter(whole -> maxSize == Long.MAX_VALUE)
         .or(() -> Mark.latest(common))
-        .orElse(new Mark(marks.get(0).dictionary(), 0, 1, ""));
+        .orElse(Mark.ofNoCode(marks.get(0).dictionary()));
   }
 
+  /** Abridged marks that are too far apart to compare are joined by their dictionary's own. */
   private static Optional<Mark> merged(List<Mark> marks) {
     Map<Mark, String> holders = new LinkedHashMap<>();
     marks.forEach(mark -> holders.put(mark, ""));
+    List<String> gaps = new ArrayList<>();
+    Mark latest;
     try {
-      return Optional.of(mergeAll(holders));
+      latest = Mark.mergeAll(holders, gaps::add);
     } catch (PermacodeException doNotMix) {
       return Optional.empty();
     }
+    return gaps.isEmpty()
+        ? Optional.of(latest)
+        : Optional.ofNullable(OPENED.get(latest.dictionary()))
+            .map(Supplier::get)
+            .filter(whole -> marks.stream().allMatch(whole::mixesWith))
+            .map(whole -> latest);
   }
 
   /** Fails unless they are all known to mix. */

@@ -9,6 +9,7 @@ import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.spark.plan.DataFrames;
 import dev.permacode.spark.plan.Planner;
+import dev.permacode.spark.plan.Results;
 import dev.permacode.spark.plan.WrittenColumns;
 import java.util.Optional;
 import java.util.UUID;
@@ -30,8 +31,10 @@ public final class SparkDictionary {
   /** Opens a dictionary of the cluster that the session's {@code spark.permacode} settings name. */
   public static SparkDictionary open(SparkSession spark, String name) {
     Target target = Target.of(spark, name);
+    Marks.remember(target.dictionary().identity(), () -> target.dictionary().latest().mark());
     Planner.join(spark);
     Planner.join(spark, new WrittenColumns(Marks::toWrite));
+    Planner.join(spark, new Results(Marks::isOn, Checkpoints::note));
     return new SparkDictionary(target, Target.reading(spark));
   }
 

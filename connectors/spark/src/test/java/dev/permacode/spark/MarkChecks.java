@@ -2,6 +2,7 @@ package dev.permacode.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.lit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -10,7 +11,10 @@ import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.testkit.KnownIssue;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +23,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.ipc.WriteChannel;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
@@ -26,8 +32,11 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.schema.MessageType;
@@ -365,7 +374,8 @@ class MarkChecks extends Checks {
 
     for (int i = 0; i < unsound.size(); i++) {
       Dataset<Row> copy = copied("copy" + i, unsound.get(i));
-      assertThatThrownBy(() -> decoded(copy), "copy %d", i).hasMessageContaining("up to 1");
+      assertThatThrownBy(() -> decoded(copy), "copy %d", i)
+          .hasMessageContaining("up to " + List.of(1, 0, 1).get(i));
     }
     assertThat(decoded(copied("survivors", days.union(cat).where("id_code = 1"))))
         .containsExactly("ann");
@@ -395,12 +405,139 @@ class MarkChecks extends Checks {
   }
 
   @Test
-  void aCheckpointOfAUnionKeepsTheMarksOfAllItsParts() throws Exception {
+  void aCheckpointOfAUnionKeepsTheMarksOfAllItsParts() {
     Dataset<Row> bob = loaded("bob");
-    String written = markOf(copied("copy", ours.union(bob).localCheckpoint()));
+    Dataset<Row> plannedBefore = ours.union(theirs);
+    plannedBefore.collect();
+    List<Dataset<Row>> forked =
+        List.of(
+            plannedBefore.localCheckpoint(),
+            ours.union(theirs).localCheckpoint(false),
+            ours.union(theirs).localCheckpoint().where("id_code > 0").localCheckpoint());
+    Dataset<Row> sound = ours.union(bob).localCheckpoint();
+    Dataset<Row> alone = ours.localCheckpoint();
 
+    assertThat(markOf(copied("copy", sound))).isEqualTo(markOf(bob));
+    assertThat(decoded(sound)).containsExactlyInAnyOrder("ann", "bob");
+    assertThat(decoded(alone)).containsExactly("ann");
+    for (Dataset<Row> codes : forked) {
+      assertThatThrownBy(() -> decoded(codes)).hasMessageContaining(FORKED);
+      Dataset<Row> twice = codes.as("a").crossJoin(codes.as("b")).select("b.id_code");
+      assertThatThrownBy(() -> decoded(twice)).hasMessageContaining(FORKED);
+    }
+  }
+
+  @Test
+  void aCheckpointOfAFolderKeepsTheMarksOfItsFiles() {
+    Dataset<Row> bob = loaded("bob");
+    Dataset<Row> days = stored("days", List.of(ours, bob, theirs));
+    Dataset<Row> all = days.localCheckpoint();
+    Dataset<Row> sound = days.where("hour < 2").localCheckpoint();
+
+    assertThatThrownBy(() -> decoded(all)).hasMessageContaining(FORKED);
+    assertThat(markOf(copied("copy", sound))).isEqualTo(markOf(bob));
+  }
+
+  @Test
+  void aCheckpointOfAFolderThatHasBeenRunKeepsTheMarksOfItsFiles() throws Exception {
+    Dataset<Row> days = stored("days", List.of(ours, theirs));
+    days.collect();
+    Dataset<Row> same = days.localCheckpoint();
+    Dataset<Row> anew = days.select("*").localCheckpoint();
+
+    assertThatThrownBy(() -> decoded(anew)).hasMessageContaining(FORKED);
     KnownIssue.expectFailure(
-        "checkpoint-hides-marks", () -> assertThat(written).isEqualTo(markOf(bob)));
+        "checkpoint-hides-marks",
+        () -> assertThatThrownBy(() -> decoded(same)).hasMessageContaining(FORKED));
+  }
+
+  @Test
+  void codesKeepTheirMarkWhereTheOptimizerDropsIt() {
+    Dataset<Row> events = ours.withColumn("event", lit(1));
+    List<Dataset<Row>> frames =
+        List.of(
+            events.dropDuplicates("event"),
+            events.na().fill(1),
+            events.join(ours, "id_code", "full"));
+
+    for (int i = 0; i < frames.size(); i++) {
+      assertThat(copied("copy" + i, frames.get(i)).schema().apply("id_code").metadata().json())
+          .as("%s", frames.get(i).queryExecution().optimizedPlan())
+          .contains(markOf(ours));
+    }
+  }
+
+  @Test
+  void abridgedMarksAreJoinedByThatOfAnOpenedDictionary() {
+    String eras =
+        LongStream.rangeClosed(1, 30)
+            .mapToObj(version -> ",%016x@%d".formatted(version, version))
+            .collect(Collectors.joining());
+    Mark whole = new Mark("00000000000000ab", 30, 30, eras);
+    Marks.remember(whole.dictionary(), () -> whole);
+    Dataset<Row> june = marked(Mark.KEY, whole.abridged().toString());
+    Dataset<Row> january = marked(Mark.KEY, "00000000000000ab:1:1,0000000000000001@1");
+    Dataset<Row> lost = marked(Mark.KEY, "00000000000000ab:1:1,00000000000000ff@1");
+
+    assertThat(markOf(copied("sound", january.union(june)))).isEqualTo(markOf(june));
+    assertThat(Mark.parse(markOf(copied("forked", lost.union(june)))).vouchesUpTo()).isZero();
+  }
+
+  @Test
+  void codesThatShareNoMarkAreWrittenUnderOneThatVouchesForNone() {
+    Dataset<Row> mixed = copied("mixed", ours.union(theirs));
+
+    assertThatThrownBy(() -> decoded(mixed)).hasMessageContaining("assumeSame");
+    assertThatThrownBy(() -> decoded(copied("again", mixed.union(ours))))
+        .hasMessageContaining("assumeSame");
+  }
+
+  @Test
+  void theMarkOfAnEmptyVersionVouchesForNoCode() {
+    Dataset<Row> empty = marked(Mark.KEY, markOf(ours).replace(":1:1", ":1:0"));
+    Dataset<Row> first = marked(Mark.KEY, plain.at(0).mark().toString());
+
+    assertThatThrownBy(() -> decoded(copied("empty", empty))).hasMessageContaining("assumeSame");
+    assertThatThrownBy(() -> decoded(copied("first", first))).hasMessageContaining("assumeSame");
+  }
+
+  @Test
+  void aFileWithoutStatisticsIsHeldAgainstItsMarkToo() throws Exception {
+    loaded("bob");
+    for (long highest = 1; highest <= 2; highest++) {
+      MessageType type = MessageTypeParser.parseMessageType("message m {optional int64 id_code;}");
+      String file = folder.resolve(highest + ".parquet").toString();
+      try (ParquetWriter<Group> writer =
+          ExampleParquetWriter.builder(new org.apache.hadoop.fs.Path(file))
+              .withType(type)
+              .withExtraMetaData(Map.of(MarkKeys.inTable("id_code"), markOf(ours)))
+              .build()) {
+        writer.write(new SimpleGroup(type));
+        writer.write(new SimpleGroup(type).append("id_code", highest));
+      }
+      dropStatistics(Path.of(file));
+    }
+
+    assertThat(decoded(spark.read().parquet(folder.resolve("1.parquet").toString())))
+        .containsExactly(null, "ann");
+    assertThatThrownBy(() -> decoded(spark.read().parquet(folder.resolve("2.parquet").toString())))
+        .hasMessageContaining("up to 1");
+  }
+
+  /** The Parquet of Spark 3.5 can't be told to leave them out. */
+  private static void dropStatistics(Path file) throws Exception {
+    byte[] bytes = Files.readAllBytes(file);
+    int length = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+    int start = bytes.length - 8 - length;
+    FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, start, length));
+    footer.row_groups.get(0).columns.get(0).meta_data.unsetStatistics();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.write(bytes, 0, start);
+    Util.writeFileMetaData(footer, out);
+    out.write(BytesUtils.intToBytes(out.size() - start));
+    out.write(bytes, bytes.length - 4, 4);
+    Files.write(file, out.toByteArray());
+    Files.delete(file.resolveSibling("." + file.getFileName() + ".crc"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.apache.spark.sql.functions.col;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.strings.Strings;
+import dev.permacode.spark.plan.Catalyst;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,10 @@ class OrderChecks extends Checks {
     uses.put("most rows", frame -> frame.select("id_code").limit(USERS - 7));
     uses.put("offset first", frame -> frame.offset(3).limit(5));
     uses.put("limit first", frame -> frame.limit(5).offset(3));
+    if (!Catalyst.SPARK_3) {
+      // Spark 3 itself skips whichever rows come first.
+      uses.put("offset alone", frame -> frame.offset(USERS / 2));
+    }
     uses.put("filter", frame -> frame.where("id_code % 2 = 0").selectExpr("id || '!'").limit(5));
     uses.put("subquery", frame -> frame.where("id_code IN (SELECT id FROM thirds)").limit(5));
     uses.put("aggregate", frame -> frame.limit(5).agg(Map.of("n", "sum")));

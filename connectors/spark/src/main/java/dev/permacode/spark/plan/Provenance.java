@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.PlanExpression;
@@ -25,10 +26,13 @@ import org.apache.spark.sql.types.Metadata;
  * Spark itself gives a union the metadata of its first part, and a folder that of one file.
  */
 public final class Provenance {
+  /** In the names of nodes that give what a user's function returns. */
+  private static final List<String> FUNCTIONS = List.of("InPandas", "InArrow");
 
   private final List<Attribute> columns = new ArrayList<>();
   private final List<Metadata> origins = new ArrayList<>();
   private final List<Scan> scans = new ArrayList<>();
+  private final List<Checkpoint> checkpoints = new ArrayList<>();
   private final IdentityHashMap<QueryPlan<?>, Set<Integer>> traced = new IdentityHashMap<>();
 
   /** {@code cells} is an expression over {@code input}, which names the plan's columns. */
@@ -43,13 +47,21 @@ public final class Provenance {
     return columns;
   }
 
-  /** The first metadata that the cells had, unless they are from a {@linkplain #scans scan}. */
+  /** The first metadata that the cells had, unless they are from a scan or a checkpoint. */
   public List<Metadata> origins() {
     return origins;
   }
 
   public List<Scan> scans() {
     return scans;
+  }
+
+  public List<Checkpoint> checkpoints() {
+    return checkpoints;
+  }
+
+  private int ends() {
+    return origins.size() + scans.size() + checkpoints.size();
   }
 
   private void trace(QueryPlan<?> plan, int position) {
@@ -60,7 +72,7 @@ public final class Provenance {
     Attribute column = output.get(position);
     Optional<Lookup> lookup = Lookup.in(plan).filter(last -> position == output.size() - 1);
     columns.add(column);
-    int known = origins.size() + scans.size();
+    int known = ends();
     List<QueryPlan<?>> children = Catalyst.list(plan, "children");
     if (plan instanceof Union || plan instanceof UnionExec) {
       children.forEach(child -> trace(child, position));
@@ -75,12 +87,34 @@ public final class Provenance {
       trace(stashed.stash.source(), stashed.kept.get(position));
     } else if (children.isEmpty()) {
       hiddenIn(plan).ifPresent(inner -> trace(inner, position));
+      Checkpoint.at(plan, column).ifPresent(checkpoints::add);
     } else {
       Sources.of(plan, position).forEach(source -> trace(source, children));
+      if (isFromAFunction(plan, column, children)) {
+        origins.add(column.metadata());
+        children.forEach(child -> traceLenders(child, column.metadata()));
+      }
     }
-    if (origins.size() + scans.size() == known && !column.metadata().equals(Metadata.empty())) {
+    if (ends() == known && !column.metadata().equals(Metadata.empty())) {
       origins.add(column.metadata());
     }
+  }
+
+  /** As with {@code mapInPandas}, whose schema is mostly that of its input. */
+  private static boolean isFromAFunction(
+      QueryPlan<?> plan, Attribute column, List<QueryPlan<?>> children) {
+    String name = plan.nodeName();
+    return !column.metadata().equals(Metadata.empty())
+        && FUNCTIONS.stream().anyMatch(name::contains)
+        && children.stream()
+            .allMatch(child -> Catalyst.indexOf(Catalyst.output(child), column) < 0);
+  }
+
+  private void traceLenders(QueryPlan<?> plan, Metadata metadata) {
+    List<Attribute> output = Catalyst.output(plan);
+    IntStream.range(0, output.size())
+        .filter(position -> output.get(position).metadata().equals(metadata))
+        .forEach(position -> trace(plan, position));
   }
 
   private void trace(Expression source, List<QueryPlan<?>> children) {

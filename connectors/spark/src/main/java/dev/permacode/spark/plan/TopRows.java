@@ -18,7 +18,7 @@ import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.types.Metadata;
 
 /**
- * Makes a limit give the first rows of a sorted frame that has had a column added.
+ * Makes a limit or an offset take the first rows of a sorted frame that has had a column added.
  *
  * <p>Spark does that only if the sort is right beneath the limit, where it can move it past filters
  * and projections but not past the connector's nodes. Any other limit takes the rows that reach it
@@ -30,16 +30,18 @@ final class TopRows extends Rule<LogicalPlan> {
   public LogicalPlan apply(LogicalPlan plan) {
     boolean limitsAll = plan instanceof GlobalLimit || plan instanceof Offset;
     return plan.mapChildren(
-        child -> limitsAll && child instanceof LocalLimit limit ? inOrder(limit) : apply(child));
+        child -> {
+          if (limitsAll && child instanceof LocalLimit limit) {
+            return limit.mapChildren(rows -> inOrder(apply(rows), Optional.of(limit.limitExpr())));
+          }
+          return plan instanceof Offset ? inOrder(apply(child), Optional.empty()) : apply(child);
+        });
   }
 
-  private LogicalPlan inOrder(LocalLimit limit) {
-    LogicalPlan rows = apply(limit.child());
-    LogicalPlan ordered =
-        numbered(rows, Optional.of(limit.limitExpr()))
-            .map(all -> Catalyst.select(Catalyst.output(rows), Catalyst.sort(last(all), all)))
-            .orElse(rows);
-    return limit.mapChildren(old -> ordered);
+  private static LogicalPlan inOrder(LogicalPlan rows, Optional<Expression> wanted) {
+    return numbered(rows, wanted)
+        .map(all -> Catalyst.select(Catalyst.output(rows), Catalyst.sort(last(all), all)))
+        .orElse(rows);
   }
 
   /**

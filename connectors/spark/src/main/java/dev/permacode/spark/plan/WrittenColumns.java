@@ -16,7 +16,7 @@ import org.apache.spark.sql.types.Metadata;
 public final class WrittenColumns extends Rule<LogicalPlan> {
   /** Gives the metadata to write in place of Spark's choice. */
   public interface Correction {
-    Metadata of(Metadata chosen, Provenance cells, boolean isForTable);
+    Metadata of(Metadata chosen, Provenance cells);
   }
 
   private final Correction correction;
@@ -43,7 +43,7 @@ public final class WrittenColumns extends Rule<LogicalPlan> {
       return column;
     }
     Provenance cells = new Provenance(write.query(), Catalyst.output(write.query()), column);
-    Metadata right = correction.of(column.metadata(), cells, write.catalogTable().isDefined());
+    Metadata right = correction.of(column.metadata(), cells);
     return right.equals(column.metadata()) ? column : Catalyst.alias(column, column.name(), right);
   }
 }

@@ -1,0 +1,61 @@
+package dev.permacode.spark;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ColumnReader;
+import org.apache.parquet.column.impl.ColumnReaderImpl;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.column.statistics.Statistics;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
+import org.apache.parquet.io.api.PrimitiveConverter;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+
+/** The highest number in a Parquet file's column: by its statistics, or else by its pages. */
+final class HighestCode {
+  private HighestCode() {}
+
+  /** It is 0 if there is none. */
+  static long in(ParquetFileReader file, String column) throws IOException {
+    long highest = 0;
+    List<BlockMetaData> rowGroups = file.getRowGroups();
+    for (int rowGroup = 0; rowGroup < rowGroups.size(); rowGroup++) {
+      for (ColumnChunkMetaData chunk : rowGroups.get(rowGroup).getColumns()) {
+        if (chunk.getPath().size() != 1
+            || !chunk.getPath().toDotString().equalsIgnoreCase(column)) {
+          continue;
+        }
+        Statistics<?> statistics = chunk.getStatistics();
+        if (statistics.hasNonNullValue() && statistics.genericGetMax() instanceof Number most) {
+          highest = Math.max(highest, most.longValue());
+        } else if (chunk.getValueCount() > Math.max(0, statistics.getNumNulls())) {
+          highest = Math.max(highest, read(file, rowGroup, chunk));
+        }
+      }
+    }
+    return highest;
+  }
+
+  private static long read(ParquetFileReader file, int rowGroup, ColumnChunkMetaData chunk)
+      throws IOException {
+    MessageType schema = file.getFileMetaData().getSchema();
+    ColumnDescriptor column = schema.getColumnDescription(chunk.getPath().toArray());
+    file.setRequestedSchema(new MessageType(schema.getName(), column.getPrimitiveType()));
+    PageReadStore pages = file.readRowGroup(rowGroup);
+    ColumnReader cells =
+        new ColumnReaderImpl(
+            column, pages.getPageReader(column), new PrimitiveConverter() {}, null);
+    boolean isNarrow = column.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.INT32;
+    long highest = 0;
+    for (long left = chunk.getValueCount(); left > 0; left--) {
+      if (cells.getCurrentDefinitionLevel() == column.getMaxDefinitionLevel()) {
+        highest = Math.max(highest, isNarrow ? cells.getInteger() : cells.getLong());
+      }
+      cells.consume();
+    }
+    return highest;
+  }
+}

@@ -51,7 +51,7 @@ final class Contributors implements Crew, AutoCloseable {
 
   private Answer commit(Load load, Input input) {
     List<@Nullable String> rows = input.values();
-    int shares = load.ticket().isCommitted() ? 0 : random.nextInt(1, 5);
+    int shares = random.nextInt(load.ticket().isCommitted() ? 0 : 1, 5);
     for (int share = 0; share < shares; share++) {
       int from = rows.size() * share / shares;
       works.add(gather(rows.subList(from, rows.size() * (share + 1) / shares), load.ticket()));
@@ -59,8 +59,7 @@ final class Contributors implements Crew, AutoCloseable {
     }
     Version version = Library.confirmed(subject, load.commit(this));
     try {
-      return new Answer(
-          version, load.wasCommittedByAnother() ? lookUp(rows, version) : fetch(load));
+      return new Answer(version, works.isEmpty() ? lookUp(rows, version) : fetch(load));
     } catch (PermacodeException e) {
       throw e.kind() == Kind.MISSING
           ? e
@@ -83,16 +82,11 @@ final class Contributors implements Crew, AutoCloseable {
     List<@Nullable Long> codes = new ArrayList<>();
     for (Work work : works) {
       if (!work.contribution().fetchCodes(load.ticket())) {
-        throw new IllegalStateException(load.id() + " was committed without its crew's strings");
+        throw new IllegalStateException(load.id() + " was confirmed without its crew's strings");
       }
       codes.addAll(Library.codesOf(work.stream()));
     }
     return codes;
-  }
-
-  @Override
-  public boolean checksItsOwnStrings() {
-    return true;
   }
 
   @Override
@@ -102,9 +96,6 @@ final class Contributors implements Crew, AutoCloseable {
 
   @Override
   public void deliver(List<Receipt> astray, Ticket ticket) {
-    if (ticket.isCommitted()) {
-      return;
-    }
     if (random.nextInt(8) == 0) {
       List<@Nullable String> strange = new ArrayList<>(List.of("stray/" + random.nextLong()));
       try (Contribution stray = gather(strange, ticket).contribution()) {

@@ -47,20 +47,12 @@ final class FickleCrew implements Crew {
   }
 
   @Override
-  public boolean checksItsOwnStrings() {
-    return true;
-  }
-
-  @Override
   public List<Receipt> receipts() {
     return List.of(receipt);
   }
 
   @Override
   public void deliver(List<Receipt> astray, Ticket ticket) {
-    if (ticket.isCommitted()) {
-      return;
-    }
     if (workload.cluster.chance.oneIn(4)) {
       try (Contribution stray = gather(workload.values.rows(), ticket).contribution()) {
         stray.deliver(ticket);
@@ -73,10 +65,10 @@ final class FickleCrew implements Crew {
     receipt = work.contribution().deliver(ticket);
   }
 
-  /** The rows' stream, with its codes, once the writer's own run has been committed. */
+  /** The rows' stream, with its codes, once the writer has been told of the commit. */
   RowStream codes(Ticket committed) {
     if (!work.contribution().fetchCodes(committed)) {
-      throw new Violation("WholeLoads", "a writer was committed without its crew's strings");
+      throw new Violation("WholeLoads", "a writer was confirmed without its crew's strings");
     }
     return work.stream();
   }

@@ -10,7 +10,6 @@ import dev.permacode.client.RowStream;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
-import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Ledger;
@@ -116,7 +115,7 @@ final class LoadJob {
       Dictionary dictionary = client.dictionary(Cluster.DICTIONARY);
       Ticket ticket = load.ticket();
       FickleCrew crew =
-          !ticket.isCommitted() && chance.oneIn(4)
+          chance.oneIn(4)
               ? new FickleCrew(workload, writer, dictionary, files.get(1), ticket)
               : null;
       List<RowStream> streams = new ArrayList<>();
@@ -125,9 +124,7 @@ final class LoadJob {
       LoadResult result = load.commit(crew == null ? Crew.NONE : crew);
       saved = true;
       cluster.world.log(writer.name(), () -> "is told of version " + result.version());
-      if (crew != null && load.wasCommittedByAnother()) {
-        dictionary.at(result.version()).encode(Strings.of(files.get(1)));
-      } else if (crew != null) {
+      if (crew != null) {
         streams.add(crew.codes(load.ticket()));
       }
       workload.checks.loads().checkSaved(input, result);

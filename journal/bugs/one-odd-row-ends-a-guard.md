@@ -1,16 +1,19 @@
-# One junk id ended a guard on spellings for good
+# Junk ids ended a guard on spellings for good
 
 **Found by:** an independent tester (a model), reading the code.
 
 **How it showed:** After one id such as `1x2y`, `NULL` and `0042` got codes among integers. After one with a control byte, e-mail addresses got second codes in
-capitals.
+capitals. After a first fix it took about 25 such ids, in a dictionary of any size.
 
-**Cause:** A single value was taken to show that the ids are in base 62, or raw bytes.
+**Cause:** A few values were taken to show that the ids are in base 62, or raw bytes.
 
-**Fix:** `Variety` gives such values a level by their hash, and the excuse needs every level at one length. That is about 25 distinct codes or 6 binary values,
-and never fewer than 3. Levels add up as sets, so the verdict still doesn't depend on how rows are split. A share of the dictionary would need every row hashed.
+**Fix:** The excuse needs two things. `Variety` gives such values a level by their hash, and every level must be there at one length: about 25 distinct codes
+or 6 binary values. And a `Census` of 320 bits estimates how many there are of any length, which must be a 32nd of the dictionary's strings. Of ids in base 62, a
+tenth or more have a digit before a letter. Both add up as sets, so the verdict doesn't depend on how rows are split. The census is stored as the text of a
+spelling, which the third release passes over.
 
-**Test:** `RulingTest.oneOddIdEndsNoGuard`.
+**Test:** `RulingTest`: `oneOddIdEndsNoGuard`, `idsOfAnotherSortEndAGuardOnlyOnceTheyAreCommon` and `aCensusIsOneSpellingHoweverTheValuesCame`.
+`RuleTest.aHundredJunkIdsEndNoGuard`.
 
-**Cost:** A hash for each such row until its levels are seen. A very small first load of digests may be asked about once. That many distinct junk ids of one
-length still end the guard.
+**Cost:** With no kind, a hash for each row that is a word, a code, hex or raw bytes. Not measured. A very small first load of digests may be asked about once, and so
+may a dictionary in which such ids are real but under 3%. Junk above that share is taken for ids: some line must part it from a column that has both sorts.

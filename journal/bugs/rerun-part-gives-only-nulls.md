@@ -1,18 +1,21 @@
 # Nulls for values that have codes
 
-Cases: rerun-part-gives-only-nulls, mark-vouches-for-missing-codes.
+Cases: rerun-part-gives-only-nulls, crew-rerun-takes-invalid-rows, mark-vouches-for-missing-codes.
 
 **Found by** an independent tester (a model), reading the code.
 
 **Showed as** 1,000 nulls in 1,000 rows from a part that was run again on the wrong column, and a marked table that counted 600 of 1,000 users.
 
-**Cause.** A part can't be held to the load's share of invalid rows without the load's size. `mark` passed over nulls.
+**Cause.** The share of invalid rows is of all parts' rows, and the catalog keeps no counts, so a part's rerun was not checked. Nor was a crew's.
+`mark` passed over nulls.
 
-**Fix.** A part of a committed load may exceed the share only if its `--out` has its earlier run, with the same input.
-Keeping the load's rows in the version's record was tried, and would cover the Java client's parts too. A stored field needs a new format level, so it was left. `mark` refuses a null beside a value that has a code.
+**Fix.** A version does keep the ids of its runs. A part that exceeds the share adds one more run (`Excess`), which has no strings, and whose id ends in a hash of the
+part and its two counts. A rerun may exceed the share only if the version has that id. So it holds for every interface, and needs no new format. A crew's
+rows are added up from its receipts. `mark` refuses a null beside a value that has a code.
 
-**Test.** `RestatingTest`.
+To refuse every such rerun would have left a part that had lost its answer with no way on. To look for the earlier run in `--out` covered only the command.
 
-**Cost.** A part that rightly exceeded the share is refused another `--out`, and must use `encode`. A part of the Java client's is still not checked.
+**Test.** `RuleTest`: `aRerunOfOtherInputIsHeldToTheShareToo`, `aCrewsRerunIsHeldToTheShareOverAllOfItsRows` and
+`aPartWithACrewMayExceedTheShareAgainAsItDidBefore`. `RestatingTest`.
 
-**Still open.** Nor is a part that is run again with no `--out`. A test in `RestatingTest` shows it, and is expected to fail.
+**Cost.** For each such part, one more request to each node and eight bytes in the version's record. One that an earlier release committed can't be run again, and must use `encode`.

@@ -254,8 +254,7 @@ final class RestatingTest extends Workbench {
       run("load", first, "--column", "id").succeeded();
       other.await().succeeded();
     }
-    Cli.Result again = run("load", first, "--column", "name");
-    KnownIssue.expectFailure("rerun-part-gives-only-nulls", () -> again.failed(1, "invalid"));
+    run("load", first, "--column", "name").failed(1, "invalid");
   }
 
   @Test

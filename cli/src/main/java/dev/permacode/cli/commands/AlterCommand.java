@@ -36,7 +36,7 @@ final class AlterCommand extends DictionaryCommand {
     Dictionary dictionary = dictionary(permacode);
     Rule rule =
         changes.isEmpty() && notNulls.isEmpty()
-            ? dictionary.latest().rule()
+            ? dictionary.rule()
             : dictionary.alter(old -> changes.applyTo(withoutNotNulls(old)));
     printer.print(
         new Report(

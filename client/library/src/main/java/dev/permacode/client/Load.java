@@ -1,5 +1,6 @@
 package dev.permacode.client;
 
+import dev.permacode.client.load.Excess;
 import dev.permacode.client.load.LargeLoadQueue;
 import dev.permacode.client.load.Participation;
 import dev.permacode.client.load.Run;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** One writer's run of a load: fill streams, {@link #commit}, then read their codes. */
@@ -40,6 +42,7 @@ public final class Load implements AutoCloseable {
   private final Run run;
   private final Waves waves;
   private final Participation participation;
+  private final Excess excess;
   private final Snapshot base;
   private final Intake intake;
   private final boolean committedBefore;
@@ -62,6 +65,7 @@ public final class Load implements AutoCloseable {
     this.run =
         new Run(shardMap, router, shardMap.context.newSpool(), start, participation::attempt);
     this.waves = run.waves;
+    this.excess = new Excess(shardMap, router, participation, options);
     participation.reportWork(() -> 1 + batches.sum() + run.framesSent());
     try {
       this.base =
@@ -187,10 +191,8 @@ public final class Load implements AutoCloseable {
               + version.version()
               + ", and this input has strings that are not in it. Load them with another id.");
     }
-    // Some of a load's rows may exceed any share but none.
-    boolean hasAllRows = options.parts() == 1 && crew.equals(Crew.NONE);
-    if (wasCommittedByAnother() && (hasAllRows || rule().maxInvalid().equals(Fraction.NONE))) {
-      checkShare(tally.rows(), tally.invalid());
+    if (wasCommittedByAnother()) {
+      checkShareOfRerun(crew, tally);
     }
     endPhase("codes");
     return new LoadResult(
@@ -206,18 +208,31 @@ public final class Load implements AutoCloseable {
         Mark.of(shardMap.spec, committed.lineage()));
   }
 
+  private void checkShareOfRerun(Crew crew, RowTally own) {
+    if (!crew.checksItsOwnStrings()) {
+      tallyOf(receiptsOf(crew), own).ifPresent(all -> checkShare(all.rows(), all.invalid()));
+    } else if (rule().maxInvalid().equals(Fraction.NONE)) {
+      // Some of the rows may exceed any other share.
+      checkShare(own.rows(), own.invalid());
+    }
+  }
+
   /**
-   * Refuses more invalid rows than the rule allows. A crew's writer calls this with all of their
-   * rows if {@link #wasCommittedByAnother}, since no leader has judged them then.
+   * Refuses more invalid rows than the rule allows, unless this part was committed with just so
+   * many. The writer of a crew that {@linkplain Crew#checksItsOwnStrings checks its own strings}
+   * calls this with all of their rows if {@link #wasCommittedByAnother}, since no leader has judged
+   * them then.
    */
   public void checkShare(long rows, long invalid) {
     Fraction share = rule().maxInvalid();
-    if (!share.allows(invalid, rows)) {
-      throw PermacodeException.invalid(
-          ("Load '%s' is committed, and this input has invalid values in %d of %d rows, where its"
-                  + " rule allows %s. Give it that load's input and options, or use another id.")
-              .formatted(id(), invalid, rows, share));
+    if (share.allows(invalid, rows) || excess.wasCommitted(rows, invalid)) {
+      return;
     }
+    throw PermacodeException.invalid(
+        ("Load '%s' is committed, and this input has invalid values in %d of %d rows, where its"
+                + " rule allows %s. Give it that load's input and options, or use another id. To"
+                + " get the codes that there are, use `permacode encode --missing null`.")
+            .formatted(id(), invalid, rows, share));
   }
 
   private boolean isAllIn(Crew crew) {
@@ -260,6 +275,7 @@ public final class Load implements AutoCloseable {
       Layout layout = shardMap.layout();
       long startNanos = scheduler.nanoTime();
       boolean resent = run.resendAstray(attempt, strikes, layout);
+      resent |= excess.resendAstray(attempt, strikes, layout);
       if (deliverAstray(crew, attempt, strikes.routing(layout)) || resent) {
         // Sending again is no progress, but a large load must be given the time for it: all
         // of it for each replica that may fail, and then half, so that nodes that fail in turn end
@@ -282,18 +298,33 @@ public final class Load implements AutoCloseable {
 
   /** Learns what the crew has learnt, and names its runs. Returns whether they have changed. */
   private boolean enlist(Crew crew, RowTally own) {
-    List<Receipt.Facts> receipts = crew.receipts().stream().map(Receipt::facts).toList();
+    List<Receipt.Facts> receipts = receiptsOf(crew);
     for (Receipt.Facts receipt : receipts) {
       requireOwnRule(receipt.rule());
       router.choice.merge(receipt.strikes());
       shardMap.catchUpWith(receipt.revision());
     }
+    Optional<RowTally> all = tallyOf(receipts, own);
+    LongStream declared =
+        all.stream()
+            .filter(
+                it -> options.parts() > 1 && !rule().maxInvalid().allows(it.invalid(), it.rows()))
+            .mapToLong(it -> excess.declare(it.rows(), it.invalid()));
+    return participation.nameCrew(
+        LongStream.concat(receipts.stream().mapToLong(Receipt.Facts::run), declared).toArray(),
+        all);
+  }
+
+  private static List<Receipt.Facts> receiptsOf(Crew crew) {
+    return crew.receipts().stream().map(Receipt::facts).toList();
+  }
+
+  /** Empty until every contribution has all of its rows. */
+  private static Optional<RowTally> tallyOf(List<Receipt.Facts> receipts, RowTally own) {
     List<RowTally> tallies =
         Stream.concat(Stream.of(own), receipts.stream().flatMap(each -> each.tally().stream()))
             .toList();
-    return participation.nameCrew(
-        receipts.stream().mapToLong(Receipt.Facts::run).toArray(),
-        tallies.size() > receipts.size() ? Optional.of(RowTally.sum(tallies)) : Optional.empty());
+    return tallies.size() > receipts.size() ? Optional.of(RowTally.sum(tallies)) : Optional.empty();
   }
 
   private void requireOwnRule(long id) {
@@ -340,6 +371,7 @@ public final class Load implements AutoCloseable {
       withdrawn = true;
       participation.withdraw();
     }
+    excess.close();
     waves.close();
   }
 }

@@ -106,7 +106,7 @@ public final class Snapshot {
   }
 
   Intake newIntake(boolean judged) {
-    return new Intake(reader, state.rule(), own, judged);
+    return new Intake(reader, state, own, judged);
   }
 
   void check(RowTally encoded) {
@@ -117,7 +117,7 @@ public final class Snapshot {
   }
 
   private Optional<String> refusalOf(RowTally encoded) {
-    return new Ruling(shardMap.spec.name(), state.rule(), state.spellings(), encoded).onEncode();
+    return new Ruling(shardMap.spec.name(), state.rule(), state.spellings(), encoded, 0).onEncode();
   }
 
   private void surveyAndCheck(RowTally encoded) {

@@ -38,7 +38,11 @@ public record RowTally(
 
   /** The first value with a spelling. One that is excused is recorded, but raises no doubt. */
   public record Sighting(
-      @Tag(1) Spelling spelling, @Tag(2) boolean excused, @Tag(3) Example example) {}
+      @Tag(1) Spelling spelling, @Tag(2) boolean excused, @Tag(3) Example example) {
+    private Sighting mergedWith(List<Spelling> censuses) {
+      return new Sighting(Census.merged(spelling, censuses), excused, example);
+    }
+  }
 
   public RowTally {
     Map<String, Invalid> byCell = new LinkedHashMap<>();
@@ -52,8 +56,11 @@ public record RowTally(
             .toList();
     Set<List<Object>> seen = new HashSet<>();
     Set<Spelling> prefixes = new HashSet<>();
+    List<Spelling> censuses =
+        sightings.stream().map(Sighting::spelling).filter(Census::isOne).toList();
     sightings =
         sightings.stream()
+            .map(each -> Census.isOne(each.spelling) ? each.mergedWith(censuses) : each)
             .filter(each -> seen.add(List.of(each.spelling, each.excused)))
             .filter(
                 each ->
@@ -92,10 +99,13 @@ public record RowTally(
       sightings.addAll(part.sightings);
       readAs.addAll(part.readAs);
     }
+    if (parts.stream().anyMatch(part -> !part.sightings.isEmpty() && !part.isCurrent())) {
+      sightings.removeIf(each -> each.spelling.equals(Spelling.SCAN_EDITION));
+    }
     return new RowTally(rows, invalid, commonest, spelled, sightings, readAs);
   }
 
-  /** Whether this release's scan saw the values, and not a writer of the one before. */
+  /** Whether this release's scan saw all of the values, and no earlier release's did. */
   public boolean isCurrent() {
     return spellings().contains(Spelling.SCAN_EDITION);
   }

@@ -25,14 +25,22 @@ public final class Ruling {
   /** The first value of each spelling that is new, and not excused. */
   private final List<Sighting> doubted;
 
-  /** For the dictionary of this name, which holds values in these spellings. */
-  public Ruling(String name, Rule rule, Spellings held, RowTally tally) {
+  private final long added;
+
+  /**
+   * For the dictionary of this name, which holds values in these spellings.
+   *
+   * @param added the strings that the rows would add to it
+   */
+  public Ruling(String name, Rule rule, Spellings held, RowTally tally, long added) {
     this.name = name;
     this.rule = rule;
-    this.held = held;
+    this.held = held.withoutRare(held.scanned());
+    this.added = added;
     this.tally = tally;
     Spellings both = held.plus(tally.spellings());
-    this.all = tally.isCurrent() ? both : both.withOneTakenForMany();
+    this.all =
+        tally.isCurrent() ? both.withoutRare(held.scanned() + added) : both.withOneTakenForMany();
     this.doubted =
         tally.sightings().stream()
             .filter(each -> !rule.kindGiven() && !each.excused())
@@ -48,7 +56,8 @@ public final class Ruling {
         .or(this::rounded)
         .or(() -> rivalsIn(all))
         .or(this::rawIntegers)
-        .or(this::scientific);
+        .or(this::scientific)
+        .or(this::tooManyNew);
   }
 
   /** Why the rows would miss ids that the dictionary holds, if they may. */
@@ -56,13 +65,18 @@ public final class Ruling {
     return ownKind().or(this::rounded).or(() -> rivalsIn(held)).or(this::rawIntegers);
   }
 
-  /** Why a load can't add so many strings, if it can't. */
-  public Optional<String> onAdding(long strings) {
-    return strings <= rule.maxNew()
+  /** Whether the rows bring a spelling that strings which are yet to be scanned could rival. */
+  public boolean needsEveryScan() {
+    return tally.isCurrent()
+        && doubted.stream().anyMatch(each -> each.spelling().aspect() != Spelling.Aspect.NONE);
+  }
+
+  private Optional<String> tooManyNew() {
+    return added <= rule.maxNew()
         ? Optional.empty()
         : say(
             "The load would add %,d strings, and '%s' allows a load %,d. If they are right, %s.",
-            strings, name, rule.maxNew(), run("--max-new " + strings));
+            added, name, rule.maxNew(), run("--max-new " + added));
   }
 
   /** Reading values as a kind respells them, so nothing excuses this. */
@@ -140,6 +154,21 @@ public final class Ruling {
                     "%s is an integer, and '%s' holds ids of 16 raw bytes. If those are integers of"
                         + " 128 bits, one id could get two codes: give the column as the same 16"
                         + " bytes. If they are other ids, %s.",
+                    theValue(found.example()), name, run("--as bytes")))
+        .or(this::rawAfterDigits);
+  }
+
+  private Optional<String> rawAfterDigits() {
+    return doubted(Style.RAW)
+        .filter(each -> each.spelling().family() == Spelling.Family.UUID)
+        .findFirst()
+        .filter(found -> held.mayBeWideIntegers())
+        .flatMap(
+            found ->
+                say(
+                    "%s is 16 raw bytes, and '%s' holds integers. If it is an integer of 128 bits,"
+                        + " one id could get two codes: give the column as numbers. If it is"
+                        + " another id, %s.",
                     theValue(found.example()), name, run("--as bytes")));
   }
 

@@ -11,12 +11,14 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds the {@link Spelling}s of values, and tells of each once. A value's spellings depend on its
@@ -76,6 +78,12 @@ public final class SpellingScan {
   /** For each variety and length, a bit for each level that has been seen. */
   private final byte[][] levels = new byte[Variety.values().length][LONGEST + 1];
 
+  private final Census[] censuses =
+      Stream.of(Variety.values()).map(Census::new).toArray(Census[]::new);
+
+  /** Those whose census the batch in hand has changed. */
+  private final Set<Variety> recounted = EnumSet.noneOf(Variety.class);
+
   /** For each prefix, a bit for each length of its number, with zeros and without. */
   private final BitSet seenAfterPrefix = new BitSet();
 
@@ -107,6 +115,18 @@ public final class SpellingScan {
       }
       news.clear();
     }
+    for (Variety variety : recounted) {
+      found.accept(censuses[variety.ordinal()].spelling(), firstValueOf(values));
+    }
+    recounted.clear();
+  }
+
+  private static int firstValueOf(Strings values) {
+    int row = 0;
+    while (values.isNull(row)) {
+      row++;
+    }
+    return row;
   }
 
   /** Passes over the commonest ids a word at a time. */
@@ -135,6 +155,7 @@ public final class SpellingScan {
     // About one raw UUID in a million is also text, and many a name would pass for one.
     if (end - start == Uuids.BYTES && !Cells.isUtf8(bytes, start, end)) {
       note(Family.UUID, Style.RAW, 0);
+      count(Variety.BINARY);
       return;
     } else if (end - start == Uuids.BYTES && has(classOf(start, end), CONTROL)) {
       note(Family.UUID, Style.RAW, 0);
@@ -331,10 +352,11 @@ public final class SpellingScan {
       if (at + 3 < to && (Bytes.getInt(bytes, at) & 0xFFFFFF) == 0xC283C3) {
         encoding = Style.ENCODED_TWICE;
       }
-      // The first bytes of Latin, Greek and Cyrillic letters, and of combining marks.
+      // The first bytes of Latin, Greek and Cyrillic letters, kana and Hangul, and of their parts.
       int first = bytes[at] & 0xFF;
       mayBeComposed |= (first >= 0xC3 && first <= 0xD3) || first == 0xE1;
-      mayBeSeparate |= first == 0xCC;
+      mayBeComposed |= first == 0xE3 || (first >= 0xEA && first <= 0xED);
+      mayBeSeparate |= first == 0xCC || isJamoOrVoicing(at, to);
     }
     if (encoding == Style.UTF_8 && mayBeComposed) {
       noteUnlessNormal(Style.COMPOSED, Normalizer.Form.NFD, from, to);
@@ -343,6 +365,11 @@ public final class SpellingScan {
       noteUnlessNormal(Style.SEPARATE, Normalizer.Form.NFC, from, to);
     }
     note(Family.TEXT, encoding, 0);
+  }
+
+  private boolean isJamoOrVoicing(int at, int to) {
+    int three = at + 2 < to ? Bytes.getInt(bytes, at) & 0xFFFFFF : 0;
+    return (three & 0xFCFF) == 0x84E1 || three == 0x9982E3 || three == 0x9A82E3;
   }
 
   private void noteUnlessNormal(Style accents, Normalizer.Form form, int from, int to) {
@@ -363,6 +390,8 @@ public final class SpellingScan {
       // A damaged id of hex has a digit before a letter too, but has only one case.
       if (to - from < SHORTEST_HEX || (bothCases && to - from < BEYOND_CHANCE)) {
         noteVariety(Variety.CODES, to - from);
+      } else {
+        count(Variety.CODES);
       }
     } else if (rest == DIGIT
         && has(CLASSES[bytes[from]], LOWER | UPPER)
@@ -416,11 +445,21 @@ public final class SpellingScan {
     }
   }
 
+  /** Returns the hash of the value in hand. */
+  private long count(Variety variety) {
+    long hash = Variety.hash(bytes, cellStart, cellEnd);
+    if (censuses[variety.ordinal()].add(hash)) {
+      recounted.add(variety);
+    }
+    return hash;
+  }
+
   private void noteVariety(Variety variety, int length) {
+    long hash = count(variety);
     int bounded = Math.min(length, LONGEST);
     byte[] known = levels[variety.ordinal()];
     if (Integer.bitCount(known[bounded]) < variety.levels(bounded)) {
-      int level = variety.levelOf(bounded, bytes, cellStart, cellEnd);
+      int level = variety.levelOf(bounded, hash);
       if ((known[bounded] >> level & 1) == 0) {
         known[bounded] |= (byte) (1 << level);
         news.add(variety.spelling(bounded, level));

@@ -19,9 +19,11 @@ public record Spellings(@Tag(1) List<Spelling> all) {
 
   public Spellings {
     long scanned = scanned(all);
+    List<Spelling> censuses = all.stream().filter(Census::isOne).toList();
     all =
         all.stream()
             .filter(each -> each.scanned() == 0 || each.scanned() == scanned)
+            .map(each -> Census.isOne(each) ? Census.merged(each, censuses) : each)
             .distinct()
             .toList();
     if (all.contains(Spelling.MANY_PREFIXES)
@@ -51,6 +53,21 @@ public record Spellings(@Tag(1) List<Spelling> all) {
 
   public Spellings withScanned(long strings) {
     return strings > scanned() ? plus(List.of(Spelling.scanOf(strings))) : this;
+  }
+
+  /** Whether it is a census that adds nothing to theirs. */
+  public boolean haveCounted(Spelling spelling) {
+    return Census.isOne(spelling) && plus(List.of(spelling)).equals(this);
+  }
+
+  /** Without the varieties that are only junk among so many strings. */
+  Spellings withoutRare(long strings) {
+    List<Variety> rare =
+        Stream.of(Variety.values())
+            .filter(variety -> Census.of(variety, all).isRareAmong(strings))
+            .toList();
+    return new Spellings(
+        all.stream().filter(each -> rare.stream().noneMatch(it -> it.has(each))).toList());
   }
 
   /** As the third release reads them: its scan tells no levels, so one value shows a variety. */
@@ -118,6 +135,13 @@ public record Spellings(@Tag(1) List<Spelling> all) {
   boolean mayBeRawIntegers() {
     return has(each -> each.family() == Family.UUID && each.style() == Style.RAW)
         && !has(each -> each.family() == Family.INTEGER)
+        && !hasNames();
+  }
+
+  /** Whether the ids are integers in digits, and none is of 16 bytes. */
+  boolean mayBeWideIntegers() {
+    return has(each -> each.family() == Family.INTEGER)
+        && !has(each -> each.family() == Family.UUID)
         && !hasNames();
   }
 

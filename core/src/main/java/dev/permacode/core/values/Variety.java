@@ -9,7 +9,8 @@ import java.util.zip.CRC32C;
 /**
  * Tells many distinct values of a sort from a few odd ones. Each value has a level by its hash, and
  * each level is half as likely as the one before. So the same junk in any number of rows or loads
- * adds nothing, and the levels of a union are the union of the levels.
+ * adds nothing, and the levels of a union are the union of the levels. A {@link Census} tells their
+ * share of all values. It is stored by the constants' order.
  */
 enum Variety {
   /** Of one length. About 6 values show it, since few such ids pass before one looks padded. */
@@ -35,12 +36,15 @@ enum Variety {
     return length == 0 ? mostLevels : Math.min(length + 1, mostLevels);
   }
 
-  int levelOf(int length, byte[] bytes, int from, int to) {
+  static long hash(byte[] bytes, int from, int to) {
     CRC32C hash = new CRC32C();
     hash.update(bytes, from, to - from);
     // A CRC is linear, so like ids would have like levels.
-    int level = Long.numberOfLeadingZeros(hash.getValue() * 0x9E3779B97F4A7C15L);
-    return Math.min(level, levels(length) - 1);
+    return hash.getValue() * 0x9E3779B97F4A7C15L;
+  }
+
+  int levelOf(int length, long hash) {
+    return Math.min(Long.numberOfLeadingZeros(hash), levels(length) - 1);
   }
 
   Spelling spelling(int length, int level) {
@@ -49,6 +53,11 @@ enum Variety {
 
   List<Spelling> everyLevel(int length) {
     return IntStream.range(0, levels(length)).mapToObj(level -> spelling(length, level)).toList();
+  }
+
+  /** Whether the spelling is one of its levels. */
+  boolean has(Spelling spelling) {
+    return spelling.family() == family && spelling.style() == style && !spelling.text().isEmpty();
   }
 
   boolean isShownBy(List<Spelling> spellings, int length) {

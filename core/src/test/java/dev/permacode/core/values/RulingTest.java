@@ -9,10 +9,12 @@ import dev.permacode.core.values.Spelling.Style;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -51,7 +53,11 @@ final class RulingTest {
 
   /** The refusal's message, or nothing if the load passes. */
   private String judge(RowTally tally) {
-    return new Ruling("d", Rule.DEFAULT, held, tally).onLoad().orElse("");
+    return judge(tally, tally.rows());
+  }
+
+  private String judge(RowTally tally, long added) {
+    return new Ruling("d", Rule.DEFAULT, held, tally, added).onLoad().orElse("");
   }
 
   private String judge(List<String> file) {
@@ -59,7 +65,8 @@ final class RulingTest {
   }
 
   private void hold(List<String> file) {
-    held = held.plus(tally(file, true).spellings());
+    long strings = held.scanned() + Set.copyOf(file).size();
+    held = held.plus(tally(file, true).spellings()).withScanned(strings);
   }
 
   private static List<String> ids(int from, int to, IntFunction<String> id) {
@@ -161,6 +168,16 @@ final class RulingTest {
             n -> Cells.ofText("\u010dech" + n),
             id -> Cells.ofText("c\u030cech7"),
             "Correct"),
+        respelled(
+            "accents",
+            n -> Cells.ofText("\u304c\u304f" + n),
+            id -> Cells.ofText("\u304b\u3099\u304f7"),
+            "Correct"),
+        respelled(
+            "accents",
+            n -> Cells.ofText("\ud55c" + n),
+            id -> Cells.ofText("\u1112\u1161\u11ab7"),
+            "Correct"),
         respelled("a comma", number, id -> id + ",0", "Correct"),
         respelled("an apostrophe", number, id -> "'" + id, "Correct"),
         respelled(
@@ -230,6 +247,46 @@ final class RulingTest {
     assertThat(judge(List.of(respelled, odd))).contains("row 1: the value");
   }
 
+  static Stream<Arguments> junk() {
+    IntFunction<String> mail = n -> "ann" + n + "@example.com";
+    IntFunction<String> counter = n -> "" + n;
+    IntFunction<String> binary = n -> "x\1" + atRandom(n, DIGITS, 4);
+    IntFunction<String> code = n -> n % 10 + "x" + atRandom(n, DIGITS, 2);
+    IntFunction<String> hex = n -> "a1" + hex(n).substring(0, 6);
+    IntFunction<String> word = n -> atRandom(n, "guest", 9);
+    return Stream.of(
+        arguments(binary, mail, "ANN7@EXAMPLE.COM"),
+        arguments(code, counter, "NULL"),
+        arguments(code, counter, "0042"),
+        arguments(hex, counter, "00000042"),
+        arguments(word, counter, "nil"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("junk")
+  void idsOfAnotherSortEndAGuardOnlyOnceTheyAreCommon(
+      IntFunction<String> odd, IntFunction<String> id, String respelled) {
+    hold(ids(0, 30_000, id));
+    hold(ids(0, 300, odd));
+    assertThat(judge(List.of(respelled))).contains("row 1: the value");
+    hold(ids(300, 4_000, odd));
+    assertThat(judge(List.of(respelled))).isEmpty();
+  }
+
+  @Test
+  void aCensusIsOneSpellingHoweverTheValuesCame() {
+    List<String> words = ids(0, 5_000, n -> atRandom(n, "guest", 9));
+    List<RowTally> files =
+        IntStream.range(0, 50)
+            .mapToObj(n -> tally(words.subList(100 * n, 100 * n + 100), false))
+            .toList();
+    files.forEach(file -> held = held.plus(file.spellings()));
+    List<Spelling> atOnce = tally(words, false).spellings();
+    assertThat(held.all()).containsExactlyInAnyOrderElementsOf(atOnce);
+    assertThat(RowTally.sum(files).spellings()).containsExactlyInAnyOrderElementsOf(atOnce);
+    assertThat(files.get(7).spellings()).filteredOn(held::haveCounted).hasSize(1);
+  }
+
   @Test
   void aNotationThatNoFormWritesIsRefusedBeforeItIsHeld() {
     assertThat(judge(List.of("1.000000000000000000e+07"))).contains("alter d --as integer");
@@ -247,6 +304,23 @@ final class RulingTest {
     assertThat(judge(List.of("4611686018427387904"))).contains("128 bits");
     hold(List.of("7"));
     assertThat(judge(List.of("4611686018427387904"))).isEmpty();
+  }
+
+  @Test
+  void sixteenBytesAreDoubtedWhereIdsAreHeldAsIntegers() {
+    List<String> raw = ids(0, 300, n -> digest(n, 8) + "\0".repeat(8));
+    hold(List.of("4611686018427387904"));
+    assertThat(judge(raw)).contains("128 bits");
+    hold(List.of(raw(uuid(1))));
+    assertThat(judge(raw)).isEmpty();
+  }
+
+  @Test
+  void aLoadIsOfThisReleaseOnlyIfAllOfItsValuesHadItsScan() {
+    RowTally ours = tally(List.of("7"), false);
+    RowTally older = sighted(new Spelling(Family.INTEGER, Style.WHOLE, 0, ""));
+    assertThat(RowTally.sum(List.of(ours, tally(List.of(), false))).isCurrent()).isTrue();
+    assertThat(RowTally.sum(List.of(ours, older)).isCurrent()).isFalse();
   }
 
   /** Each pair is one id in some columns and two in others, with the very same bytes. */
@@ -341,10 +415,15 @@ final class RulingTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("ordinary")
   void anOrdinaryColumnPassesHourAfterHour(String name, IntFunction<String> id) {
+    Set<String> strings = new HashSet<>();
     for (int hour = 0; hour < 20; hour++) {
-      RowTally tally = tally(ids(hour * 10_000, (hour + 1) * 10_000, id), false);
-      assertThat(judge(tally)).as("%s, hour %d", name, hour).isEmpty();
-      held = held.plus(tally.spellings());
+      List<String> rows = ids(hour * 10_000, (hour + 1) * 10_000, id);
+      strings.addAll(rows);
+      RowTally tally = tally(rows, false);
+      assertThat(judge(tally, strings.size() - held.scanned()))
+          .as("%s, hour %d", name, hour)
+          .isEmpty();
+      held = held.plus(tally.spellings()).withScanned(strings.size());
     }
   }
 
@@ -434,8 +513,9 @@ final class RulingTest {
     RowTally dirty =
         new RowTally(
             10, 3, List.of(invalid("x", 1), invalid("NULL", 2)), false, List.of(), List.of());
-    assertThat(new Ruling("d", rule, held, RowTally.sum(List.of(clean, dirty))).onLoad()).isEmpty();
-    assertThat(new Ruling("d", rule, held, RowTally.sum(List.of(dirty, clean, dirty))).onLoad())
+    assertThat(new Ruling("d", rule, held, RowTally.sum(List.of(clean, dirty)), 0).onLoad())
+        .isEmpty();
+    assertThat(new Ruling("d", rule, held, RowTally.sum(List.of(dirty, clean, dirty)), 0).onLoad())
         .get()
         .asString()
         .contains("6 of 310 rows", "\"NULL\" (4), \"x\" (2)", "--max-invalid 2%", "--null 'NULL'`");

@@ -25,7 +25,6 @@ import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
-import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -213,12 +212,25 @@ class RuleTest {
   }
 
   @Test
-  void aHundredJunkIdsEndNoGuard() throws Exception {
+  void aHundredJunkIdsEndNoGuard() {
     Dictionary numbers = create(Rule.DEFAULT);
     numbers.load(ids(0, 10_000, Integer::toString));
     numbers.load(ids(100, 200, n -> n + "x"));
-    KnownIssue.expectFailure(
-        "one-odd-row-ends-a-guard", () -> assertRefused(() -> numbers.load(of("NULL")), "null"));
+    assertRefused(() -> numbers.load(of("NULL")), "null");
+    assertRefused(() -> numbers.load(of("0042")), "leading zeros");
+
+    Dictionary atOnce = create(Rule.DEFAULT);
+    Strings dirty = ids(0, 10_000, n -> n == 0 ? "NULL" : n / 100 == 1 ? n + "x" : "" + n);
+    assertRefused(() -> atOnce.load(dirty), "null");
+  }
+
+  @Test
+  void idsInBase36MaySpellAnythingLoadAfterLoad() {
+    Dictionary codes = create(Rule.DEFAULT);
+    for (int first = 0; first < 4_000; first += 1_000) {
+      codes.load(ids(first, first + 1_000, n -> Integer.toString(36 * 36 * 36 + 401 * n, 36)));
+    }
+    assertThat(codes.load(of("null", "0042", "42")).result().added()).isEqualTo(3);
   }
 
   @Test
@@ -457,9 +469,45 @@ class RuleTest {
     // One part may have more than the share, unless that is none.
     assertThat(inParts(users, "parts", of("x"), of(lower(2)))).map(RuleTest::unwrap).hasSize(2);
     assertThat(inParts(users, "parts", of("x"), of(lower(2)))).map(RuleTest::unwrap).hasSize(2);
+    assertRefused(() -> unwrap(inParts(users, "parts", of("x", "y"), of()).getFirst()), "2 of 2");
+    assertRefused(() -> unwrap(inParts(users, "parts", of(), of("x")).getLast()), "1 of 1");
     users.alter(rule -> rule.withMaxInvalid(Fraction.NONE));
     inParts(users, "clean", of(lower(3)), of(lower(4))).forEach(RuleTest::unwrap);
     assertRefused(() -> unwrap(inParts(users, "clean", of("x"), of()).getFirst()), "1 of 1 rows");
+  }
+
+  @Test
+  void aCrewsRerunIsHeldToTheShareOverAllOfItsRows() {
+    Dictionary users = create(UUIDS.withMaxInvalid(Fraction.parse("50%")));
+    users.load("hour", of(lower(1), "x"));
+    Function<Strings, LoadResult> rerun =
+        crews -> {
+          try (Load load = users.begin(LoadOptions.defaults().withId("hour"));
+              Contribution member = users.contribute(load.ticket(), false)) {
+            fill(load.newStream(), of("x"));
+            fill(member.newStream(), crews);
+            return load.commit(crewOf(member));
+          }
+        };
+    assertThat(rerun.apply(of(lower(1))).version()).isOne();
+    assertRefused(() -> rerun.apply(of("y")), "2 of 2 rows");
+  }
+
+  @Test
+  void aPartWithACrewMayExceedTheShareAgainAsItDidBefore() {
+    Dictionary users = create(UUIDS.withMaxInvalid(Fraction.parse("50%")));
+    LoadOptions hour = LoadOptions.defaults().withId("hour");
+    for (int run = 0; run < 2; run++) {
+      CompletableFuture<LoadResult> other =
+          CompletableFuture.supplyAsync(
+              () -> users.load(hour.withPart(1, 2), of(lower(1))).result(),
+              Thread::startVirtualThread);
+      try (Load load = users.begin(hour.withPart(0, 2));
+          Contribution member = users.contribute(load.ticket(), false)) {
+        fill(member.newStream(), of("x"));
+        assertThat(load.commit(crewOf(member)).version()).isEqualTo(unwrap(other).version());
+      }
+    }
   }
 
   @Test

@@ -36,7 +36,6 @@ import dev.permacode.core.values.Spelling.Style;
 import dev.permacode.core.values.Spellings;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.net.NettyTransport;
-import dev.permacode.testkit.KnownIssue;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -329,13 +328,32 @@ class WatchedClientTest {
     assertThatThrownBy(() -> cutShort.alter(ValueKind.INTEGER))
         .hasMessageContaining("same alter again");
     Strings padded = Strings.of(List.of("007"));
-    long[] latest = numbers.latest().find(padded).array();
-    long[] pinned = numbers.at(1).find(padded).array();
+    assertThat(numbers.latest().find(padded).array()).isEqualTo(numbers.at(1).find(padded).array());
+    assertThat(numbers.kind()).as("for loads").isEqualTo(ValueKind.INTEGER);
     numbers.alter(ValueKind.INTEGER);
     assertThat(numbers.at(2).encode(padded).get(0)).isOne();
+    assertThat(numbers.latest().encode(padded).get(0)).isOne();
 
-    KnownIssue.expectFailure(
-        "one-version-read-under-two-rules", () -> assertThat(latest).isEqualTo(pinned));
+    assertThatThrownBy(() -> cutShort.alter(ValueKind.BYTES)).hasMessageContaining("again");
+    assertThat(numbers.latest().encode(padded).get(0)).isOne();
+  }
+
+  @Test
+  void anAlterThatARivalHasBuiltOnIsNotSaidToHaveFailed() {
+    Dictionary users = create(2);
+    Transport overtaken =
+        (to, request) -> {
+          if (Envelope.decode(request).request() instanceof CatalogRequest.Alter) {
+            // Its first answer is lost.
+            network.call(to, request).join();
+            users.alter(rule -> rule.withMaxNew(5));
+          }
+          return network.call(to, request);
+        };
+    Dictionary late = over(overtaken, users, ClientOptions.defaults());
+    assertThatThrownBy(() -> late.alter(rule -> rule.withNulls(List.of("-"))))
+        .hasFieldOrPropertyWithValue("kind", PermacodeException.Kind.OUTCOME_UNKNOWN);
+    assertThat(users.rule().nulls()).containsExactly("-");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.permacode.client.values;
 
 import dev.permacode.client.Origin;
+import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Cells;
 import dev.permacode.core.values.Reading;
@@ -8,6 +9,7 @@ import dev.permacode.core.values.RowTally;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Spelling;
 import dev.permacode.core.values.SpellingScan;
+import dev.permacode.core.values.Spellings;
 import dev.permacode.core.values.ValueKind;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,6 +31,7 @@ public final class Intake {
   private record Count(Row example, long rows) {}
 
   private final ValueReader reader;
+  private final Spellings held;
   private final boolean exact;
   private final List<ValueKind> readAs;
   private final boolean spells;
@@ -40,7 +43,9 @@ public final class Intake {
    *
    * @param judged whether there will be a verdict, without which no spelling matters
    */
-  public Intake(ValueReader reader, Rule dictionarys, Reading own, boolean judged) {
+  public Intake(ValueReader reader, RuleState state, Reading own, boolean judged) {
+    Rule dictionarys = state.rule();
+    this.held = state.spellings();
     this.reader = reader;
     this.exact = own.exact();
     this.readAs = reader.rule().kind() == dictionarys.kind() ? List.of() : List.of(own.kind());
@@ -76,6 +81,8 @@ public final class Intake {
               sightings.add(
                   new RowTally.Sighting(spelling, source.excuses(spelling), row.example())));
     }
+    // A leader of the third release would keep each census, since it can't merge them.
+    sightings.removeIf(each -> held.haveCounted(each.spelling()));
     return new RowTally(
         sources.stream().mapToLong(source -> source.rows).sum(),
         sources.stream().mapToLong(Source::invalid).sum(),

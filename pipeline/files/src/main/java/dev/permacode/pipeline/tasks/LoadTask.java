@@ -4,7 +4,6 @@ import dev.permacode.client.Dictionary;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Spool;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Encoding;
@@ -85,9 +84,6 @@ public record LoadTask(
         phases.put("prepare", since(startNanos));
         Encoding encoding = new Encoding(columns, load::newStream, spool, means.progress());
         pending.takingInput(encoding::read);
-        if (out != null && !out.followsEarlierRun()) {
-          checkShareOfLatePart(load, encoding);
-        }
         means
             .progress()
             .show(part.count() == 1 ? "Committing" : "Waiting for all parts, and the commit");
@@ -102,22 +98,6 @@ public record LoadTask(
         }
         boolean replayed = load.wasCommittedByAnother() || (out != null && out.isReplay());
         return new Result(result, replayed, invalidList, phases);
-      }
-    }
-  }
-
-  /**
-   * The leader judged all parts' invalid rows together, and keeps no count. So a part may exceed
-   * the share only where the folder shows that it had these rows then.
-   */
-  private void checkShareOfLatePart(Load load, Encoding encoding) {
-    if (part.count() > 1 && load.wasCommittedByAnother()) {
-      try {
-        load.checkShare(encoding.rows(), encoding.invalid());
-      } catch (PermacodeException e) {
-        throw PermacodeException.invalid(
-            e.getMessage()
-                + " If this part had these rows, give it the --out that it had, or use `permacode encode --missing null`.");
       }
     }
   }

@@ -26,15 +26,19 @@ record Conditions(DictionarySpec spec, Lineage lineage, RuleState state, RowTall
   /** Why the load can't add so many strings, if it can't. */
   Optional<String> refusal(long added) {
     boolean needsSpellings = !state.rule().kindGiven() || !tally.readAs().isEmpty();
-    if (needsSpellings && state.surveyed() < lineage.count(spec)) {
+    Ruling verdict = new Ruling(spec.name(), state.rule(), state.spellings(), tally, added);
+    long known =
+        verdict.needsEveryScan()
+            ? Math.min(state.surveyed(), state.spellings().scanned())
+            : state.surveyed();
+    if (needsSpellings && known < lineage.count(spec)) {
       return Optional.of(
           "Another load has added strings whose spellings are not known. Run this one again.");
     } else if (lineage.head().size() + added >= Lineage.CODE_LIMIT) {
       return Optional.of(
           "The dictionary has too few codes left for this load: they stay below 2^47.");
     }
-    Ruling verdict = new Ruling(spec.name(), state.rule(), state.spellings(), tally);
-    return verdict.onLoad().or(() -> verdict.onAdding(added));
+    return verdict.onLoad();
   }
 
   Command.Commit.Values forRecord(long added) {

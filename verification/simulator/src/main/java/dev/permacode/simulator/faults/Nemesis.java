@@ -70,7 +70,8 @@ public final class Nemesis {
 
   /** Now and then does that once more, minutes later. Some messages are sent only in the drills. */
   public void echoMinutesLater() {
-    if (hasLatecomers && chance.oneIn(8)) {
+    // Few seeds lose history, and some seed of every campaign must deliver a Resume late.
+    if (hasLatecomers && chance.oneIn(cluster.truth.isFrozen() ? 2 : 8)) {
       latecomers.age();
       echo();
       cluster.world.runFor(Duration.ofSeconds(5));

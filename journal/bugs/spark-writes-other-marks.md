@@ -1,11 +1,12 @@
 # Spark wrote no mark, or the wrong one
 
-Cases: dedupe-then-write-drops-the-mark, copy-of-distant-hours-is-refused, stream-writes-the-first-mark.
+Cases: dedupe-then-write-drops-the-mark, copy-of-distant-hours-is-refused, stream-writes-the-first-mark, unread-partition-spoils-a-copy.
 
 **Found by** an independent tester (a model), reading the code.
 
 **How it showed.** After `dropDuplicates` on another column, `fillna` or a full join, codes were written with no mark, and another dictionary decoded them. A union of
 hours 14 leaders apart was written under a mark that readers refuse. A stream gave every file the mark of its schema, even for another dictionary's codes.
+A partition of another history spoilt the mark of a copy that left it out by an `OR`, or by its column's name in another case.
 
 **Cause.** A mark was written only if the optimized plan still showed one. Abridged marks that were too far apart to compare were taken not to mix. A stream's
 writes pass no rule as a write, and the frame of `foreachBatch` has no plan.
@@ -13,6 +14,7 @@ writes pass no rule as a write, and the frame of `foreachBatch` has no plan.
 **Fix.** A column gets a mark if its cells had one anywhere in the plan. Abridged marks are joined by the latest mark of their dictionary, if the process has opened it.
 `foreachBatch` is followed as [a checkpoint](checkpoint-hides-marks.md) is. The sink for files takes its schema from the analyzed plan, which no rule of ours can reach,
 so a batch whose marks don't mix with the schema's stops the stream. Sound codes of later versions are written, and readers then ask for `assumeSame`.
+Partitions are pruned by all that a condition implies of them. What a join or a subquery leaves out shows only as the query runs, when the mark has been chosen.
 
 **Test.** `MarkChecks`: `codesKeepTheirMarkWhereTheOptimizerDropsIt` and `abridgedMarksAreJoinedByThatOfAnOpenedDictionary`. In Python,
 `test_a_batch_is_written_with_the_mark_of_its_files` and `test_a_stream_gives_no_file_the_mark_of_another_dictionary`.

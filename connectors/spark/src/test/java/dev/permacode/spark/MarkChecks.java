@@ -352,6 +352,8 @@ class MarkChecks extends Checks {
             List.of(
                 ours.union(bob).cache(),
                 days.where("hour < 2 AND id_code > 0"),
+                days.where("HOUR < 2"),
+                days.where("(hour = 0 AND id_code > 0) OR (hour = 1 AND id_code > 1)"),
                 days.where("hour = 1").cache()));
     spark.conf().set("spark.sql.sources.useV1SourceList", "");
     sound.add(spark.read().parquet(folder.resolve("days").toString()).where("hour < 2"));

@@ -41,11 +41,15 @@ final class Census {
   static Census of(Variety variety, List<Spelling> spellings) {
     Census union = new Census(variety);
     for (Spelling each : spellings) {
-      if (each.size() == FIRST_SIZE + variety.ordinal() && isOne(each)) {
+      if (isOf(variety, each)) {
         union.bits.or(BitSet.valueOf(HexFormat.of().parseHex(each.text())));
       }
     }
     return union;
+  }
+
+  static boolean isOf(Variety variety, Spelling spelling) {
+    return spelling.size() == FIRST_SIZE + variety.ordinal() && isOne(spelling);
   }
 
   static boolean isOne(Spelling spelling) {
@@ -76,6 +80,11 @@ final class Census {
   Spelling spelling() {
     String text = HexFormat.of().formatHex(bits.toByteArray());
     return new Spelling(Family.TEXT, Style.MANY, FIRST_SIZE + variety.ordinal(), text);
+  }
+
+  /** About 25 values show it. */
+  boolean showsMany() {
+    return bits.cardinality() >= 2 * BITS_PER_HALVING;
   }
 
   /** Whether its values are too few, among so many strings, to be more than junk. */

@@ -197,6 +197,10 @@ public record Spelling(
     return family == Family.TEXT && aspect() == Aspect.ZEROS;
   }
 
+  boolean isOfZerosInHex() {
+    return family == Family.HEX && aspect() == Aspect.ZEROS;
+  }
+
   boolean isRivalOf(Spelling other) {
     if (isDetail() || other.isDetail()) {
       return isDetail()
@@ -205,6 +209,10 @@ public record Spelling(
           && style == other.style
           && size == other.size
           && !text.equals(other.text);
+    }
+    if (isOfZerosInHex() && other.isOfZerosInHex()) {
+      // An odd length has no zeros, and the next even one has them.
+      return style != other.style && (size + 1) / 2 == (other.size + 1) / 2;
     }
     boolean alike =
         family == other.family

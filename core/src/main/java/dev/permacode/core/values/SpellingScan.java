@@ -54,7 +54,7 @@ public final class SpellingScan {
   private static final int SHORTEST_HEX = 8;
 
   /** From this length no id in base 62 is hex or a number by chance. */
-  private static final int BEYOND_CHANCE = 24;
+  static final int BEYOND_CHANCE = 24;
 
   private static final int DIGITS_OF_A_LONG = 19;
   private static final int UUID_IN_BASE_64 = 24;
@@ -217,7 +217,10 @@ public final class SpellingScan {
         within(classes, HEX | HYPHEN | POINT_OR_PLUS | COMMA)
             && has(classes, DIGIT)
             && spellInteger(from, to, classes, wrapping);
-    int prefix = to - from < BEYOND_CHANCE ? 0 : Uuids.prefixLength(bytes, from, to);
+    int prefix =
+        to - from < BEYOND_CHANCE
+            ? shortPrefixLength(from, to)
+            : Uuids.prefixLength(bytes, from, to);
     if (prefix == 0) {
       return spellHex(from, to, classes, wrapping) || isInteger;
     }
@@ -225,6 +228,14 @@ public final class SpellingScan {
     int end = braced ? to - 1 : to;
     return spellHex(
         from + prefix, end, classOf(from + prefix, end), braced ? Style.BRACED : Style.PREFIXED);
+  }
+
+  private int shortPrefixLength(int from, int to) {
+    return to - from >= SHORTEST_HEX + 2
+            && (bytes[from] == '0' || bytes[from] == '\\')
+            && (bytes[from + 1] == 'x' || bytes[from + 1] == 'X')
+        ? 2
+        : 0;
   }
 
   private boolean spellHex(int from, int to, int classes, Style wrapping) {
@@ -240,6 +251,10 @@ public final class SpellingScan {
     noteWrapping(family, wrapping, size, from, to);
     if (!isUuid) {
       noteVariety(Variety.HEX, length);
+    }
+    if (!hyphens && hasBoth && length < LONGEST && (bytes[from] == '0') == (length % 2 == 0)) {
+      // Only an odd length shows that a zero was dropped: digests come in many even ones.
+      note(Family.HEX, bytes[from] == '0' ? Style.ZEROS : Style.NO_ZEROS, length);
     }
     note(family, hyphens ? Style.HYPHENS : Style.DIGITS, size);
     if (has(classes, LOWER | UPPER)) {

@@ -116,6 +116,9 @@ public record Spellings(@Tag(1) List<Spelling> all) {
       return (marker.chars().allMatch(Character::isLetter) && hasCodes(marker.length()))
           || (NullMarkers.WORDS.contains(marker) && areWords())
           || (NullMarkers.mayBeName(marker) && (areWords() || hasNames()));
+    } else if (one.isOfZerosInHex()
+        || (one.family() == Family.HEX && one.style() == Style.PREFIXED)) {
+      return one.size() < SpellingScan.BEYOND_CHANCE && Census.of(Variety.CODES, all).showsMany();
     } else if (one.style() == Style.ZEROS && !one.followsPrefix()) {
       return hasCodes(one.size())
           || Variety.HEX.isShownBy(all, one.size())

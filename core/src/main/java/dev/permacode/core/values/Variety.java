@@ -55,9 +55,10 @@ enum Variety {
     return IntStream.range(0, levels(length)).mapToObj(level -> spelling(length, level)).toList();
   }
 
-  /** Whether the spelling is one of its levels. */
+  /** Whether the spelling is its census, or one of its levels. */
   boolean has(Spelling spelling) {
-    return spelling.family() == family && spelling.style() == style && !spelling.text().isEmpty();
+    return Census.isOf(this, spelling)
+        || (spelling.family() == family && spelling.style() == style && !spelling.text().isEmpty());
   }
 
   boolean isShownBy(List<Spelling> spellings, int length) {

@@ -178,6 +178,9 @@ final class RulingTest {
             n -> Cells.ofText("\ud55c" + n),
             id -> Cells.ofText("\u1112\u1161\u11ab7"),
             "Correct"),
+        respelled("zeros", n -> "0a1" + hex(n).substring(0, 13), id -> id.substring(1), "Correct"),
+        respelled("zeros", n -> "0a1" + hex(n).substring(3), id -> id.substring(1), "Correct"),
+        respelled("a prefix", n -> "a1" + hex(n).substring(0, 14), id -> "0x" + id, "Correct"),
         respelled("a comma", number, id -> id + ",0", "Correct"),
         respelled("an apostrophe", number, id -> "'" + id, "Correct"),
         respelled(
@@ -403,6 +406,12 @@ final class RulingTest {
         column("hex like numbers", n -> n % 2 == 0 ? n + "e" + n % 90 : hex(n).substring(0, 6)),
         column("hex beside counters", n -> n % 2 == 0 ? "" + n : hex(n).substring(0, 8)),
         column("raw digests", n -> digest(n, List.of(8, 16, 20).get(n % 3))),
+        column("hex without zeros", n -> Long.toHexString(new SplittableRandom(n).nextLong())),
+        column(
+            "digests in hex",
+            n -> (hex(n) + hex(~n)).substring(0, List.of(8, 16, 32, 40).get(n % 4))),
+        column("hex after 0x", n -> "0x" + hex(n).substring(0, 8)),
+        column("base 36 of any length", n -> atRandom(n, DIGITS.substring(0, 36), 8 + n % 4)),
         column("prices", n -> n / 4 + "." + n % 4 * 25),
         column("counters", n -> "" + (n - 100)),
         column("base 36", n -> inBase(36, n).toLowerCase(Locale.ROOT)),

@@ -9,6 +9,7 @@ import org.apache.spark.sql.catalyst.FileSourceOptions;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Or;
 import org.apache.spark.sql.catalyst.expressions.PlanExpression;
 import org.apache.spark.sql.catalyst.expressions.Unevaluable;
 import org.apache.spark.sql.catalyst.plans.QueryPlan;
@@ -54,7 +55,7 @@ public record Scan(QueryPlan<?> node, Attribute column) {
   public Optional<Files> possibleFiles() {
     QueryPlan<?> leaf = node instanceof Filter filter ? filter.child() : node;
     List<Expression> conditions =
-        node instanceof Filter filter ? List.of(filter.condition()) : List.of();
+        node instanceof Filter filter ? List.of(inWordsOf(leaf, filter.condition())) : List.of();
     if (leaf instanceof FileSourceScanExec files && isParquet(files.relation())) {
       List<Expression> ofFolders = Catalyst.list(files, "partitionFilters");
       return Optional.of(of(files.relation(), pathsIn(files.relation().location(), ofFolders)));
@@ -104,17 +105,31 @@ public record Scan(QueryPlan<?> node, Attribute column) {
   private static List<String> pathsIn(FileIndex index, List<Expression> conditions) {
     Set<String> keys = Set.copyOf(List.of(index.partitionSchema().fieldNames()));
     List<Expression> ofFolders =
-        conditions.stream().flatMap(Scan::terms).filter(term -> needsOnly(keys, term)).toList();
+        conditions.stream().flatMap(each -> implied(keys, each).stream()).toList();
     return Catalyst.folders(index, ofFolders).stream()
         .flatMap(folder -> Catalyst.<FileStatusWithMetadata>list(folder, "files").stream())
         .map(file -> file.getPath().toString())
         .toList();
   }
 
-  private static Stream<Expression> terms(Expression condition) {
-    return condition instanceof And both
-        ? Stream.concat(terms(both.left()), terms(both.right()))
-        : Stream.of(condition);
+  /** A query may name a column in any case, and folders go by the table's. */
+  private static Expression inWordsOf(QueryPlan<?> table, Expression term) {
+    List<Attribute> columns = Catalyst.output(table);
+    int position = term instanceof Attribute column ? Catalyst.indexOf(columns, column) : -1;
+    return position >= 0 ? columns.get(position) : term.mapChildren(part -> inWordsOf(table, part));
+  }
+
+  /** What the condition demands of these columns alone, if anything. */
+  private static Optional<Expression> implied(Set<String> columns, Expression condition) {
+    if (condition instanceof And both) {
+      return Stream.of(both.left(), both.right())
+          .flatMap(side -> implied(columns, side).stream())
+          .reduce(And::new);
+    } else if (condition instanceof Or either) {
+      return implied(columns, either.left())
+          .flatMap(left -> implied(columns, either.right()).map(right -> new Or(left, right)));
+    }
+    return Optional.of(condition).filter(term -> needsOnly(columns, term));
   }
 
   private static boolean needsOnly(Set<String> columns, Expression term) {

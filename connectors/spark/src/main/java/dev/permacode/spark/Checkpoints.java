@@ -1,5 +1,6 @@
 package dev.permacode.spark;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.Footers.Finding;
 import dev.permacode.spark.plan.Checkpoint;
 import dev.permacode.spark.plan.Provenance;
@@ -49,8 +50,13 @@ final class Checkpoints {
 
   /** For a marked column of a frame that is being planned. Other queries are worth no job. */
   static void note(Attribute column, Provenance cells, boolean isOfAStream) {
-    List<Finding> marks =
-        Marks.behind(cells, !cells.scans().isEmpty() && (isOfAStream || isBeingMade()));
+    List<Finding> marks;
+    try {
+      marks = Marks.behind(cells, !cells.scans().isEmpty() && (isOfAStream || isBeingMade()));
+    } catch (PermacodeException damagedMark) {
+      // That is for those who use the codes to refuse, and not for any query.
+      return;
+    }
     if (isOfAStream && Results.areStreamedToFiles()) {
       Marks.checkForSink(column, marks);
     }

@@ -486,6 +486,11 @@ class MarkChecks extends Checks {
   }
 
   @Test
+  void aDamagedMarkStopsNoPlainQuery() {
+    assertThat(marked(Mark.KEY, "torn").localCheckpoint().collectAsList()).hasSize(1);
+  }
+
+  @Test
   void codesThatShareNoMarkAreWrittenUnderOneThatVouchesForNone() {
     Dataset<Row> mixed = copied("mixed", ours.union(theirs));
 

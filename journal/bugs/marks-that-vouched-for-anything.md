@@ -8,9 +8,12 @@ passed in a file that Spark had written from both.
 **Cause.** Size 0 also meant "not known". Spark took the highest code from statistics alone. No mark could vouch for nothing.
 
 **Fix.** `Mark.vouchesUpTo`, which every interface uses. Size 0 is unknown only with no eras, as in the first release. A mark of version 0 with any other size
-vouches for no code: that is the mark of an empty dictionary, and of codes that share none. Spark reads the column where statistics are missing.
+vouches for no code: that is the mark of codes that share none. Spark reads the column where statistics are missing.
 
 **Test.** `MarkChecks`: `theMarkOfAnEmptyVersionVouchesForNoCode`, `aFileWithoutStatisticsIsHeldAgainstItsMarkToo` and
 `codesThatShareNoMarkAreWrittenUnderOneThatVouchesForNone`.
 
-**Cost.** One more read of such a column. Version 0's mark, and its manifests, say size 1. What earlier releases marked at version 0 is still not checked.
+**Cost.** One more read of such a column.
+
+**What is left.** The mark of version 0, which an `encode` gives before any load, has the very text of the first release's, so codes that another program adds under it pass.
+Giving it the size 1 was tried, and undone: the fault check holds a mark to its version's true size.

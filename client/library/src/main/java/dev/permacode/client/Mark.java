@@ -27,8 +27,7 @@ import java.util.stream.LongStream;
  * in the same era.
  *
  * @param dictionary its {@linkplain Dictionary#identity identity}
- * @param size the version's highest code. With no eras, 0 means that it is not known, so version 0,
- *     which has no codes, has the size 1.
+ * @param size the version's highest code. With no eras, 0 means that it is not known.
  * @param eras those that have begun by the version, as in {@link #toString}. Versions before the
  *     first are in era 0.
  */
@@ -46,12 +45,10 @@ public record Mark(String dictionary, long version, long size, String eras)
 
   static Mark of(DictionarySpec spec, Lineage lineage) {
     Head head = lineage.head();
-    return head.version() == 0
-        ? ofNoCode(spec.identity())
-        : new Mark(spec.identity(), head.version(), head.size(), Eras.of(lineage.eras()));
+    return new Mark(spec.identity(), head.version(), head.size(), Eras.of(lineage.eras()));
   }
 
-  /** It mixes with every history of the dictionary, and vouches for no code. */
+  /** It mixes with every history of the dictionary, and vouches for no code: version 0 has none. */
   public static Mark ofNoCode(String dictionary) {
     return new Mark(dictionary, 0, 1, "");
   }

@@ -502,10 +502,8 @@ class MarkChecks extends Checks {
   @Test
   void theMarkOfAnEmptyVersionVouchesForNoCode() {
     Dataset<Row> empty = marked(Mark.KEY, markOf(ours).replace(":1:1", ":1:0"));
-    Dataset<Row> first = marked(Mark.KEY, plain.at(0).mark().toString());
 
     assertThatThrownBy(() -> decoded(copied("empty", empty))).hasMessageContaining("assumeSame");
-    assertThatThrownBy(() -> decoded(copied("first", first))).hasMessageContaining("assumeSame");
   }
 
   @Test

@@ -69,7 +69,7 @@ public final class Dictionaries {
 
   /** What an answer says beside its rows, under the names that the command line's JSON has. */
   public Map<String, Object> report(Request.Pin pin, Snapshot snapshot) {
-    return report(pin.dictionary(), snapshot.mark(), snapshot.size());
+    return report(pin.dictionary(), snapshot.mark());
   }
 
   public Map<String, Object> report(Request.Encode encode, Snapshot snapshot, long invalid) {
@@ -79,7 +79,7 @@ public final class Dictionaries {
   }
 
   public Map<String, Object> report(Request.Load load, LoadResult result) {
-    Map<String, Object> report = report(load.dictionary(), result.mark(), result.size());
+    Map<String, Object> report = report(load.dictionary(), result.mark());
     report.put("load_id", result.loadId());
     report.put("rows", result.rows());
     report.put("nulls", result.nulls());
@@ -88,12 +88,12 @@ public final class Dictionaries {
     return report;
   }
 
-  private Map<String, Object> report(String name, Mark mark, long size) {
+  private Map<String, Object> report(String name, Mark mark) {
     Map<String, Object> report = new LinkedHashMap<>();
     report.put("dictionary", name);
     report.put("identity", mark.dictionary());
     report.put("version", mark.version());
-    report.put("size", size);
+    report.put("size", mark.size());
     report.put(Mark.KEY, mark.abridged().toString());
     return report;
   }

@@ -8,4 +8,4 @@
 
 **Fix.** A replica that must move goes there if no other node can take it. **Test:** `UnfitNodesTest.lostReplicasGoToNearlyFullNodesIfNoOtherCanTakeThem`.
 
-**Cost.** If it doesn't fit, that node keeps trying until some node has room.
+**Cost.** If it doesn't fit [beside a reserve](repair-fills-every-disk.md), it waits until some node has room.

@@ -40,6 +40,10 @@ public final class PackWriter implements AutoCloseable {
     return spec;
   }
 
+  public synchronized long size() {
+    return size;
+  }
+
   long newSalt() {
     return scheduler.randomLong();
   }

@@ -247,4 +247,25 @@ class MovedShardsTest {
     assertThat(packBytes()).isLessThan(before * 19 / 20);
     assertThat(readAll()).isCompleted();
   }
+
+  @Test
+  void lostReplicasThatDoNotFitLeaveRoomForLoads() {
+    create(3);
+    load(16_000);
+    int stored = packBytes();
+    scene.cluster.hosts().forEach(host -> host.drive().leaveRoomFor(stored / 4));
+    scene.world.runFor(A_WHILE.multipliedBy(2));
+    odd.losePower();
+    scene.new Client()
+        .call(
+            it -> {
+              it.drain(odd.address());
+              return true;
+            });
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+
+    load(100);
+
+    assertThat(readAll()).isCompleted();
+  }
 }

@@ -39,7 +39,7 @@ record Plant(String name, String command, Edit... edits) {
                   "server.replica.Replica", "holding.provenThrough(version)", "holding.chain()")),
           new Plant(
               "R4 pages are read unchecked",
-              "test RottenStringTest itIsReadRightWhicheverCopyHasTheBadBit",
+              "test RottenStringTest itIsReadRightWhicheverCopyIsTheSoundOne",
               new Edit(
                   "storage.Slab", "!Pages.isSound(into, start, header.salt(), page)", "false")),
           new Plant(
@@ -68,7 +68,9 @@ record Plant(String name, String command, Edit... edits) {
               new Edit(
                   "server.replica.Candidates",
                   "held.checkedSize).min()",
-                  "held.checkedSize).max()")),
+                  "held.checkedSize).max()"),
+              // The second search would refuse such a load for ever, which takes minutes to play.
+              new Edit("storage.SecondSearch", "if (found) {", "if (false) {")),
           new Plant(
               "R7 a replica keeps the result of a rebase that lost",
               new Edit(

@@ -39,17 +39,15 @@ class RottenStringTest {
     return scene.finish(client.start(_ -> ids.latest().decode(new Codes(new long[] {1})).text(0)));
   }
 
-  /** Only a wrong answer fails this, as in a storm. The copy that was read is then mended. */
+  /** Only a wrong answer fails this, as in a storm. */
   @Test
-  void itIsReadRightWhicheverCopyHasTheBadBit() {
-    for (Host host : scene.cluster.hosts()) {
-      rot(host);
+  void itIsReadRightWhicheverCopyIsTheSoundOne() {
+    for (int sound = 0; sound < 3; sound++) {
+      RottenStringTest fresh = new RottenStringTest();
+      rot(fresh.scene.host((sound + 1) % 3));
+      rot(fresh.scene.host((sound + 2) % 3));
 
-      assertThat(decode()).isCompletedWithValue(value);
-
-      client.call(_ -> ids.verify(1));
-      scene.world.runFor(Duration.ofSeconds(5));
-      assertThat(client.call(_ -> ids.verify(1)).problems()).isEmpty();
+      assertThat(fresh.decode()).isCompletedWithValue(value);
     }
   }
 

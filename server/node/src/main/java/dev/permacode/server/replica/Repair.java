@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,19 +39,30 @@ final class Repair {
 
   private static final int SMALL_GAP = 4096;
   private static final int SMALL_GAPS_AT_ONCE = 8;
+  private static final int INDEX_BYTES = 8;
+
+  /** A slab's writer has given the file all but about this much. */
+  private static final long MOST_BUFFERED_BYTES = 16 << 20;
 
   private final Shards shards;
   private final Machine machine;
+  private final long reserve;
+  private final long freeAtStart;
   private final boolean asksEveryNode;
   private final Set<Integer> unreachable = ConcurrentHashMap.newKeySet();
 
   /** The nodes that had strings which no holder had, and so are asked before the rest. */
   private final Set<Integer> strays = new ConcurrentSkipListSet<>();
 
+  /** By shard, about how much has been fetched for the slabs that are being written. */
+  private final Map<Integer, Long> underWay = new ConcurrentHashMap<>();
+
   private final AtomicLong fetched = new AtomicLong();
   private volatile String trouble = "";
 
-  private Repair(Shards shards, boolean asksEveryNode) {
+  private Repair(Shards shards, long reserve, boolean asksEveryNode) {
+    this.reserve = reserve;
+    this.freeAtStart = shards.machine.disk().freeBytes();
     this.shards = shards;
     this.asksEveryNode = asksEveryNode;
     this.machine = shards.machine;
@@ -62,12 +74,13 @@ final class Repair {
    *
    * @param asksEveryNode in the last resort, since a restored catalog may have forgotten a move
    */
-  static boolean run(Shards shards, Predicate<ShardHolding> chosen, boolean asksEveryNode) {
+  static boolean run(
+      Shards shards, Predicate<ShardHolding> chosen, long reserve, boolean asksEveryNode) {
     shards.holdings.shards().stream()
         .filter(chosen.and(ShardHolding::isDoubted))
         .forEach(shard -> settleDoubt(shards, shard));
     shards.retryBehind();
-    Repair repair = new Repair(shards, asksEveryNode);
+    Repair repair = new Repair(shards, reserve, asksEveryNode);
     if (repair.pass(chosen)) {
       shards.retryBehind();
       return true;
@@ -155,6 +168,14 @@ final class Repair {
           strings = readUnconfirmed(sources, gap.shard(), writer);
         }
         if (strings.count() > 0) {
+          underWay.merge(
+              gap.shard(), strings.totalBytes() + (long) INDEX_BYTES * strings.count(), Long::sum);
+          if (wouldReachReserve(pack)) {
+            trouble =
+                "It has no room for shard %d of '%s'. Free some space, or add nodes."
+                    .formatted(gap.shard(), shards.spec.name());
+            return;
+          }
           long code = writer.wantedFirstCodes()[0];
           long start = machine.scheduler().nanoTime();
           writer.add(strings);
@@ -176,7 +197,17 @@ final class Repair {
         throw e;
       }
       trouble = e.getMessage();
+    } finally {
+      underWay.remove(gap.shard());
     }
+  }
+
+  /** The disk may have yet to see the file's last blocks, and loads write beside it. */
+  private boolean wouldReachReserve(PackWriter pack) {
+    long buffered =
+        underWay.values().stream().mapToLong(bytes -> Math.min(bytes, MOST_BUFFERED_BYTES)).sum();
+    return reserve > 0
+        && Math.min(freeAtStart - pack.size(), machine.disk().freeBytes()) - buffered < reserve;
   }
 
   /** This node first. The holders' own order varies by shard, which spreads the reads. */

@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.storage.ShardHolding;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** How the repair of some of a dictionary's shards is going, from one pass to the next. */
@@ -13,12 +14,15 @@ final class Repairs {
 
   private final Shards shards;
   private final Predicate<ShardHolding> chosen;
+  private final LongSupplier reserve;
   private final Deadline nextWideSearch;
   private volatile boolean fails;
   private boolean lacksRoom;
   private boolean gainsByWideSearch;
 
-  Repairs(Shards shards, Predicate<ShardHolding> chosen) {
+  /** {@code reserve} is how many bytes they must leave free. */
+  Repairs(Shards shards, Predicate<ShardHolding> chosen, LongSupplier reserve) {
+    this.reserve = reserve;
     this.shards = shards;
     this.chosen = chosen;
     this.nextWideSearch = new Deadline(shards.machine.scheduler(), BETWEEN_WIDE_SEARCHES);
@@ -29,7 +33,7 @@ final class Repairs {
     boolean wide = gainsByWideSearch || (fails && nextWideSearch.passed());
     gainsByWideSearch = false;
     try {
-      boolean gained = isDue() && Repair.run(shards, chosen, wide);
+      boolean gained = isDue() && Repair.run(shards, chosen, reserve.getAsLong(), wide);
       gainsByWideSearch = wide && gained && isDue();
       fails = false;
       lacksRoom = false;

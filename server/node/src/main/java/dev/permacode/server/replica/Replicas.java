@@ -16,21 +16,18 @@ import java.util.stream.Collectors;
 
 /** This node's replica of each dictionary, opened when it is first needed. */
 final class Replicas implements AutoCloseable {
-  /** A disk is full once it has less free than this, or than this share of what the node stores. */
-  private static final long LEAST_FREE_BYTES = 1 << 20;
-
-  private static final int STORED_PER_FREE_BYTE = 16;
-
   private final Machine machine;
   private final CheckLog checks;
   private final Map<Long, Replica> open = new ConcurrentSkipListMap<>();
   private final Permits opening;
+  private final Reserve reserve;
   private volatile boolean stopping;
   private volatile boolean diskFull;
   private volatile Reply.Space space = Reply.Space.NONE;
 
   Replicas(Machine machine, CheckLog checks) {
     this.checks = checks;
+    this.reserve = new Reserve(machine.scheduler());
     this.machine = machine;
     this.opening = new Permits(machine.scheduler(), 1);
   }
@@ -81,7 +78,8 @@ final class Replicas implements AutoCloseable {
       throw PermacodeException.unavailable("It is starting, and waits for the catalog's leader.");
     }
     ifOpen(dictionary).filter(this::isOutdated).ifPresent(this::close);
-    Replica opened = open.computeIfAbsent(dictionary, id -> new Replica(machine, checks, id));
+    Replica opened =
+        open.computeIfAbsent(dictionary, id -> new Replica(machine, checks, reserve, id));
     if (stopping) {
       opened.stopTakingLoads();
     }
@@ -117,7 +115,8 @@ final class Replicas implements AutoCloseable {
   void measureRoom() {
     long stored = holdings().stream().mapToLong(Holdings::bytes).sum();
     long spare =
-        machine.disk().freeBytes() - Math.max(LEAST_FREE_BYTES, stored / STORED_PER_FREE_BYTE);
+        reserve.measure(
+            machine.disk().freeBytes(), stored, allOpen().stream().anyMatch(Replica::isReceiving));
     diskFull = spare < 0;
     space = diskFull ? new Reply.Space(0, stranded()) : new Reply.Space(spare, List.of());
   }

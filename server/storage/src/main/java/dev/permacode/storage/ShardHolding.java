@@ -90,6 +90,11 @@ public final class ShardHolding {
     return !chain.isSound() || behind;
   }
 
+  /** The attempt whose segment this disk last lacked. */
+  public Optional<Long> awaitedAttempt() {
+    return Optional.ofNullable(awaited).map(step -> step.staging().attempt());
+  }
+
   public void doubt() {
     doubted = true;
   }

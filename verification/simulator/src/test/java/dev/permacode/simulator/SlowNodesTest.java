@@ -47,7 +47,12 @@ class SlowNodesTest implements Observer {
   void aNodeThatIsOnlyAFewLoadsBehindIsWholeNowAndThen() {
     scene.cluster.observe(this);
     CompletableFuture<Long> loads = keepLoading();
-    scene.world.runFor(SYNC.multipliedBy(4));
+    scene.world.runFor(SYNC);
+    // It misses a few loads, which it must fetch while it stages the later ones.
+    keepStagingFromTheSlowNode();
+    scene.world.runFor(SYNC.dividedBy(2));
+    scene.cluster.network.setDetainer((_, _, _) -> false);
+    scene.world.runFor(SYNC.multipliedBy(8));
     List<Integer> degraded = new ArrayList<>();
     while (degraded.size() < 10) {
       scene.world.runFor(Duration.ofSeconds(1));
@@ -116,15 +121,7 @@ class SlowNodesTest implements Observer {
     scene.world.runFor(SYNC);
     String file = scene.host(2).drive().packs().getFirst();
     // It then gets each of the busy one's loads by a repair, which is never done.
-    int slow =
-        client.call(Permacode::status).nodes().stream()
-            .filter(node -> node.address().equals(scene.host(2).address().toString()))
-            .findAny()
-            .orElseThrow()
-            .id();
-    scene.cluster.network.setDetainer(
-        (request, _, _) ->
-            Wiretap.kindOf(request).equals("Stage") && Envelope.decode(request).node() == slow);
+    keepStagingFromTheSlowNode();
     scene.cluster.observe(this);
     CompletableFuture<Long> loads = keepLoading();
     scene.world.runFor(SYNC.multipliedBy(5));
@@ -145,5 +142,17 @@ class SlowNodesTest implements Observer {
             version = scene.load(ids);
           }
         });
+  }
+
+  private void keepStagingFromTheSlowNode() {
+    int slow =
+        client.call(Permacode::status).nodes().stream()
+            .filter(node -> node.address().equals(scene.host(2).address().toString()))
+            .findAny()
+            .orElseThrow()
+            .id();
+    scene.cluster.network.setDetainer(
+        (request, _, _) ->
+            Wiretap.kindOf(request).equals("Stage") && Envelope.decode(request).node() == slow);
   }
 }

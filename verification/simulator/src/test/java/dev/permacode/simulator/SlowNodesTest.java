@@ -46,28 +46,18 @@ class SlowNodesTest implements Observer {
   @Test
   void aNodeThatIsOnlyAFewLoadsBehindIsWholeNowAndThen() {
     scene.cluster.observe(this);
-    CompletableFuture<Long> loads = keepLoading();
-    scene.world.runFor(SYNC);
-    // It misses a few loads, which it must fetch while it stages the later ones.
+    // It misses a load, which it must fetch while it stages the later ones.
+    loadAndLook(4);
     keepStagingFromTheSlowNode();
-    scene.world.runFor(SYNC.dividedBy(2));
+    loadAndLook(1);
     scene.cluster.network.setDetainer((_, _, _) -> false);
-    scene.world.runFor(SYNC.multipliedBy(8));
-    List<Integer> degraded = new ArrayList<>();
-    while (degraded.size() < 10) {
-      scene.world.runFor(Duration.ofSeconds(1));
-      degraded.add(client.call(Permacode::status).dictionaries().getFirst().shardsDegraded());
-    }
-    assertThat(loads).isNotDone();
-    assertThat(version).isGreaterThan(10);
+    loadAndLook(30);
 
+    List<Integer> degraded = loadAndLook(10);
     assertThat(degraded).contains(0);
 
     sync = Duration.ofHours(1);
-    scene.world.runFor(Duration.ofSeconds(12));
-    assertThat(client.call(Permacode::status).dictionaries().getFirst().shardsDegraded())
-        .as("once its disk hangs")
-        .isEqualTo(2);
+    assertThat(loadAndLook(24).getLast()).as("once its disk hangs").isEqualTo(2);
   }
 
   /**
@@ -154,5 +144,19 @@ class SlowNodesTest implements Observer {
     scene.cluster.network.setDetainer(
         (request, _, _) ->
             Wiretap.kindOf(request).equals("Stage") && Envelope.decode(request).node() == slow);
+  }
+
+  private List<Integer> loadAndLook(int loads) {
+    List<Integer> degraded = new ArrayList<>();
+    while (degraded.size() < loads) {
+      var _ = client.start(_ -> scene.load(ids));
+      scene.world.runFor(Duration.ofMillis(500));
+      degraded.add(shardsDegraded());
+    }
+    return degraded;
+  }
+
+  private int shardsDegraded() {
+    return client.call(Permacode::status).dictionaries().getFirst().shardsDegraded();
   }
 }

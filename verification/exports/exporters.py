@@ -207,9 +207,10 @@ def from_shell(table: Table) -> Iterator[Export]:
     yield after("cut.jsonl", "cat $1 $2 | head -c -9", None)
     yield after("long.csv.zst", whole + " | zstd --long=31", NAMED)
     yield after("framed.csv.lz4", whole + " | lz4", NAMED)
-    # A cut that takes a whole row leaves no trace.
-    if table.type != "text" and len(table.ids[-1] or "") >= 9:
-        yield after("cut.csv", whole + " | head -c -9", None, "id")
+    # A cut that takes a whole row leaves no trace, so that of a short id takes half of it.
+    last = table.ids[-1] or ""
+    cut = 9 if len(last) >= 9 else len(last) // 2 + 1
+    yield after("cut.csv", whole + f" | head -c -{cut}", None, "id")
 
 
 def respelled(table: Table) -> Iterator[Export]:

@@ -1,7 +1,6 @@
 package dev.permacode.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.permacode.cli.harness.Model;
@@ -156,12 +155,9 @@ final class ClusterTest extends Workbench {
   @ParameterizedTest
   @ValueSource(strings = {"TERM", "HUP"})
   void aNodeRunsInTheForegroundUntilItIsSignalled(String signal) throws Exception {
-    boolean underNohup =
-        Files.readAllLines(Path.of("/proc/self/status")).stream()
-            .anyMatch(line -> line.matches("SigIgn:.*[13579bdf]"));
-    assumeFalse(signal.equals("HUP") && underNohup);
     String address = "127.0.0.1:" + TestCluster.ports();
-    cli = Cli.in(folder);
+    // The tests themselves may run under nohup.
+    cli = Cli.in(folder).launchedBy("env", "--default-signal=HUP", Cli.LAUNCHER);
     try (Running node =
         cli.start(
             "node",

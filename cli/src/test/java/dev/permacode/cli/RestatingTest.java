@@ -137,16 +137,28 @@ final class RestatingTest extends Workbench {
   void aLoadWithNoIdThatFailsOnItsInputIsMissedBesideOthers() throws Exception {
     load("old").succeeded();
     load("missing.txt").failed(1, "no such file");
-    Cli.Result read = cli.run("bitmap", "out", "--out", "b");
-    KnownIssue.expectFailure("next-hour-erases-failed-hour", () -> read.failed(1, "incomplete"));
+    cli.run("bitmap", "out", "--out", "b").failed(1, "incomplete");
+    load("new").succeeded();
+    cli.run("bitmap", "out", "--out", "b").succeeded();
   }
 
   @Test
   void aFailedEncodeIsMissedBesideOthers() throws Exception {
     load("old").succeeded();
     run("encode", "new", "--out", "out").failed(1);
-    Cli.Result read = cli.run("bitmap", "out", "--out", "b");
-    KnownIssue.expectFailure("next-hour-erases-failed-hour", () -> read.failed(1, "incomplete"));
+    cli.run("bitmap", "out", "--out", "b").failed(1, "incomplete");
+    load("new/b.txt").succeeded();
+    cli.run("bitmap", "out", "--out", "b").succeeded();
+  }
+
+  @Test
+  void aLoadWithNoIdThatIsStoppedIsMissedBesideOthers() throws Exception {
+    load("old").succeeded();
+    try (Cli.Running stopped = start("load", "-", "--format", "txt", "--out", "out")) {
+      Cli.waitUntil(() -> filesIn("out").stream().anyMatch(name -> name.endsWith(".claim")));
+      stopped.signal("TERM").await().failed(1, "Interrupted");
+    }
+    cli.run("bitmap", "out", "--out", "b").failed(1, "incomplete");
   }
 
   @Test

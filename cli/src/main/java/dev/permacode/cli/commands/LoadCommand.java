@@ -93,8 +93,6 @@ final class LoadCommand extends FileCommand {
       // Without the cluster's word, an earlier run of this id may be what committed.
       if (givenId != null && !commitAsked && e.kind() == Kind.UNAVAILABLE) {
         exit.loadMayCommit(givenId);
-      } else if (e.kind() == Kind.UNAVAILABLE) {
-        output.keepClaim();
       }
       // Exit adds the advice, in the command line's terms.
       throw e.kind() == Kind.OUTCOME_UNKNOWN && e.getCause() instanceof PermacodeException cause

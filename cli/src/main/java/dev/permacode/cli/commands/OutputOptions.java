@@ -108,13 +108,6 @@ final class OutputOptions {
     };
   }
 
-  /** See {@link FolderOutlet#keepClaim}. */
-  void keepClaim() throws IOException {
-    if (folder != null) {
-      folder.keepClaim();
-    }
-  }
-
   /** The files, for the command whose claim this is. */
   Selection asReader(Selection selection) {
     return folder == null ? selection : selection.readBy(folder.request());

@@ -103,11 +103,11 @@ final class Globs {
       try {
         boolean isNamed = levels.get(level + 1).contains(parent);
         if (!isNamed) {
-          new Ledger(parent)
-              .claims().stream()
-                  .filter(isAwaited)
-                  .forEach(
-                      claim -> unfinished.put(parent.toString(), new Unfinished(parent, claim)));
+          for (Claim claim : new Ledger(parent).claims()) {
+            if (isAwaited.test(claim) && Arrivals.isAwaited(parent, claim)) {
+              unfinished.put(parent.toString(), new Unfinished(parent, claim));
+            }
+          }
         }
         if (level == 0 && (isNamed || chosen || unfinished.containsKey(parent.toString()))) {
           continue;

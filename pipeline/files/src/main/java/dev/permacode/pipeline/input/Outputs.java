@@ -123,7 +123,7 @@ final class Outputs {
 
   private boolean concerns(Location folder, Claim claim, String request) throws IOException {
     return claim.names().isEmpty()
-        ? !claim.isFor(request)
+        ? !claim.isFor(request) && Arrivals.isAwaited(folder, claim)
         : isTouched(folder) || anyIsTouched(folder, claim.changes().toList());
   }
 

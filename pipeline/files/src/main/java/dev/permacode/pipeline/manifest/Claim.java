@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param sources by name, once a load has read them and may commit
  * @param failed whether the run has given up, and only says so to those who would read the folder
  * @param madeFolders how many folders, from its own upwards, were made for it and are not shut yet
+ * @param sought empty for a job that has an id, or whose failure any other job makes good
  */
 public record Claim(
     Job job,
@@ -42,11 +43,13 @@ public record Claim(
     Set<String> inputs,
     Map<String, Manifest.Input> sources,
     boolean failed,
-    int madeFolders)
+    int madeFolders,
+    Optional<Sought> sought)
     implements Account {
   static final String PREFIX = ".permacode-";
   private static final String ENDING = ".claim";
   private static final String DRAFT = ".tmp";
+  private static final int FOLDER_DIGITS = 16;
   private static final Pattern OWN_DRAFT = Pattern.compile("\\.permacode-[0-9a-f-]{36}\\.tmp");
 
   /** A run's drafts, apart from those of its files. */
@@ -69,7 +72,8 @@ public record Claim(
       Optional<Set<String>> inputs,
       Optional<Map<String, Manifest.Input>> sources,
       Optional<Boolean> failed,
-      Optional<Integer> madeFolders) {}
+      Optional<Integer> madeFolders,
+      Optional<Sought> sought) {}
 
   /** Of a new run. */
   public static Claim of(
@@ -92,7 +96,8 @@ public record Claim(
         inputs,
         Map.of(),
         false,
-        madeFolders);
+        madeFolders,
+        Optional.empty());
   }
 
   public static Claim withNoNames(Job job, Standing standing, String request, int madeFolders) {
@@ -112,7 +117,8 @@ public record Claim(
         digestsOf(files),
         sources,
         failed,
-        madeFolders);
+        madeFolders,
+        sought);
   }
 
   /** The digests of its inputs' real paths, as far as they are known. */
@@ -120,8 +126,36 @@ public record Claim(
     return names.isEmpty() ? inputs : digestsOf(inputs);
   }
 
+  /** Each starts with {@linkplain #digestOfFolder its folder's}. */
   public static Set<String> digestsOf(Set<String> paths) {
-    return paths.stream().map(path -> Job.digest(List.of(path))).collect(Collectors.toSet());
+    return paths.stream()
+        .map(
+            path ->
+                digestOfFolder(path.substring(0, Math.max(1, path.lastIndexOf('/'))))
+                    + Job.digest(List.of(path)))
+        .collect(Collectors.toSet());
+  }
+
+  public static String digestOfFolder(String path) {
+    return Job.digest(List.of(path)).substring(0, FOLDER_DIGITS);
+  }
+
+  public Claim seeking(Sought paths) {
+    // By the time that it is passed over, the folders have been shut.
+    int unshut = paths.passedOver() ? 0 : madeFolders;
+    return new Claim(
+        job,
+        standing,
+        run,
+        request,
+        names,
+        removes,
+        codeColumns,
+        inputs,
+        sources,
+        failed,
+        unshut,
+        Optional.of(paths));
   }
 
   public Claim removing(Set<String> others) {
@@ -136,7 +170,8 @@ public record Claim(
         inputs,
         sources,
         failed,
-        madeFolders);
+        madeFolders,
+        sought);
   }
 
   public Claim standingAt(Standing first) {
@@ -151,7 +186,8 @@ public record Claim(
         inputs,
         sources,
         failed,
-        madeFolders);
+        madeFolders,
+        sought);
   }
 
   public Claim havingRead(Map<String, Manifest.Input> read) {
@@ -166,7 +202,8 @@ public record Claim(
         inputs,
         read,
         failed,
-        madeFolders);
+        madeFolders,
+        sought);
   }
 
   /** What is left of it when its run gives up: it holds no names. */
@@ -182,7 +219,8 @@ public record Claim(
         listed(),
         Map.of(),
         true,
-        madeFolders);
+        madeFolders,
+        sought);
   }
 
   /**
@@ -228,7 +266,8 @@ public record Claim(
         stored.inputs.orElse(Set.of()),
         stored.sources.orElse(Map.of()),
         stored.failed.orElse(false),
-        stored.madeFolders.orElse(0));
+        stored.madeFolders.orElse(0),
+        stored.sought);
   }
 
   public byte[] text() {
@@ -246,7 +285,8 @@ public record Claim(
             Optional.of(inputs),
             Optional.of(sources),
             Optional.of(failed),
-            Optional.of(madeFolders));
+            Optional.of(madeFolders),
+            sought);
     return Json.stored(stored).getBytes(UTF_8);
   }
 

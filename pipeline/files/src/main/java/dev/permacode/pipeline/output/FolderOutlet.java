@@ -47,6 +47,11 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** On the whole folder, from {@link #announce} until the run's files have names. */
   private @Nullable Stake notice;
 
+  private Errand errand = new Errand(Set.of());
+
+  /** The claims that {@link #announce} found. */
+  private List<Claim> before = List.of();
+
   /** Whether the run may not write here, so that nobody is to wait for it. */
   private boolean refused;
 
@@ -64,21 +69,26 @@ public final class FolderOutlet implements Outlet, Closeable {
    */
   public void announce(Job job, String request, List<Location> paths) {
     try {
-      Set<Location> inputFolders = new HashSet<>();
-      for (Location path : paths) {
-        inputFolders.add(path.real());
-      }
-      checkOutside(inputFolders);
-      folder.resolve(Claim.newDraftTag()).checkWritable();
-      List<Claim> others = new Ledger(folder).claims();
-      Claim claim =
-          Claim.withNoNames(
-              job, standingBeside(others, job, request), request, foldersMade(others));
-      notice = new Stake(folder, Audience.EVERYONE, claim);
-      notice.put(claim);
+      // A signal that came during the start must not end the run before it has left word.
+      Stake.despiteInterrupts(() -> putNotice(job, request, paths));
     } catch (IOException e) {
       throw unwritable(e);
     }
+  }
+
+  private void putNotice(Job job, String request, List<Location> paths) throws IOException {
+    Set<Location> inputFolders = new HashSet<>();
+    for (Location path : paths) {
+      inputFolders.add(path.real());
+    }
+    checkOutside(inputFolders);
+    errand = new Errand(inputFolders);
+    folder.resolve(Claim.newDraftTag()).checkWritable();
+    before = new Ledger(folder).claims();
+    Claim claim =
+        Claim.withNoNames(job, standingBeside(before, job, request), request, foldersMade(before));
+    notice = new Stake(folder, Audience.EVERYONE, claim);
+    notice.put(claim);
   }
 
   /** A retry stands where its job's first run did. */
@@ -116,16 +126,14 @@ public final class FolderOutlet implements Outlet, Closeable {
     return Claim.of(job, standing, request(), names, codeColumns, inputs, 0);
   }
 
-  /**
-   * Has a load with no id that failed through no fault of its own leave its claim, as a killed one
-   * does. One with an id leaves word of any failure.
-   */
-  public void keepClaim() throws IOException {
-    Stake stake = notice;
-    if (stake != null && !stake.claim().hasGivenId()) {
-      notice = null;
-      Stake.despiteInterrupts(() -> stake.put(stake.claim()));
-    }
+  /** Whether the run, with these files, leaves nothing to be read of a failed job with no id. */
+  boolean makesGood(Claim word, Set<Location> inputs) throws IOException {
+    return word.sought().isEmpty() || errand.makesGood(word, inputs);
+  }
+
+  /** Whether that job had failed for want of input, and this run may be its correction. */
+  boolean mayCorrect(Claim word) {
+    return before.contains(word) && errand.mayCorrect(word);
   }
 
   /** What {@link #announce} was given, or else empty. */
@@ -186,10 +194,16 @@ public final class FolderOutlet implements Outlet, Closeable {
 
   /** For a run that has failed and changed nothing. */
   void giveUp(Stake stake) throws IOException {
-    if (stake.claim().hasGivenId() && !refused) {
-      stake.fail();
+    Claim claim = stake.claim();
+    if (!stake.isHeld()) {
+      return;
+    }
+    boolean byPaths = !claim.hasGivenId() && claim.job().addsCodes();
+    Claim word = byPaths ? errand.wordOf(claim) : claim.asFailed();
+    if (refused || !(byPaths || claim.hasGivenId())) {
+      stake.giveUp(word);
     } else {
-      stake.giveUp();
+      stake.fail(word, has(Option.REPLACE_PARTITIONS) || has(Option.OVERWRITE));
     }
   }
 
@@ -216,9 +230,9 @@ public final class FolderOutlet implements Outlet, Closeable {
     }
   }
 
-  /** Should a load get no further, its files tell its retry from the next hour's command. */
+  /** Should a run get no further, its files tell its retry from the next hour's command. */
   private void noteListing(Inputs inputs) throws IOException {
-    if (notice != null && notice.claim().job().isLoad() && notice.isHeld()) {
+    if (notice != null && notice.claim().job().addsCodes() && notice.isHeld()) {
       Set<String> files = new HashSet<>();
       inputs.files().stream()
           .map(InputFile::real)

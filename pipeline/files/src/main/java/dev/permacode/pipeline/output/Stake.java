@@ -58,10 +58,10 @@ final class Stake {
    * For a run that has failed and changed nothing. A folder with nothing in it would pass for a day
    * with no rows, so there it leaves word of that.
    */
-  void giveUp() throws IOException {
-    if (isHeld() && isEmptyOf(Claim::failed)) {
+  void giveUp(Claim word) throws IOException {
+    if (isEmptyOf(Claim::failed)) {
       // Word comes first, so that of two runs that give up together one leaves it.
-      put(claim.asFailed());
+      put(word);
       if (isEmptyOf(other -> !other.names().isEmpty())) {
         return;
       }
@@ -72,15 +72,14 @@ final class Stake {
   /**
    * The same for a job that is still to come, whatever else the folder holds, unless it has been
    * here.
+   *
+   * @param replaces whether it was to replace earlier jobs
    */
-  void fail() throws IOException {
-    if (isHeld()) {
-      put(claim.asFailed());
-      if (!isAccountedFor()) {
-        return;
-      }
+  void fail(Claim word, boolean replaces) throws IOException {
+    put(word);
+    if (word.hasGivenId() ? isAccountedFor() : Errand.isAccountedFor(folder, word, replaces)) {
+      withdraw();
     }
-    withdraw();
   }
 
   /** Of two runs that fail together, the word of the first by name stays. */

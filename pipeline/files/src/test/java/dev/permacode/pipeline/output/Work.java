@@ -44,7 +44,8 @@ import java.util.stream.Collectors;
 record Work(String id, Part part, Map<String, String> files, Set<Option> options, String path) {
   static final List<String> DAYS = List.of("d1/", "d2/", "d3/");
   static final String IDENTITY = "0123456789abcdef";
-  private static final SpareCores CORES = new SpareCores(new SystemScheduler(), 0);
+  static final Mark MARK = Mark.ofFirstRelease(IDENTITY, 1);
+  static final SpareCores CORES = new SpareCores(new SystemScheduler(), 0);
 
   Work(String id, Part part, Map<String, String> files, Set<Option> options) {
     this(id, part, files, options, "/in");
@@ -105,53 +106,45 @@ record Work(String id, Part part, Map<String, String> files, Set<Option> options
     return !Collections.disjoint(files.keySet(), others.keySet());
   }
 
+  private Inputs inputs() {
+    ObjectStore landing = new ObjectStore();
+    Location folder = landing.at(path, () -> {});
+    List<InputFile> found = new ArrayList<>();
+    files.forEach(
+        (name, rows) -> {
+          landing.objects.put(path + "/" + name, rows.getBytes(UTF_8));
+          Location at = folder.resolve(name);
+          found.add(new InputFile(name, new Source(at, name), at, null));
+        });
+    return new Inputs(Selection.of(folder), found, Set.of(folder));
+  }
+
   private FolderOutlet announced(ObjectStore store, ObjectStore.Hook hook) {
     Set<Option> all = EnumSet.of(Option.APPEND, options.toArray(Option[]::new));
     FolderOutlet outlet = new FolderOutlet(store.at("/out", hook), all.toArray(Option[]::new));
     outlet.announce(
         Job.announced("load", "d", id == null ? "" : id, part),
         (id == null ? path : id) + " " + part,
-        List.of());
+        inputs().selection().paths());
     return outlet;
   }
 
   /** As the command does when the cluster is down. */
   void failEarly(ObjectStore store) throws IOException {
-    try (FolderOutlet outlet = announced(store, () -> {})) {
-      outlet.keepClaim();
-    }
+    announced(store, () -> {}).close();
   }
 
   /** As the command does it. Returns the refusal or failure, or null if it is done. */
   String run(ObjectStore store, ObjectStore.Hook hook, Parallel.Pending<?> commit) {
-    ObjectStore landing = new ObjectStore();
-    List<Location> paths = List.of(landing.at(path, () -> {}));
-    List<Plan.File> planned = new ArrayList<>();
-    files.forEach(
-        (name, rows) -> {
-          landing.objects.put(path + "/" + name, rows.getBytes(UTF_8));
-          Location at = paths.getFirst().resolve(name);
-          InputFile input = new InputFile(name, new Source(at, name), at, null);
-          Plan.Fingerprint print = new Plan.Fingerprint(input, null, Layout.WHOLE_TABLE, List.of());
-          planned.add(new Plan.File(name, List.of(input), Plan.NewColumns.NONE, Map.of(), print));
-        });
+    Inputs inputs = inputs();
     String loadId = id == null ? UUID.randomUUID().toString() : id;
-    Job job =
-        new Job(
-            "load",
-            "d",
-            IDENTITY,
-            loadId,
-            part.index(),
-            part.count(),
-            Optional.empty(),
-            Optional.empty());
+    Plan plan = planOf(loadId, id == null, part, inputs);
     try (FolderOutlet outlet = announced(store, hook)) {
-      try (Output out = outlet.open(new Plan(job, paths, id == null, null, planned), CORES)) {
+      try (Output out = outlet.open(plan, CORES)) {
         out.write(
-            out.commit(commit) instanceof Mark mark ? mark : Mark.ofFirstRelease(IDENTITY, 1),
+            out.commit(commit) instanceof Mark mark ? mark : MARK,
             (file, to) -> {
-              to.out().write(files.get(planned.get(file).name()).getBytes(UTF_8));
+              to.out().write(files.get(plan.names().get(file)).getBytes(UTF_8));
               return 1;
             });
       }
@@ -161,6 +154,26 @@ record Work(String id, Part part, Map<String, String> files, Set<Option> options
     } catch (InterruptedException e) {
       throw new AssertionError(e);
     }
+  }
+
+  static Plan planOf(String id, boolean unnamed, Part part, Inputs inputs) {
+    List<Plan.File> planned = new ArrayList<>();
+    for (InputFile input : inputs.files()) {
+      Plan.Fingerprint print = new Plan.Fingerprint(input, null, Layout.WHOLE_TABLE, List.of());
+      planned.add(
+          new Plan.File(input.name(), List.of(input), Plan.NewColumns.NONE, Map.of(), print));
+    }
+    Job job =
+        new Job(
+            "load",
+            "d",
+            IDENTITY,
+            id,
+            part.index(),
+            part.count(),
+            Optional.empty(),
+            Optional.empty());
+    return new Plan(job, inputs.selection().paths(), unnamed, null, planned);
   }
 
   /** What a reader takes for the whole of a day, or of "", by names below /out. Null if refused. */

@@ -1,0 +1,201 @@
+package dev.permacode.pipeline.output;
+
+import static dev.permacode.pipeline.output.FolderOutlet.Option.REPLACE_PARTITIONS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.store.LocalFile;
+import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.output.FolderOutlet.Option;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Loads with no id that fail beside other output, on a real disk. */
+final class FailedHoursTest {
+  private static final String BAD = "bad";
+
+  @TempDir Path folder;
+  private String column = "user";
+  private String out = "out";
+  private Option[] options = {Option.APPEND};
+
+  @BeforeEach
+  void loadAnHour() throws Exception {
+    load(write("in/1.txt", "ann"));
+  }
+
+  private String write(String name, String rows) throws IOException {
+    Files.createDirectories(folder.resolve(name).getParent());
+    Files.writeString(folder.resolve(name), rows);
+    return name;
+  }
+
+  private Selection select(String... paths) {
+    return Selection.of(
+        Stream.of(paths).map(folder::resolve).map(LocalFile::new).toArray(Location[]::new));
+  }
+
+  private FolderOutlet announce(String... paths) {
+    FolderOutlet outlet = new FolderOutlet(new LocalFile(folder.resolve(out)), options);
+    outlet.announce(
+        Job.announced("load", "d", "", Part.WHOLE), column + List.of(paths), select(paths).paths());
+    return outlet;
+  }
+
+  private void load(String... paths) throws Exception {
+    try (FolderOutlet outlet = announce(paths)) {
+      Inputs inputs = Inputs.ofValues(select(paths), Part.WHOLE);
+      outlet.checkApart(inputs);
+      Plan plan = Work.planOf(UUID.randomUUID().toString(), true, Part.WHOLE, inputs);
+      try (Output output = outlet.open(plan, Work.CORES)) {
+        for (InputFile file : inputs.files()) {
+          if (column.equals(BAD) || Files.readString(Path.of("" + file.real())).equals(BAD)) {
+            throw PermacodeException.invalid("It can't be read.");
+          }
+        }
+        output.write(output.commit(() -> Work.MARK), (_, _) -> 1);
+      }
+    }
+  }
+
+  private void fail(String... paths) {
+    assertThatThrownBy(() -> load(paths)).isInstanceOf(PermacodeException.class);
+  }
+
+  private List<String> read(String... paths) throws IOException {
+    return Inputs.ofCodes(select(paths)).files().stream().map(InputFile::name).toList();
+  }
+
+  private void assertMissed() {
+    assertThatThrownBy(() -> read("out")).hasMessageContainingAll("failed", "permacode forget");
+  }
+
+  @Test
+  void anHourThatFailedOnItsInputIsMissedUntilItIsLoaded() throws Exception {
+    fail(write("in/2.txt", BAD));
+    assertMissed();
+    load(write("in/3.txt", "cat"));
+    Files.delete(folder.resolve("in/2.txt"));
+    load(write("in/4.txt", "dog"));
+    assertMissed();
+    load(write("in/2.txt", "bob"));
+    assertThat(read("out")).containsExactly("1.txt", "2.txt", "3.txt", "4.txt");
+  }
+
+  @Test
+  void theNextHourDoesNotEraseAFailureInAnEmptyFolder() throws Exception {
+    out = "new";
+    fail(write("in/2.txt", BAD));
+    load(write("in/3.txt", "cat"));
+    assertThatThrownBy(() -> read("new")).hasMessageContaining("failed");
+  }
+
+  @Test
+  void aCorrectedCommandMakesGoodTheOneThatFailed() throws Exception {
+    column = BAD;
+    fail(write("in/2.txt", "bob"));
+    fail(write("late/3.txt", "cat"));
+    column = "user";
+    load("in/2.txt");
+    assertMissed();
+    load("late");
+    assertThat(read("out")).hasSize(3);
+  }
+
+  @Test
+  void aGlobMakesGoodAFailureOnceItsJunkHasGone() throws Exception {
+    fail(write("in/2.txt", "bob"), write("in/junk.txt", BAD));
+    load("in/2.txt");
+    assertMissed();
+    Files.delete(folder.resolve("in/junk.txt"));
+    load("in/2.txt");
+    assertThat(read("out")).hasSize(2);
+  }
+
+  @Test
+  void oneOfTwoFoldersMakesGoodNoFailureOfBoth() throws Exception {
+    write("eu/2.txt", "bob");
+    write("us/3.txt", BAD);
+    fail("eu", "us");
+    load("eu");
+    assertMissed();
+  }
+
+  /** Until in/2.txt arrives, nothing tells this from a mistyped PATH and its correction. */
+  @Test
+  void anHourThatIsLateIsMissedAgainOnceItArrives() throws Exception {
+    fail("in/2.txt");
+    assertMissed();
+    load(write("in/3.txt", "cat"));
+    assertThat(read("out")).hasSize(2);
+    write("in/2.txt", "bob");
+    assertMissed();
+    load("in/2.txt");
+    assertThat(read("out")).hasSize(3);
+  }
+
+  @Test
+  void aFolderThatWasEmptyIsMadeGoodByItsFiles() throws Exception {
+    write("late/_SUCCESS", "");
+    fail("late");
+    load(write("in/3.txt", "cat"));
+    assertThat(read("out")).hasSize(2);
+    write("late/2.txt", "bob");
+    assertMissed();
+    load("late/2.txt");
+    assertThat(read("out")).hasSize(3);
+  }
+
+  @Test
+  void aMistypedPathExcusesNoOtherOfItsCommand() throws Exception {
+    fail(write("in/2.txt", "bob"), "in/mistyped.txt");
+    load(write("in/3.txt", "cat"));
+    assertMissed();
+    load("in/2.txt", write("in/4.txt", "dog"));
+    assertThat(read("out")).hasSize(4);
+  }
+
+  @Test
+  void aFailedRerunOfAFinishedHourIsNotMissed() throws Exception {
+    column = BAD;
+    fail("in/1.txt");
+    Files.delete(folder.resolve("in/1.txt"));
+    fail("in/1.txt");
+    assertThat(read("out")).hasSize(1);
+  }
+
+  @Test
+  void aFailedRestatementOfTheSamePathIsMissed() throws Exception {
+    options = new Option[] {REPLACE_PARTITIONS};
+    fail(write("in/1.txt", BAD));
+    assertMissed();
+    load(write("in/1.txt", "bob"));
+    load("in/1.txt");
+    assertThat(read("out")).hasSize(1);
+  }
+
+  @Test
+  void aRunThatIsInterruptedAsItBeginsIsMissed() throws Exception {
+    write("in/2.txt", "bob");
+    Thread.currentThread().interrupt();
+    try {
+      announce("in/2.txt").close();
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
+    }
+    assertMissed();
+  }
+}

@@ -97,8 +97,9 @@ final class OutputTest extends Workbench {
     run("load", write("b.csv", "id\nc\nd,e\n"), "--out", "days/2").failed(1, "line 3");
     run("decode", "days", "--out", "values").failed(1, "days/2", "failed");
 
-    run("load", "b.csv", "--out", "days/1").failed(1, "line 3");
     run("load", "other", "--out", "days/2").succeeded();
+    run("decode", "days", "--out", "values").failed(1, "days/2", "failed");
+    run("load", write("b.csv", "id\nc\n"), "--out", "days/2").succeeded();
     run("decode", "days", "--out", "values").succeeded();
   }
 

@@ -120,9 +120,8 @@ public abstract class Workbench {
     }
   }
 
-  /** The folder has no file, or else only word that the command failed. */
+  /** The folder has no file, or else only word of commands that failed. */
   protected void assertWroteNothing(String name) throws IOException {
-    assertThat(filesIn(name)).hasSizeLessThan(2);
     for (String file : filesIn(name)) {
       assertThat(folder.resolve(name).resolve(file)).content().contains("\"failed\":true");
     }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -42,6 +43,9 @@ public enum Synonyms {
 
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(\\d{1,76}(\\.\\d{0,76})?|\\.\\d{1,76})([eE][+-]?\\d{1,3})?");
+
+  /** A fraction with fewer may well have been meant as it is, such as 1000000.125. */
+  private static final int WIDENED_DIGITS = 12;
 
   private static final Map<String, String> BOOLEANS =
       Map.of("true", "true", "t", "true", "false", "false", "f", "false");
@@ -103,6 +107,39 @@ public enum Synonyms {
       number = new BigDecimal(Float.toString(narrow)).stripTrailingZeros();
     }
     return number.toPlainString();
+  }
+
+  /**
+   * Earlier releases named a float's group by all the digits of its value, which a double may also
+   * have. Returns today's stem for that float, or null if there is none or it is the same.
+   */
+  static @Nullable String asFloat(String stem) {
+    String name = Optional.ofNullable(nameOf(stem)).flatMap(NUMBER::canonical).orElse("0");
+    BigDecimal number = new BigDecimal(name);
+    float narrow = number.floatValue();
+    if (number.scale() <= 0
+        || !Float.isFinite(narrow)
+        || number.compareTo(new BigDecimal((double) narrow)) != 0) {
+      return null;
+    }
+    String shortest = plain(Float.toString(narrow));
+    return shortest.equals(name) ? null : GroupName.stem(shortest.getBytes(ISO_8859_1));
+  }
+
+  /** For two such stems that no folder has both of. Refuses unless they are to be one group. */
+  void checkJoinsFloat(String wide, String narrow) {
+    boolean isPlainlyWidened =
+        new BigDecimal(Objects.requireNonNull(nameOf(wide)).strip()).precision() >= WIDENED_DIGITS;
+    if (this != NUMBER || !isPlainlyWidened) {
+      throw PermacodeException.invalid(
+          "The groups '%s' and '%s' may be one float, as two releases name it. %s, or keep them apart with --as bytes."
+              .formatted(
+                  GroupName.label(narrow),
+                  GroupName.label(wide),
+                  isPlainlyWidened
+                      ? "Make them one with --as number"
+                      : "Make the older bitmaps again"));
+    }
   }
 
   private static Optional<String> folded(byte[] name) {

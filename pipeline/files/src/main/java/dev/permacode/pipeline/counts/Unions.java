@@ -9,12 +9,15 @@ import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The sizes of unions of bitmap files, of which only so many are in memory at once. */
 public final class Unions {
@@ -67,6 +70,9 @@ public final class Unions {
                     .computeIfAbsent(synonyms.groupOf(stem), _ -> new ArrayList<>())
                     .addAll(same));
     synonyms.check(byStem.keySet(), GroupName::bytes);
+    if (synonyms == Synonyms.UNSAID || synonyms == Synonyms.NUMBER) {
+      joinFloats(byStem, synonyms);
+    }
     List<Map.Entry<String, List<BitmapFile>>> largestFirst = new ArrayList<>(byStem.entrySet());
     largestFirst.sort(Comparator.comparingLong(name -> -name.getValue().getFirst().bytes()));
     return Parallel.map(
@@ -75,6 +81,25 @@ public final class Unions {
         .stream()
         .sorted(Comparator.comparing(Named::stem))
         .toList();
+  }
+
+  private static void joinFloats(Map<String, List<BitmapFile>> byStem, Synonyms synonyms) {
+    for (String wide : List.copyOf(byStem.keySet())) {
+      String narrow = Synonyms.asFloat(wide);
+      List<BitmapFile> others = narrow == null ? null : byStem.get(narrow);
+      List<BitmapFile> own = Objects.requireNonNull(byStem.get(wide));
+      if (narrow != null
+          && others != null
+          && Collections.disjoint(foldersOf(own), foldersOf(others))) {
+        synonyms.checkJoinsFloat(wide, narrow);
+        others.addAll(own);
+        byStem.remove(wide);
+      }
+    }
+  }
+
+  private static Set<Location> foldersOf(List<BitmapFile> files) {
+    return files.stream().map(BitmapFile::folder).collect(Collectors.toSet());
   }
 
   private static long count(List<BitmapFile> files, long bytesAtOnce) {

@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +48,6 @@ public record Claim(
   static final String PREFIX = ".permacode-";
   private static final String ENDING = ".claim";
   private static final String DRAFT = ".tmp";
-  private static final int FOLDER_DIGITS = 16;
   private static final Pattern OWN_DRAFT = Pattern.compile("\\.permacode-[0-9a-f-]{36}\\.tmp");
 
   /** A run's drafts, apart from those of its files. */
@@ -114,7 +112,7 @@ public record Claim(
         names,
         removes,
         codeColumns,
-        digestsOf(files),
+        PathDigests.of(files),
         sources,
         failed,
         madeFolders,
@@ -123,21 +121,7 @@ public record Claim(
 
   /** The digests of its inputs' real paths, as far as they are known. */
   public Set<String> listed() {
-    return names.isEmpty() ? inputs : digestsOf(inputs);
-  }
-
-  /** Each starts with {@linkplain #digestOfFolder its folder's}. */
-  public static Set<String> digestsOf(Set<String> paths) {
-    return paths.stream()
-        .map(
-            path ->
-                digestOfFolder(path.substring(0, Math.max(1, path.lastIndexOf('/'))))
-                    + Job.digest(List.of(path)))
-        .collect(Collectors.toSet());
-  }
-
-  public static String digestOfFolder(String path) {
-    return Job.digest(List.of(path)).substring(0, FOLDER_DIGITS);
+    return names.isEmpty() ? inputs : PathDigests.of(inputs);
   }
 
   public Claim seeking(Sought paths) {
@@ -297,6 +281,11 @@ public record Claim(
   /** The names that it writes or removes. */
   public Stream<String> changes() {
     return Stream.concat(names.stream(), removes.stream());
+  }
+
+  /** Whether its rows are missed if it fails, and it has no id to be retried by. */
+  public boolean isKnownByPaths() {
+    return job.addsCodes() && !hasGivenId();
   }
 
   public boolean isFor(String otherRequest) {

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param version 0 for a load that was withdrawn before it finished
  * @param mark of the job's own codes
  * @param listing stands for the files that the job's parts shared out, if they did
- * @param links the real paths of those of a load's folders that it was given through a link
+ * @param links the real paths of those of a load's folders and files that it reached through a link
  * @param withdrawal null unless it has lost files on purpose. It then stays even with none left.
  */
 public record Manifest(
@@ -209,6 +210,13 @@ public record Manifest(
   /** Whether all that it does is to say that its job was withdrawn. */
   public boolean isTombstone() {
     return withdrawal != null && files.isEmpty();
+  }
+
+  /** As far as it tells. */
+  public Stream<String> namesEverHad() {
+    return Stream.concat(
+        names().stream(),
+        withdrawal == null ? Stream.empty() : withdrawal.inputs().keySet().stream());
   }
 
   /** False for the tombstone of a claim. */

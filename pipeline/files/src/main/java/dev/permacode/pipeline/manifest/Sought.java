@@ -6,7 +6,7 @@ import java.util.TreeSet;
 /**
  * The PATHs of a job that has no id to be known by, and whose rows are missed if it fails.
  *
- * @param paths the {@linkplain Claim#digestsOf digests} of their real paths, but for the absent
+ * @param paths the {@linkplain PathDigests digests} of their real paths, but for the absent
  * @param absent the real paths of those that held nothing when it failed
  * @param passedOver whether a job has since finished without them. They may have been mistyped, so
  *     its rows are then missed only once one of them holds something.
@@ -18,12 +18,12 @@ public record Sought(Set<String> paths, Set<String> absent, boolean passedOver) 
   }
 
   public static Sought of(Set<String> realPaths) {
-    return new Sought(Claim.digestsOf(realPaths), Set.of(), false);
+    return new Sought(PathDigests.of(realPaths), Set.of(), false);
   }
 
   public Sought lacking(Set<String> realPaths) {
     Set<String> present = new TreeSet<>(paths);
-    present.removeAll(Claim.digestsOf(realPaths));
+    present.removeAll(PathDigests.of(realPaths));
     return new Sought(present, realPaths, false);
   }
 

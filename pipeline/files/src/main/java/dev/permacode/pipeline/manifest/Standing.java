@@ -1,6 +1,8 @@
 package dev.permacode.pipeline.manifest;
 
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -37,6 +39,20 @@ public record Standing(
     unfinished.forEach(claim -> follows.add(claim.standing().name()));
     follows.remove("");
     return new Standing(name, follows, restates, 0, Optional.empty());
+  }
+
+  /** A retry stands where the first of its job's unfinished runs did. */
+  public Standing asRetryOf(List<Claim> runs) {
+    List<Standing> all = runs.stream().map(Claim::standing).toList();
+    return all.stream()
+        .filter(one -> all.stream().noneMatch(one::comesAfterAnother))
+        .min(Comparator.comparingInt(one -> one.follows.size()))
+        .map(first -> first.restating(restates))
+        .orElse(this);
+  }
+
+  private boolean comesAfterAnother(Standing other) {
+    return !name.equals(other.name) && comesAfter(other);
   }
 
   public boolean comesAfter(Standing other) {

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
@@ -48,10 +49,31 @@ final class Ancestry {
       }
     }
     if (plan.job().isLoad()) {
+      findLinksBelowPaths();
       files.forEach(
           file ->
               foldersByStem.put(
                   Formats.stem(file.toString()), Objects.requireNonNull(file.parent())));
+    }
+  }
+
+  private void findLinksBelowPaths() throws IOException {
+    Map<Location, List<Location>> folders = new HashMap<>();
+    for (InputFile file : plan.files().stream().flatMap(each -> each.from().stream()).toList()) {
+      Location real = file.real();
+      if (real != null) {
+        Location found = file.source().location();
+        Location folder = Objects.requireNonNull(found.parent());
+        if (!folders.containsKey(folder)) {
+          folders.put(folder, folder.aliases());
+        }
+        List<Location> spellings = Objects.requireNonNull(folders.get(folder));
+        if (!real.equals(spellings.getLast().resolve(found.name()))) {
+          links.put(spellings.getFirst().resolve(found.name()).toString(), real.toString());
+        } else if (spellings.size() > 1) {
+          links.put(spellings.getFirst().toString(), spellings.getLast().toString());
+        }
+      }
     }
   }
 
@@ -110,35 +132,62 @@ final class Ancestry {
     Withdrawal withdrawal = other.withdrawal();
     Set<String> revived = new HashSet<>();
     if (withdrawal != null && plan.unnamed() && isSameKind(other.job())) {
-      Map<String, Manifest.Input> gone =
-          new HashMap<>(emptyToo ? withdrawal.emptyInputs() : Map.of());
-      gone.putAll(withdrawal.inputs());
-      likeness.compareWith(gone.values());
-      gone.forEach(
-          (name, input) ->
-              likeness.namesOf(input).stream()
-                  .filter(own -> own.equals(name) || placeOf(input.path()) != null)
-                  .forEach(revived::add));
+      revived.addAll(madeAgain(withdrawal.inputs(), true));
+      // All files with no rows have the same bytes, so those are known only under their names.
+      revived.addAll(madeAgain(emptyToo ? withdrawal.emptyInputs() : Map.of(), false));
     }
     return revived;
+  }
+
+  /**
+   * Those of the load's files that have these inputs' bytes, under the same names.
+   *
+   * @param renamedToo or under any, if the input lay where this load reads
+   */
+  private Set<String> madeAgain(Map<String, Manifest.Input> earlier, boolean renamedToo)
+      throws IOException, InterruptedException {
+    likeness.compareWith(earlier.values());
+    Set<String> again = new HashSet<>();
+    earlier.forEach(
+        (name, input) ->
+            likeness.namesOf(input).stream()
+                .filter(own -> own.equals(name) || (renamedToo && placeOf(input.path()) != null))
+                .forEach(again::add));
+    return again;
   }
 
   /** Whether this is an earlier load with no id, to whose files that one has added. */
   boolean isOutgrownBy(Manifest other) throws IOException, InterruptedException {
     List<String> names = plan.names();
-    if (!plan.unnamed()
-        || !other.standing().hasOutgrown(names)
-        || !other.names().containsAll(names)) {
-      return false;
-    }
-    likeness.compareWith(names.stream().flatMap(name -> other.inputOf(name).stream()).toList());
-    return names.stream()
-        .allMatch(
-            name ->
-                other
-                    .inputOf(name)
-                    .filter(input -> likeness.namesOf(input).contains(name))
-                    .isPresent());
+    return plan.unnamed()
+        && other.standing().hasOutgrown(names)
+        && madeAgain(inputsOf(other), false).containsAll(names);
+  }
+
+  /** Those of the load's files whose bytes that job has or had, if only in an empty file. */
+  Set<String> knownTo(Manifest other) throws IOException, InterruptedException {
+    Set<String> known = madeAgain(inputsOf(other), true);
+    Withdrawal withdrawal = other.withdrawal();
+    known.addAll(madeAgain(withdrawal == null ? Map.of() : withdrawal.emptyInputs(), true));
+    return known;
+  }
+
+  private static Map<String, Manifest.Input> inputsOf(Manifest other) {
+    Map<String, Manifest.Input> found = new HashMap<>();
+    other.names().forEach(name -> other.inputOf(name).ifPresent(input -> found.put(name, input)));
+    return found;
+  }
+
+  /** For a load with no id: whether an earlier release restated that load, and so kept no input. */
+  boolean mayHaveBeenOwn(Manifest other) {
+    Withdrawal withdrawal = other.withdrawal();
+    return plan.unnamed()
+        && isSameKind(other.job())
+        && withdrawal != null
+        && withdrawal.restated()
+        && withdrawal.inputs().isEmpty()
+        && other.version() > 0
+        && other.standing().version() == 0;
   }
 
   /**
@@ -167,7 +216,7 @@ final class Ancestry {
     load.links()
         .forEach(
             (given, real) -> {
-              if (input.startsWith(real + "/")) {
+              if ((input + "/").startsWith(real + "/")) {
                 spellings.add(given + input.substring(real.length()));
               }
             });

@@ -6,6 +6,7 @@ import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Sought;
 import dev.permacode.pipeline.manifest.Withdrawal;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.nio.file.FileSystemException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,31 +54,34 @@ record Errand(Set<Location> paths) {
    */
   static boolean isAccountedFor(Location folder, Claim word, boolean replaces) throws IOException {
     Sought sought = word.sought().orElseThrow();
-    Set<String> unread = ConcurrentHashMap.newKeySet();
-    unread.addAll(word.listed());
-    unread.addAll(sought.absent());
     boolean knowsAll = !word.listed().isEmpty() || sought.paths().isEmpty();
-    boolean mayBeRerun = !replaces && knowsAll && !unread.isEmpty();
-    Ledger ledger =
-        new Ledger(
-            folder,
-            (_, whole) -> {
-              if (mayBeRerun) {
-                Set<String> read = inputsOf(whole.get());
-                Claim.digestsOf(read).forEach(unread::remove);
-                sought.absent().stream()
-                    .filter(path -> hasAnyBelow(read, path))
-                    .forEach(unread::remove);
-              }
-              return false;
-            });
-    List<Claim> others = ledger.readOrFail(true).claims();
-    return (mayBeRerun && unread.isEmpty())
-        || others.stream().anyMatch(other -> other.isFor(word.request()) && tells(other, word));
+    return (!replaces && knowsAll && hasHadAll(folder, word.listed(), sought.absent()))
+        || new Ledger(folder).claims().stream().anyMatch(other -> tells(other, word));
+  }
+
+  /** Whether the manifests tell of all those files, and of some at or below each of the paths. */
+  static boolean hasHadAll(Location folder, Set<String> listed, Set<String> paths)
+      throws IOException {
+    Set<String> unread = ConcurrentHashMap.newKeySet();
+    unread.addAll(listed);
+    unread.addAll(paths);
+    if (unread.isEmpty()) {
+      return false;
+    }
+    Ledger.Interest crossingOff =
+        (_, whole) -> {
+          Set<String> read = inputsOf(whole.get());
+          PathDigests.of(read).forEach(unread::remove);
+          paths.stream().filter(path -> hasAnyBelow(read, path)).forEach(unread::remove);
+          return false;
+        };
+    var _ = new Ledger(folder, crossingOff).readOrFail(true);
+    return unread.isEmpty();
   }
 
   private static boolean tells(Claim other, Claim word) {
-    return other.listed().containsAll(word.listed())
+    return other.isFor(word.request())
+        && other.listed().containsAll(word.listed())
         && (!other.names().isEmpty()
             || (other.failed()
                 && other.sought().equals(word.sought())
@@ -104,24 +107,24 @@ record Errand(Set<Location> paths) {
   boolean makesGood(Claim word, Set<Location> inputs) throws IOException {
     Sought sought = word.sought().orElseThrow();
     Set<String> read = textsOf(inputs);
-    if (hasPathsOf(sought) && sought.absent().stream().allMatch(path -> hasAnyBelow(read, path))) {
+    if (!PathDigests.mayShare(word.listed(), read)) {
+      return false;
+    } else if (hasPathsOf(sought)
+        && sought.absent().stream().allMatch(path -> hasAnyBelow(read, path))) {
       return true;
     }
     Set<String> unread = new HashSet<>(word.listed());
-    if (!unread.removeAll(Claim.digestsOf(read))) {
-      return false;
-    }
+    unread.removeAll(PathDigests.of(read));
     // A glob gives other PATHs once the file that it failed on has been renamed or deleted.
     for (Location folder : foldersOf(inputs)) {
       Set<Location> beside = new HashSet<>();
       folder.list("").keySet().forEach(name -> beside.add(folder.resolve(name)));
-      if (!Collections.disjoint(unread, Claim.digestsOf(textsOf(beside)))) {
+      if (!Collections.disjoint(unread, PathDigests.of(textsOf(beside)))) {
         return false;
       }
-      String prefix = Claim.digestOfFolder(folder.toString());
-      unread.removeIf(digest -> digest.startsWith(prefix));
+      unread.removeIf(digest -> PathDigests.isIn(folder.toString(), digest));
     }
-    return unread.isEmpty();
+    return unread.isEmpty() && !word.listed().isEmpty();
   }
 
   /** Whether the run may be that one again, with the PATHs that held nothing put right. */

@@ -13,12 +13,12 @@ import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Ledger;
-import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Standing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +55,8 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** Whether the run may not write here, so that nobody is to wait for it. */
   private boolean refused;
 
+  private boolean missed;
+
   public FolderOutlet(Location folder, Option... options) {
     this.folder = folder;
     this.options = Set.of(options);
@@ -86,20 +88,21 @@ public final class FolderOutlet implements Outlet, Closeable {
     folder.resolve(Claim.newDraftTag()).checkWritable();
     before = new Ledger(folder).claims();
     Claim claim =
-        Claim.withNoNames(job, standingBeside(before, job, request), request, foldersMade(before));
+        Claim.withNoNames(job, standingAtFirst(job, request), request, foldersMade(before));
     notice = new Stake(folder, Audience.EVERYONE, claim);
     notice.put(claim);
   }
 
-  /** A retry stands where its job's first run did. */
-  private Standing standingBeside(List<Claim> others, Job job, String request) {
-    boolean restates = has(Option.REPLACE_PARTITIONS);
+  /** Only its files will tell whether a job that is known by its PATHs is a retry. */
+  private Standing standingAtFirst(Job job, String request) {
     String name = job.id().isEmpty() ? UUID.randomUUID().toString() : job.id();
-    return others.stream()
-        .filter(other -> !job.sumsUp() && (other.isFor(request) || other.job().isNamedLike(job)))
-        .map(other -> other.standing().restating(restates))
-        .min(Comparator.comparingInt(standing -> standing.follows().size()))
-        .orElseGet(() -> Standing.after(others, name, restates));
+    Standing own = Standing.after(before, name, has(Option.REPLACE_PARTITIONS));
+    return job.sumsUp() || (job.addsCodes() && job.id().isEmpty())
+        ? own
+        : own.asRetryOf(
+            before.stream()
+                .filter(other -> other.isFor(request) || other.job().isNamedLike(job))
+                .toList());
   }
 
   /** By this run, or by one that has ended before it knew who may read them. */
@@ -113,17 +116,27 @@ public final class FolderOutlet implements Outlet, Closeable {
     return others.stream().mapToInt(Claim::madeFolders).reduce(made, Math::max);
   }
 
-  /** For a run that names its files. */
-  Claim claimOf(
-      Job job,
-      List<String> names,
-      Map<String, Map<String, Origin>> codeColumns,
-      Set<String> inputs) {
-    Standing standing =
-        notice == null
-            ? Standing.of(job).restating(has(Option.REPLACE_PARTITIONS))
-            : notice.claim().standing();
-    return Claim.of(job, standing, request(), names, codeColumns, inputs, 0);
+  /** For a run that has found these files, at their real paths. */
+  Standing standingOf(Job job, Set<String> inputs, Likeness likeness)
+      throws IOException, InterruptedException {
+    if (notice == null) {
+      return Standing.of(job).restating(has(Option.REPLACE_PARTITIONS));
+    }
+    Claim own = notice.claim();
+    List<Claim> earlier = new ArrayList<>();
+    for (Claim other : runsOfSameCommand(own)) {
+      if (likeness.mayShareFileWith(other, inputs)) {
+        earlier.add(other);
+      }
+    }
+    return own.standing().asRetryOf(earlier);
+  }
+
+  /** None unless the job is known by its PATHs. */
+  private List<Claim> runsOfSameCommand(Claim own) {
+    return before.stream()
+        .filter(other -> own.isKnownByPaths() && other.isFor(own.request()))
+        .toList();
   }
 
   /** Whether the run, with these files, leaves nothing to be read of a failed job with no id. */
@@ -188,6 +201,11 @@ public final class FolderOutlet implements Outlet, Closeable {
     }
   }
 
+  /** Has the run leave word, although the folder refuses it. */
+  void stayMissed() {
+    missed = true;
+  }
+
   void refuse() {
     refused = true;
   }
@@ -198,9 +216,9 @@ public final class FolderOutlet implements Outlet, Closeable {
     if (!stake.isHeld()) {
       return;
     }
-    boolean byPaths = !claim.hasGivenId() && claim.job().addsCodes();
+    boolean byPaths = claim.isKnownByPaths();
     Claim word = byPaths ? errand.wordOf(claim) : claim.asFailed();
-    if (refused || !(byPaths || claim.hasGivenId())) {
+    if ((refused && !missed) || !(claim.hasGivenId() || (byPaths && !stake.isAmongStrangers()))) {
       stake.giveUp(word);
     } else {
       stake.fail(word, has(Option.REPLACE_PARTITIONS) || has(Option.OVERWRITE));
@@ -238,8 +256,15 @@ public final class FolderOutlet implements Outlet, Closeable {
           .map(InputFile::real)
           .filter(Objects::nonNull)
           .forEach(file -> files.add(String.valueOf(file)));
+      Claim own = notice.claim();
+      // Those that had read their files are known by their bytes, later.
+      List<Claim> earlier =
+          runsOfSameCommand(own).stream()
+              .filter(
+                  other -> other.sources().isEmpty() && PathDigests.mayShare(other.listed(), files))
+              .toList();
       try {
-        notice.put(notice.claim().havingListed(files));
+        notice.put(own.havingListed(files).standingAt(own.standing().asRetryOf(earlier)));
       } catch (IOException e) {
         throw unwritable(e);
       }
@@ -269,6 +294,7 @@ public final class FolderOutlet implements Outlet, Closeable {
                 .formatted(other.source().name(), source, target));
       }
       if (sources.contains(target.real())) {
+        refuse();
         throw PermacodeException.invalid(
             "The output of %s would replace the input %s. Choose another --out."
                 .formatted(source, target));

@@ -1,6 +1,8 @@
 package dev.permacode.pipeline.output;
 
+import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -50,6 +52,19 @@ final class Likeness {
             .add(wanted.get(i).name);
       }
     }
+  }
+
+  /**
+   * Whether that run may have had one of these files, by all that its claim had come to say. An
+   * hourly job gives the same command for other files.
+   */
+  boolean mayShareFileWith(Claim other, Set<String> inputs)
+      throws IOException, InterruptedException {
+    if (other.sources().isEmpty()) {
+      return PathDigests.mayShare(other.listed(), inputs);
+    }
+    compareWith(other.sources().values());
+    return other.sources().values().stream().anyMatch(source -> !namesOf(source).isEmpty());
   }
 
   /** Of the files that this run makes from the same bytes. */

@@ -46,7 +46,7 @@ public final class LostParts {
     }
     Map<String, List<Placed>> loads = new HashMap<>();
     Map<String, Set<Integer>> present = new HashMap<>();
-    for (Location folder : foldersIn(parent, true)) {
+    for (Location folder : foldersIn(id == null ? parent : rootOf(parent), true)) {
       Ledger.View view = new Ledger(folder, (head, _) -> head.job().parts() > 1).readIfListable();
       for (Account account : view.accounts()) {
         present
@@ -73,6 +73,12 @@ public final class LostParts {
               part -> id == null ? liesInRow(gone, part, parts) : part.id().equals(id));
     }
     return lost;
+  }
+
+  /** Above all partitions, since a load's parts may lie in several days. */
+  private static Location rootOf(Location folder) {
+    Location above = folder.parent();
+    return above != null && PARTITION.matcher(folder.name()).matches() ? rootOf(above) : folder;
   }
 
   /** Whether the other parts' folders are numbered in step with them, and the path goes on so. */

@@ -13,7 +13,6 @@ import dev.permacode.pipeline.manifest.Standing;
 import dev.permacode.pipeline.manifest.Withdrawal;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -83,25 +82,34 @@ final class Seniority {
       }
     }
     Manifest first = finished.isEmpty() ? manifestsByJob.get(job.nameKey()) : finished.getFirst();
-    Standing place = first == null || job.sumsUp() ? survey.standing : first.standing();
+    boolean isNew = job.sumsUp() || (survey.plan.unnamed() && !addsNothing());
+    Standing place = isNew || first == null ? survey.standing : first.standing();
     for (Account earlier : survey.plan.unnamed() ? repeated : List.<Account>of()) {
       place = place.repeating(earlier, survey.names);
     }
     standing =
         place.restating(
-            outlet.has(REPLACE_PARTITIONS) || (!restatedFolders.isEmpty() && addsNothing()));
+            outlet.has(REPLACE_PARTITIONS)
+                || finished.stream().anyMatch(own -> own.standing().restates() && hasAll(own)));
     checkTombstones();
     checkWithdrawnRows(repeated);
+    checkNamelessTombstones(repeated);
     for (Account other : found.view().accounts()) {
       checkNotOvertakenBy(other);
     }
   }
 
-  /** One with no id is no replay if it has more files, or restates where they only added. */
+  /**
+   * One with no id is no replay if it has more files than each, or restates where they only added.
+   */
   private boolean isNewLoad(List<Manifest> madeAgain) {
     return survey.plan.unnamed()
         && outlet.has(REPLACE_PARTITIONS)
-        && (!addsNothing() || madeAgain.stream().allMatch(Seniority::onlyAdded));
+        && madeAgain.stream().filter(this::hasAll).allMatch(Seniority::onlyAdded);
+  }
+
+  private boolean hasAll(Manifest own) {
+    return own.names().containsAll(survey.names);
   }
 
   /** Earlier releases wrote no standing, so their manifests don't say. */
@@ -203,32 +211,73 @@ final class Seniority {
       throws IOException, InterruptedException {
     Set<String> own = new HashSet<>();
     for (Account earlier : repeated) {
-      // One that got as far as its commit had been let in.
-      if (!(earlier instanceof Claim claim) || !claim.sources().isEmpty()) {
+      if (hadBeenLetIn(earlier)) {
         own.addAll(earlier.names());
       }
     }
+    Map<String, Withdrawal> revived = new TreeMap<>();
     for (Manifest other : found.view().manifests().values()) {
-      Set<String> revived = survey.ancestry.revivedOf(other, outlet.has(REPLACE_PARTITIONS));
-      revived.removeAll(own);
-      if (!revived.isEmpty()
-          && (!outlet.has(REPLACE_PARTITIONS) || !hasNewRowsBeside(revived, other))) {
+      for (String name : survey.ancestry.revivedOf(other, outlet.has(REPLACE_PARTITIONS))) {
+        Withdrawal how = Objects.requireNonNull(other.withdrawal());
+        revived.merge(name, how, (one, two) -> one.restated() ? one : two);
+      }
+    }
+    revived.keySet().removeAll(own);
+    if (!revived.isEmpty() && !(outlet.has(REPLACE_PARTITIONS) && hasNewRows(revived.keySet()))) {
+      for (var file : revived.entrySet()) {
         checkMayGoBack(
-            Objects.requireNonNull(other.withdrawal()),
+            file.getValue(),
             "had %s from the same bytes (if these are new rows, give an --id)"
-                .formatted(Collections.min(revived)));
+                .formatted(file.getKey()));
       }
     }
   }
 
-  private boolean hasNewRowsBeside(Set<String> revived, Manifest other) {
-    return survey.plan.files().stream()
-        .map(Plan.File::name)
-        .anyMatch(
-            name ->
-                !revived.contains(name)
-                    && !finishedNames.contains(name)
-                    && !other.names().contains(name));
+  /**
+   * Whether a job whose files the run makes again shows that it is no late run of another. A
+   * restatement with an id doesn't, as it may have read the same bytes with other options. Nor do
+   * jobs of which the run would make a new restatement, with no file of its own.
+   */
+  private boolean hadBeenLetIn(Account earlier) {
+    return switch (earlier) {
+      case Claim claim -> !claim.sources().isEmpty();
+      case Manifest manifest ->
+          !addsNothing()
+              || !(finished.isEmpty() || (manifest.hasGivenId() && manifest.standing().restates()));
+    };
+  }
+
+  /** Whether any file is one that the folder neither has nor had, whichever job's it is now. */
+  private boolean hasNewRows(Set<String> revived) throws IOException, InterruptedException {
+    Set<String> fresh = new HashSet<>(survey.names);
+    fresh.removeAll(revived);
+    for (Manifest other : found.view().manifests().values()) {
+      fresh.removeAll(survey.ancestry.knownTo(other));
+    }
+    return !fresh.isEmpty();
+  }
+
+  /** Earlier releases kept nothing of the files that a restatement took from a load. */
+  private void checkNamelessTombstones(Collection<Account> repeated) throws IOException {
+    for (var entry : found.view().manifests().entrySet()) {
+      Manifest old = entry.getValue();
+      if (survey.ancestry.mayHaveBeenOwn(old)
+          && !addsNothing()
+          && (repeated.contains(old)
+              || (isRestatedHere(old) && survey.isNewerThanInputs(entry.getKey())))) {
+        checkMayGoBack(
+            Objects.requireNonNull(old.withdrawal()),
+            "had a load that may have been of these files (if it was not, give an --id)");
+      }
+    }
+  }
+
+  private boolean isRestatedHere(Manifest old) {
+    String restater = Objects.requireNonNull(old.withdrawal()).by();
+    return found.view().manifests().values().stream()
+        .filter(other -> other.job().toString().equals(restater))
+        .flatMap(Manifest::namesEverHad)
+        .anyMatch(found::isInOwnFolders);
   }
 
   private void checkMayGoBack(Withdrawal withdrawal, String what) throws IOException {
@@ -271,15 +320,28 @@ final class Seniority {
         && !(outlet.has(OVERWRITE) && outlet.has(REPLACE_PARTITIONS))) {
       Withdrawal withdrawal = Withdrawal.restatedBy(theirs);
       if (found.view().accounts().stream().noneMatch(this::isOfOwnJob)) {
-        survey.overtaken = withdrawal;
+        if (job.parts() == 1 && isOvertakenEverywhere()) {
+          survey.overtaken = withdrawal;
+        } else {
+          outlet.stayMissed();
+        }
       }
       throw late("was to get files of this job", withdrawal);
     }
   }
 
+  private boolean isOvertakenEverywhere() {
+    Set<String> left = new HashSet<>(found.folders());
+    found.view().accounts().stream()
+        .filter(other -> other.standing().restates() && standingOf(other).comesAfter(standing))
+        .flatMap(other -> other.names().stream())
+        .forEach(name -> left.remove(Account.folderOf(name)));
+    return left.isEmpty();
+  }
+
   private boolean isOfOwnJob(Account other) {
     return other.job().isSamePartAs(job)
-        || (other instanceof Claim claim && claim.isFor(outlet.request()));
+        || (other instanceof Claim claim && survey.isOwnCommand(claim));
   }
 
   private PermacodeException late(String what, Withdrawal withdrawal) {
@@ -288,7 +350,7 @@ final class Seniority {
             ? "To go back to them, give both --overwrite and --replace-partitions."
             : "To write them again, give --overwrite.";
     for (Claim claim : found.view().claims()) {
-      if (claim.isFor(outlet.request())
+      if (survey.isOwnCommand(claim)
           && (!survey.withdrawn || survey.plan.unnamed() || !claim.names().isEmpty())) {
         remedy += " Otherwise, " + refusals.dropping(claim);
         break;

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import dev.permacode.formats.store.Audience;
 import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
@@ -103,6 +104,18 @@ final class Stake {
       }
     }
     return false;
+  }
+
+  /** Whether the folder has only other programs' files, as a working folder does. */
+  boolean isAmongStrangers() throws IOException {
+    Map<String, Location.Status> entries = folder.list("");
+    return entries.keySet().stream().noneMatch(Manifest::isManifest)
+        && new Ledger(folder).claims().stream().allMatch(other -> other.names().isEmpty())
+        && entries.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getValue().kind() == Location.Kind.FILE
+                        && FileNames.isPlain(entry.getKey()));
   }
 
   /** Of such claims, and of all output. */

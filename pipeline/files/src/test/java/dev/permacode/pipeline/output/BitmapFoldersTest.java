@@ -13,6 +13,10 @@ import dev.permacode.formats.store.Audience;
 import dev.permacode.formats.store.LocalFile;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.counts.Synonyms;
+import dev.permacode.pipeline.counts.Unions;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Part;
@@ -161,6 +165,25 @@ final class BitmapFoldersTest {
     assertThat(count(files)).isEqualTo(2);
     announce("day/hour=9", "middle").close();
     assertThatThrownBy(() -> count(files)).hasMessageContaining("hour=9");
+  }
+
+  @Test
+  void aFloatIsOneGroupUnderTheNamesOfTwoReleases() throws Exception {
+    bitmap("days/1", rows("1.csv", "299.989990234375,1\n"));
+    bitmap("days/2", rows("2.csv", "299.99,2\n"));
+    assertThatThrownBy(() -> countByName(Synonyms.UNSAID)).hasMessageContaining("--as number");
+    assertThat(countByName(Synonyms.NUMBER)).containsExactly(2L);
+    bitmap("days/3", rows("3.csv", "1000000.125,3\n"));
+    bitmap("days/4", rows("4.csv", "1000000.1,4\n"));
+    assertThatThrownBy(() -> countByName(Synonyms.NUMBER)).hasMessageContaining("again");
+    bitmap("days/5", rows("5.csv", "1000000.1,5\n1000000.125,6\n"));
+    assertThat(countByName(Synonyms.NUMBER)).containsExactly(2L, 2L, 2L);
+  }
+
+  private List<Long> countByName(Synonyms synonyms) throws Exception {
+    Unions unions = new Unions(64 << 20);
+    unions.add(Inputs.ofCodes(select("days")).files().stream().map(InputFile::source).toList());
+    return unions.countByName(synonyms).stream().map(Unions.Named::count).toList();
   }
 
   @Test

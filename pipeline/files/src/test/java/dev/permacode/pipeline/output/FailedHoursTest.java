@@ -16,6 +16,7 @@ import dev.permacode.pipeline.output.FolderOutlet.Option;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -185,6 +186,51 @@ final class FailedHoursTest {
     load(write("in/1.txt", "bob"));
     load("in/1.txt");
     assertThat(read("out")).hasSize(1);
+  }
+
+  @Test
+  void aFileThatIsGivenItsRightEndingIsTheSameInput() throws Exception {
+    write("late/2.dat", BAD);
+    fail("late");
+    Files.delete(folder.resolve("late/2.dat"));
+    write("late/2.txt", "bob");
+    load("late");
+    assertThat(read("out")).hasSize(2);
+  }
+
+  @Test
+  void aFolderOfOtherProgramsFilesGetsNoWord() throws Exception {
+    out = "in";
+    fail(write("late/2.txt", BAD));
+    assertThat(read("in")).containsExactly("1.txt");
+  }
+
+  @Test
+  void anInputHasGoneWhenALinkBelowThePathLeadsElsewhere() throws Exception {
+    options = new Option[0];
+    write("v1/a.txt", "withdrawn");
+    write("v2/b.txt", "right");
+    Path hour = Files.createDirectories(folder.resolve("day")).resolve("hour=7");
+    Files.createSymbolicLink(hour, Path.of("../v1"));
+    load("day");
+    Files.delete(hour);
+    Files.createSymbolicLink(hour, Path.of("../v2"));
+    assertThatThrownBy(() -> load("day")).hasMessageContainingAll("v1/a.txt", "--append");
+  }
+
+  @Test
+  void filesThatAreNewerThanTheThirdReleasesRestatementAreNoLateRun() throws Exception {
+    options = new Option[] {REPLACE_PARTITIONS};
+    load(write("in/2.txt", "bob"));
+    try (Stream<Path> files = Files.list(folder.resolve("out"))) {
+      for (Path file : files.toList()) {
+        Files.writeString(file, Work.asTheThirdRelease(Files.readString(file)));
+        Files.setLastModifiedTime(file, FileTime.fromMillis(2000));
+      }
+    }
+    Files.setLastModifiedTime(folder.resolve("in/1.txt"), FileTime.fromMillis(1000));
+    assertThatThrownBy(() -> load("in/1.txt")).hasMessageContaining("has replaced");
+    load(write("in/3.txt", "cat"));
   }
 
   @Test

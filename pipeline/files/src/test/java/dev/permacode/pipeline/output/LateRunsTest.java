@@ -167,21 +167,25 @@ final class LateRunsTest {
   @Test
   void noRunOfAnEarlierCommandUndoesALaterOne() throws Exception {
     for (int seed = 0; seed < SEEDS; seed++) {
-      random = new Random(seed);
-      store = new ObjectStore();
-      layout = random.nextBoolean() ? List.of("") : List.of("d1/", "d2/");
-      issued.clear();
-      story.clear();
-      story.add("seed " + seed);
-      for (int step = 0; step < STEPS; step++) {
-        act("h" + step);
-        var _ = isReadRightly();
-      }
-      settle();
+      play(seed);
     }
     // Refusing everything would pass too.
     assertThat(readsTaken).isGreaterThan(2 * SEEDS);
     assertThat(lateRunsRefused).isGreaterThan(SEEDS);
+  }
+
+  private void play(int seed) throws Exception {
+    random = new Random(seed);
+    store = new ObjectStore();
+    layout = random.nextBoolean() ? List.of("") : List.of("d1/", "d2/");
+    issued.clear();
+    story.clear();
+    story.add("seed " + seed);
+    for (int step = 0; step < STEPS; step++) {
+      act("h" + step);
+      var _ = isReadRightly();
+    }
+    settle();
   }
 
   private void act(String name) throws Exception {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -83,9 +84,9 @@ final class ObjectStore {
     private Status statusNow() {
       byte[] bytes = store.objects.get(key);
       if (bytes != null) {
-        return new Status(Kind.FILE, bytes.length, "v" + store.serialOf(bytes));
+        return new Status(Kind.FILE, bytes.length, Instant.ofEpochSecond(store.serialOf(bytes)));
       }
-      return keysFrom("").isEmpty() ? null : new Status(Kind.FOLDER, 0, "");
+      return keysFrom("").isEmpty() ? null : new Status(Kind.FOLDER, 0, Instant.EPOCH);
     }
 
     private Set<String> keysFrom(String prefix) {

@@ -11,6 +11,7 @@ import dev.permacode.pipeline.manifest.Part;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,13 +146,28 @@ final class OverlapsTest {
       return work.id() != null && work.id().equals(other.work.id()) && !isRunOf(other);
     }
 
-    /** A job stands where its first run did. Those with no id are all one command here. */
+    /** A retry must leave the jobs that came after its first run. */
     int firstBegan() {
       return runs.stream()
-          .filter(run -> Objects.equals(run.work.id(), work.id()))
-          .mapToInt(run -> run.began)
+          .filter(run -> run.began < began && isRetryOf(run))
+          .mapToInt(Run::firstBegan)
           .min()
-          .orElseThrow();
+          .orElse(began);
+    }
+
+    /**
+     * With no id, a finished restatement is run again only with all the same files. An unfinished
+     * load may have had some mended, and is known by their names until it has read them.
+     */
+    private boolean isRetryOf(Run earlier) {
+      if (work.id() != null || earlier.work.id() != null) {
+        return Objects.equals(work.id(), earlier.work.id());
+      } else if (earlier.done && earlier.ended < began) {
+        return earlier.work.has(REPLACE_PARTITIONS) && earlier.work.files().equals(work.files());
+      }
+      return earlier.committed && earlier.ended < began
+          ? !Collections.disjoint(work.files().values(), earlier.work.files().values())
+          : work.clashesWith(earlier.work.files());
     }
 
     /** All that any run or part of its id may write. */

@@ -31,17 +31,24 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 
 /**
  * One load command into the folder {@code /out}, for the property tests. An output has its input's
- * bytes, and all inputs have one size, so that nothing can be told by sizes.
+ * bytes, and all inputs with rows have one size, so that nothing can be told by sizes.
  *
  * @param id null for none
  * @param files each one's bytes, by its name
- * @param path of the input. Most loads share one, which each finds emptied, so all give --append.
+ * @param path of the input. Each load finds it emptied of the others' files.
  */
-record Work(String id, Part part, Map<String, String> files, Set<Option> options, String path) {
+record Work(
+    String id,
+    Part part,
+    Map<String, String> files,
+    Set<Option> options,
+    String path,
+    boolean appends) {
   static final List<String> DAYS = List.of("d1/", "d2/", "d3/");
   static final String IDENTITY = "0123456789abcdef";
   static final Mark MARK = Mark.ofFirstRelease(IDENTITY, 1);
@@ -49,6 +56,10 @@ record Work(String id, Part part, Map<String, String> files, Set<Option> options
 
   Work(String id, Part part, Map<String, String> files, Set<Option> options) {
     this(id, part, files, options, "/in");
+  }
+
+  Work(String id, Part part, Map<String, String> files, Set<Option> options, String path) {
+    this(id, part, files, options, path, true);
   }
 
   /** New rows, in one day or in several. */
@@ -91,7 +102,8 @@ record Work(String id, Part part, Map<String, String> files, Set<Option> options
       case 5 -> other.put(free, newRows(random));
       default -> {}
     }
-    return new Work(id, part, other, random.nextBoolean() ? options : anyOptions(random));
+    return new Work(
+        id, part, other, random.nextBoolean() ? options : anyOptions(random), path, appends);
   }
 
   boolean has(Option option) {
@@ -100,6 +112,10 @@ record Work(String id, Part part, Map<String, String> files, Set<Option> options
 
   Set<String> days() {
     return files.keySet().stream().map(Account::folderOf).collect(Collectors.toSet());
+  }
+
+  boolean writesBeside(String name) {
+    return days().contains(Account.folderOf(name));
   }
 
   boolean clashesWith(Map<String, String> others) {
@@ -119,13 +135,32 @@ record Work(String id, Part part, Map<String, String> files, Set<Option> options
     return new Inputs(Selection.of(folder), found, Set.of(folder));
   }
 
-  private FolderOutlet announced(ObjectStore store, ObjectStore.Hook hook) {
+  /** It has claimed the folder, and not yet listed its files. */
+  FolderOutlet begun(ObjectStore store, ObjectStore.Hook hook) {
     Set<Option> all = EnumSet.of(Option.APPEND, options.toArray(Option[]::new));
+    all.removeIf(option -> option == Option.APPEND && !appends);
     FolderOutlet outlet = new FolderOutlet(store.at("/out", hook), all.toArray(Option[]::new));
     outlet.announce(
         Job.announced("load", "d", id == null ? "" : id, part),
         (id == null ? path : id) + " " + part,
         inputs().selection().paths());
+    return outlet;
+  }
+
+  /** The listing is noted in one step with the claim. {@link TwinsTest} has the moment between. */
+  private FolderOutlet announced(ObjectStore store, ObjectStore.Hook hook) throws IOException {
+    AtomicBoolean listing = new AtomicBoolean();
+    FolderOutlet outlet =
+        begun(
+            store,
+            () -> {
+              if (!listing.get()) {
+                hook.beforeRequest();
+              }
+            });
+    listing.set(true);
+    outlet.checkApart(inputs());
+    listing.set(false);
     return outlet;
   }
 
@@ -144,8 +179,9 @@ record Work(String id, Part part, Map<String, String> files, Set<Option> options
         out.write(
             out.commit(commit) instanceof Mark mark ? mark : MARK,
             (file, to) -> {
-              to.out().write(files.get(plan.names().get(file)).getBytes(UTF_8));
-              return 1;
+              String rows = files.get(plan.names().get(file));
+              to.out().write(rows.getBytes(UTF_8));
+              return rows.isEmpty() ? 0 : 1;
             });
       }
       return null;
@@ -191,6 +227,11 @@ record Work(String id, Part part, Map<String, String> files, Set<Option> options
     } catch (PermacodeException | NoSuchFileException refused) {
       return null;
     }
+  }
+
+  /** That wrote no standing in a manifest, and nothing of the files that it took away. */
+  static String asTheThirdRelease(String manifest) {
+    return manifest.replaceAll("\"standing\":\\{[^}]*},", "").replaceAll(",\"withdrawn\":.*}", "}");
   }
 
   static Map<String, String> in(String day, Map<String, String> files) {

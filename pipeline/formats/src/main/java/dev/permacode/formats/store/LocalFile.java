@@ -15,18 +15,20 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A location on a mounted file system. Links are followed, and a draft is a hidden file. */
 public record LocalFile(Path path) implements Location {
-  private static final Status LEADS_NOWHERE = new Status(Kind.OTHER, 0, "");
+  private static final String ASIDE = ".permacode-%s.deleted";
+  private static final Status LEADS_NOWHERE = new Status(Kind.OTHER, 0, Instant.EPOCH);
 
   @Override
   public String name() {
@@ -81,8 +83,7 @@ public record LocalFile(Path path) implements Location {
       Kind kind =
           found.isDirectory() ? Kind.FOLDER : found.isRegularFile() ? Kind.FILE : Kind.OTHER;
       // Not the inode's number, which a FUSE mount changes whenever the kernel forgets the file.
-      long modified = found.lastModifiedTime().to(TimeUnit.NANOSECONDS);
-      return new Status(kind, found.size(), Long.toString(modified));
+      return new Status(kind, found.size(), found.lastModifiedTime().toInstant());
     } catch (NoSuchFileException absent) {
       return Files.isSymbolicLink(path) ? LEADS_NOWHERE : null;
     }
@@ -204,6 +205,35 @@ public record LocalFile(Path path) implements Location {
   @Override
   public void delete() throws IOException {
     Files.deleteIfExists(path);
+  }
+
+  @Override
+  public void delete(Status expected) throws IOException {
+    if (expected.equals(status())) {
+      deleteSeen(expected);
+    }
+  }
+
+  /**
+   * A process may stall for any time after it has looked. So the file is moved aside, and put back
+   * if it is another. Without hard links it can't be, and a move may change its time.
+   */
+  void deleteSeen(Status expected) throws IOException {
+    LocalFile aside = new LocalFile(path.resolveSibling(ASIDE.formatted(UUID.randomUUID())));
+    try {
+      if (!link(aside.path, path)) {
+        delete();
+        return;
+      }
+      aside.delete();
+      Files.move(path, aside.path, ATOMIC_MOVE);
+      if (!expected.equals(aside.status())) {
+        var _ = link(path, aside.path);
+      }
+    } catch (NoSuchFileException | FileAlreadyExistsException overtaken) {
+      // Another has deleted it, or has put a still newer file in its place.
+    }
+    aside.delete();
   }
 
   @Override

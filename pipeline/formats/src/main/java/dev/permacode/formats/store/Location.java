@@ -3,6 +3,7 @@ package dev.permacode.formats.store;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.SeekableByteChannel;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -25,9 +26,9 @@ public interface Location {
   /**
    * What is at a location.
    *
-   * @param version changes when a file is written to or replaced, as far as the store can tell
+   * @param changed when a file was last written to or replaced, as far as the store can tell
    */
-  record Status(Kind kind, long sizeBytes, String version) {}
+  record Status(Kind kind, long sizeBytes, Instant changed) {}
 
   /** Fills a file. */
   @FunctionalInterface

@@ -77,6 +77,16 @@ public enum Synonyms {
     return canonical(name).map(text -> GroupName.stem(text.getBytes(ISO_8859_1))).orElse(stem);
   }
 
+  /** Two stems that share one of these may be one group. */
+  List<String> meaningsOf(String stem) {
+    String narrow = this == UNSAID || this == NUMBER ? asFloat(stem) : null;
+    return Stream.concat(
+            (this == UNSAID ? KINDS : List.of(this))
+                .stream().map(kind -> kind + " " + kind.groupOf(stem)),
+            Stream.ofNullable(narrow).map(name -> NUMBER + " " + name))
+        .toList();
+  }
+
   /** A character for each byte. */
   private static @Nullable String nameOf(String stem) {
     byte[] name = GroupName.bytes(stem);

@@ -16,7 +16,7 @@ public final class Arrivals {
     if (status == null || status.kind() != Location.Kind.FOLDER) {
       return status == null;
     }
-    for (String name : path.list("").keySet()) {
+    for (String name : path.names()) {
       if (!FileNames.isLeftover(name) && !holdsNothing(path.resolve(name))) {
         return false;
       }

@@ -21,11 +21,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * A shell's glob finds nothing in the folder of an hour that failed before it had a file. So where
- * PATHs lie in several folders side by side, this looks for claims in the folders beside those.
+ * A shell's glob finds nothing in the folder of an hour that failed before it had a file, nor in
+ * one that spells a name otherwise. So this looks at the folders beside those of the PATHs.
  */
-final class Globs {
+public final class Globs {
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
+  private static final Pattern ONE_OF_MANY = Pattern.compile("(?s).*[0-9=].*");
 
   /** The PATHs, and the folders above them, from the PATHs up to the one that has them all. */
   private final List<Set<Location>> levels = new ArrayList<>();
@@ -33,27 +34,53 @@ final class Globs {
   private final Predicate<Claim> isAwaited;
   private final SortedMap<String, Unfinished> unfinished = new TreeMap<>();
 
+  /** The folders that are like those of the PATHs, and those themselves. */
+  private final List<Location> alike = new ArrayList<>();
+
+  /** Whether the PATHs are files of one folder, as a glob's are if no other has a match. */
+  private final boolean alone;
+
+  private final TreeSet<String> named;
+
   /** Whether the PATHs lack one that a glob over all the folders would have found. */
   private boolean chosen;
 
   private record Unfinished(Location folder, Claim claim) {}
 
-  private Globs(Set<Location> paths, Predicate<Claim> isAwaited) {
-    this.isAwaited = isAwaited;
+  private Globs(Set<Location> paths, Predicate<Claim> isAwaited) throws IOException {
     levels.add(paths);
     while (levels.getLast().size() > 1) {
-      levels.add(
-          levels.getLast().stream()
-              .map(each -> Objects.requireNonNull(each.parent()))
-              .collect(Collectors.toSet()));
+      levels.add(parentsOf(levels.getLast()));
+    }
+    alone = levels.size() < 3;
+    Location first = paths.iterator().next();
+    Location folder = first.parent();
+    if (alone
+        && folder != null
+        && ONE_OF_MANY.matcher(folder.name()).matches()
+        && !first.isFolder()) {
+      levels.clear();
+      levels.addAll(List.of(paths, Set.of(folder), parentsOf(Set.of(folder))));
+    }
+    // An hour is often read while the next is being written.
+    this.isAwaited = alone ? isAwaited.and(Claim::failed) : isAwaited;
+    named = new TreeSet<>();
+    if (levels.size() >= 3) {
+      levels.get(1).forEach(each -> named.add(sortKey(each)));
+      List<Location> folders = List.copyOf(levels.getLast());
+      for (int level = levels.size() - 2; level >= 0; level--) {
+        folders = visit(folders, level);
+      }
     }
   }
 
-  /**
-   * Refuses PATHs that pass over an unfinished job: any, if they are all that there is, or else one
-   * whose folder lies between theirs.
-   */
-  static void checkNoneSkipped(List<Location> paths, Predicate<Claim> isAwaited)
+  private static Set<Location> parentsOf(Set<Location> locations) {
+    return locations.stream()
+        .map(each -> Objects.requireNonNull(each.parent()))
+        .collect(Collectors.toSet());
+  }
+
+  private static List<Globs> of(List<Location> paths, Predicate<Claim> isAwaited)
       throws IOException {
     Map<Integer, Set<Location>> byDepth = new HashMap<>();
     for (Location path : paths) {
@@ -64,27 +91,55 @@ final class Globs {
       }
       byDepth.computeIfAbsent(depth, _ -> new HashSet<>()).add(spelled);
     }
-    for (Set<Location> alike : byDepth.values()) {
-      new Globs(alike, isAwaited).check();
+    List<Globs> globs = new ArrayList<>();
+    for (Set<Location> some : byDepth.values()) {
+      globs.add(new Globs(some, isAwaited));
+    }
+    return globs;
+  }
+
+  /** Refuses PATHs that pass over an unfinished job. */
+  static void checkNoneSkipped(List<Location> paths, Predicate<Claim> isAwaited)
+      throws IOException {
+    for (Globs glob : of(paths, isAwaited)) {
+      for (Unfinished skipped : glob.unfinished.values()) {
+        if (glob.covers(skipped.folder)) {
+          throw Outputs.unfinished(skipped.folder, skipped.claim);
+        }
+      }
     }
   }
 
-  private void check() throws IOException {
-    if (levels.size() < 3) {
-      return;
-    }
-    List<Location> folders = List.copyOf(levels.getLast());
-    for (int level = levels.size() - 2; level >= 0; level--) {
-      folders = visit(folders, level);
-    }
-    TreeSet<String> named =
-        levels.get(1).stream().map(Globs::sortKey).collect(Collectors.toCollection(TreeSet::new));
-    for (Unfinished skipped : unfinished.values()) {
-      String key = sortKey(skipped.folder);
-      if (!chosen || (named.floor(key) != null && named.ceiling(key) != null)) {
-        throw Outputs.unfinished(skipped.folder, skipped.claim);
+  /** Is given the names in a folder that the PATHs leave out, and those of theirs that it lacks. */
+  @FunctionalInterface
+  public interface Misses {
+    void check(Location folder, Set<String> leftOut, Set<String> lacking);
+  }
+
+  /** For each folder that a glob of these files would have looked in. */
+  public static void forEachFolder(List<Location> files, Misses misses) throws IOException {
+    for (Globs glob : of(files, _ -> false)) {
+      Set<Location> paths = glob.levels.getFirst();
+      Set<String> wanted = paths.stream().map(Location::name).collect(Collectors.toSet());
+      for (Location folder : glob.alike.stream().filter(glob::covers).toList()) {
+        try {
+          Set<String> lacking = new HashSet<>(wanted);
+          lacking.removeIf(name -> paths.contains(folder.resolve(name)));
+          Set<String> leftOut = new TreeSet<>(lacking.isEmpty() ? Set.of() : folder.names());
+          lacking.removeAll(leftOut);
+          leftOut.removeIf(name -> paths.contains(folder.resolve(name)));
+          misses.check(folder, leftOut, lacking);
+        } catch (AccessDeniedException soNoGlob) {
+          // The shell could not have looked there either.
+        }
       }
     }
+  }
+
+  /** Any folder, if the PATHs are all that there is, or else one that lies between theirs. */
+  private boolean covers(Location folder) {
+    String key = sortKey(folder);
+    return !chosen || (named.floor(key) != null && named.ceiling(key) != null);
   }
 
   /** Spark and Hive write no leading zeros, and hour=9 comes before hour=10. */
@@ -96,10 +151,13 @@ final class Globs {
 
   /** Returns the folders of that level, in those of the level above. */
   private List<Location> visit(List<Location> parents, int level) throws IOException {
-    Set<Location> named = levels.get(level);
-    Predicate<String> isAlike = likenessTo(named, level == 0);
+    Set<Location> given = levels.get(level);
+    Predicate<String> isAlike = likenessTo(given, level == 0);
     List<Location> found = new ArrayList<>();
     for (Location parent : parents) {
+      if (alone && chosen) {
+        break;
+      }
       try {
         boolean isNamed = levels.get(level + 1).contains(parent);
         if (!isNamed) {
@@ -109,15 +167,17 @@ final class Globs {
             }
           }
         }
-        if (level == 0 && (isNamed || chosen || unfinished.containsKey(parent.toString()))) {
-          continue;
+        if (level == 0) {
+          alike.add(parent);
+          if (isNamed || chosen || unfinished.containsKey(parent.toString())) {
+            continue;
+          }
         }
-        for (var entry : parent.list("").entrySet()) {
-          Location below = parent.resolve(entry.getKey());
-          if (named.contains(below)
-              || (FileNames.isPlain(entry.getKey()) && isAlike.test(entry.getKey()))) {
+        for (String name : parent.names()) {
+          Location below = parent.resolve(name);
+          if (given.contains(below) || (isAlike.test(name) && FileNames.isPlain(name))) {
             chosen |= level == 0;
-            if (entry.getValue().kind() == Location.Kind.FOLDER) {
+            if (level > 0 && below.isFolder()) {
               found.add(below);
             }
           }

@@ -55,6 +55,11 @@ public record Manifest(
 
   /** What comes first in a manifest's file, and is enough to tell whether the rest matters. */
   public record Head(Job job, Standing standing, Collection<String> names) {
+    /** A job of bitmaps may have a million. */
+    public boolean hasAll(Set<String> others) {
+      return Set.copyOf(names).containsAll(others);
+    }
+
     static Head parse(Location file, InputStream in) throws IOException {
       PushbackInputStream text = new PushbackInputStream(in);
       int first = text.read();

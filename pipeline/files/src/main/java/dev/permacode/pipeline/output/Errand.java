@@ -118,7 +118,7 @@ record Errand(Set<Location> paths) {
     // A glob gives other PATHs once the file that it failed on has been renamed or deleted.
     for (Location folder : foldersOf(inputs)) {
       Set<Location> beside = new HashSet<>();
-      folder.list("").keySet().forEach(name -> beside.add(folder.resolve(name)));
+      folder.names().forEach(name -> beside.add(folder.resolve(name)));
       if (!Collections.disjoint(unread, PathDigests.of(textsOf(beside)))) {
         return false;
       }

@@ -110,7 +110,9 @@ final class Stake {
   boolean isAmongStrangers() throws IOException {
     Map<String, Location.Status> entries = folder.list("");
     return entries.keySet().stream().noneMatch(Manifest::isManifest)
-        && new Ledger(folder).claims().stream().allMatch(other -> other.names().isEmpty())
+        && new Ledger(folder)
+            .claims().stream()
+                .allMatch(other -> other.names().isEmpty() || other.run().equals(claim.run()))
         && entries.entrySet().stream()
             .anyMatch(
                 entry ->

@@ -4,6 +4,7 @@ import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.counts.Groupings;
 import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.counts.Respellings;
 import dev.permacode.pipeline.counts.Unions;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
@@ -53,6 +54,7 @@ public final class CountTask {
       unions.add(files.stream().map(InputFile::source).toList());
     }
     var _ = origins.merge(merging.assumeSame());
+    Respellings.checkNoneMissed(selection.paths(), merging.synonyms());
     return unions;
   }
 }

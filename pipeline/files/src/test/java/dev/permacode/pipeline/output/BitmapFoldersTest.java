@@ -168,6 +168,35 @@ final class BitmapFoldersTest {
   }
 
   @Test
+  void aGlobThatMatchesInOneFolderDoesNotPassOverAFailedHour() throws Exception {
+    bitmap("day/hour=1", rows("1.csv", "mail,1\nweb,1\n"));
+    bitmap("day/hour=3", rows("3.csv", "web,3\n"));
+    try (FolderOutlet _ = announce("day/hour=2", "next")) {
+      // Running or killed, and read by a glob or by choice: all four look just the same.
+      assertThat(count("day/hour=1/mail.roaring")).isOne();
+    }
+    assertThatThrownBy(() -> count("day/hour=1/mail.roaring"))
+        .hasMessageContainingAll("hour=2", "failed");
+    assertThat(count("day/hour=1/web.roaring")).isOne();
+    assertThat(count("day/hour=1")).isOne();
+  }
+
+  @Test
+  void aGlobDoesNotPassOverAGroupInAnotherSpelling() throws Exception {
+    bitmap("day=1", rows("1.csv", "mail,1\ntrue,1\nweb,1\n"));
+    bitmap("day=2", rows("2.csv", "mail,2\nt,2\n"));
+    bitmap("day=3", rows("3.csv", "mail ,3\n"));
+    String[] mail = {"day=1/mail.roaring", "day=2/mail.roaring"};
+    assertThatThrownBy(() -> count(mail)).hasMessageContainingAll("day=3", "--as bytes");
+    assertThatThrownBy(() -> count("day=1/true.roaring")).hasMessageContaining("day=2/t.roaring");
+    assertThat(count("day=1/true.roaring", "day=2/t.roaring")).isEqualTo(2);
+    assertThat(count("day=1/web.roaring")).isOne();
+    assertThat(count(mail[0])).isOne();
+    Merging apart = new Merging(false, Synonyms.BYTES);
+    assertThat(run(CountTask.ofAll(select(mail), apart)).count()).isEqualTo(2);
+  }
+
+  @Test
   void aFloatIsOneGroupUnderTheNamesOfTwoReleases() throws Exception {
     bitmap("days/1", rows("1.csv", "299.989990234375,1\n"));
     bitmap("days/2", rows("2.csv", "299.99,2\n"));

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,17 @@ public record LocalFile(Path path) implements Location {
       // So it has no entries.
     }
     return entries;
+  }
+
+  @Override
+  public Set<String> names() throws IOException {
+    Set<String> names = new TreeSet<>();
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(path)) {
+      paths.forEach(each -> names.add(each.getFileName().toString()));
+    } catch (NoSuchFileException absent) {
+      // So it has no entries.
+    }
+    return names;
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,11 @@ public interface Location {
 
   /** The folder's entries whose names start so. A folder that doesn't exist has none. */
   SortedMap<String, Status> list(String prefix) throws IOException;
+
+  /** Of all of the folder's entries. It may cost less than {@link #list}. */
+  default Set<String> names() throws IOException {
+    return list("").keySet();
+  }
 
   SeekableByteChannel open() throws IOException;
 

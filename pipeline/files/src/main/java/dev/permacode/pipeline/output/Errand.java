@@ -136,7 +136,7 @@ record Errand(Set<Location> paths) {
 
   /** With none at all, it had read standard input. */
   private boolean hasPathsOf(Sought other) {
-    return other.paths().isEmpty() && other.absent().isEmpty()
+    return (other.paths().isEmpty() && other.absent().isEmpty())
         ? paths.isEmpty()
         : other.passedOver() || sought().paths().containsAll(other.paths());
   }

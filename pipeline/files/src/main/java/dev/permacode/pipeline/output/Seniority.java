@@ -83,7 +83,7 @@ final class Seniority {
     }
     Manifest first = finished.isEmpty() ? manifestsByJob.get(job.nameKey()) : finished.getFirst();
     boolean isNew = job.sumsUp() || (survey.plan.unnamed() && !addsNothing());
-    Standing place = isNew || first == null ? survey.standing : first.standing();
+    Standing place = (isNew || first == null) ? survey.standing : first.standing();
     for (Account earlier : survey.plan.unnamed() ? repeated : List.<Account>of()) {
       place = place.repeating(earlier, survey.names);
     }

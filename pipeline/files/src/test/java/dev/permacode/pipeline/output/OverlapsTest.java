@@ -165,7 +165,7 @@ final class OverlapsTest {
       } else if (earlier.done && earlier.ended < began) {
         return earlier.work.has(REPLACE_PARTITIONS) && earlier.work.files().equals(work.files());
       }
-      return earlier.committed && earlier.ended < began
+      return (earlier.committed && earlier.ended < began)
           ? !Collections.disjoint(work.files().values(), earlier.work.files().values())
           : work.clashesWith(earlier.work.files());
     }

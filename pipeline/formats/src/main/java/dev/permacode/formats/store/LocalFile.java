@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A location on a mounted file system. Links are followed, and a draft is a hidden file. */
 public record LocalFile(Path path) implements Location {
-  private static final String ASIDE = ".permacode-%s.deleted";
   private static final Status LEADS_NOWHERE = new Status(Kind.OTHER, 0, Instant.EPOCH);
 
   @Override
@@ -231,7 +230,8 @@ public record LocalFile(Path path) implements Location {
    * if it is another. Without hard links it can't be, and a move may change its time.
    */
   void deleteSeen(Status expected) throws IOException {
-    LocalFile aside = new LocalFile(path.resolveSibling(ASIDE.formatted(UUID.randomUUID())));
+    LocalFile aside =
+        new LocalFile(path.resolveSibling(".permacode-" + UUID.randomUUID() + ".deleted"));
     try {
       if (!link(aside.path, path)) {
         delete();

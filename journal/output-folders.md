@@ -179,7 +179,7 @@ old rows back. `--replace-partitions` doesn't let a job drop its own rows: sched
 
 Nothing can fence a deletion. So a claim reserves the names that it removes, and no option takes those. A deletion also names the version that it
 saw. S3 can check that in one step. On a local disk a gap remains between the look and the unlink, which needs a stall there, a rerun and a third
-job; readers then refuse the folder.
+job; readers then refuse the folder. It has [since been closed](bugs/stalled-deletion-and-two-mounts.md).
 
 ### A year of jobs
 

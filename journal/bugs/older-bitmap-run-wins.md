@@ -11,6 +11,6 @@ Cases: older-bitmap-run-wins, slower-bitmap-run-with-glob-wins, hour-restated-to
 **Fix.** The input is checked before any rival is stopped. A run is refused if a job that began after it has replaced the folder. `bitmap` always replaces its `--out`. The names are in a set.
 A replaced job keeps its tombstone, so an earlier glob can't be run again over a later one.
 
-**Test.** `BitmapFoldersTest`. The quadratic rerun has none, as tests assert no speeds; its script was run again.
+**Test.** `BitmapFoldersTest`. `GrowthTest` counts the rerun's looks at a manifest's names.
 
 **Cost.** None measured.

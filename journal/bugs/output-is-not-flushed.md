@@ -8,7 +8,7 @@ Cases: output-is-not-flushed.
 
 **Cause.** Flushing needed `--sync`.
 
-**Fix.** It is the default, and `--no-sync` turns it off. `forget` flushes too. A file system that can't flush a folder (EINVAL) no longer fails the run.
+**Fix.** It is the default, and `--no-sync` turns it off. Every folder above `--out` is flushed, whichever run made it. `forget` flushes too. A file system that can't flush a folder (EINVAL) no longer fails the run.
 
 **Test.** `FlushingTest`.
 

@@ -15,9 +15,5 @@ whose commit found a shard down.
 
 **Cost.** After such an outage the folder is refused until the load is run again, restated or forgotten.
 
-**Still open.** The tester saw, once each, that a load with no id that gets SIGTERM, and an `encode` that finds the cluster down, leave no claim beside other output.
-That is the limit in next-hour-erases-failed-hour.md.
-
-**Two weak tests.** The same tester found that `OverlapsTest.firstBegan` takes all loads with no id for one job, so it excuses files that a later one should have removed. It was loosened
-after seeds had failed. And `SequencesTest`'s model copies the product's rules for later and revived jobs, so it can't show that they are wrong. Neither has been made strict.
-`LateRunsTest` has a model of its own, but its commands never share a file.
+Another tester found that this buried a load of two hours when only one had been restated (overtaken-load-loses-its-other-hour). Such a load, and any part, now leaves word of its failure instead.
+`LoadsWithNoIdTest` shows it.

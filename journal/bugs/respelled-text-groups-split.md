@@ -15,8 +15,12 @@ their earlier names. `bitmap` asks when most groups are integers and one is not 
 A second tester (a model) found two faults in this. `number` took any long fraction that a float holds for a widened one, and rounded 1000000.125 (as-number-merges-two-numbers). Names whose
 stems end in a digest were not compared (long-text-groups-split); `bitmap` now compares the names themselves, which `count` doesn't have.
 
-**No fix** for a glob that misses a day's `Mail` or `True`. The shell never names that file, and to `bitmap` the day looks like any other. Asking about every capital would refuse most columns. `count --by-name` sees both.
+A third found that the mended `number` left `299.99` and the third release's `299.989990234375` apart (widened-floats-stay-two-groups). A float holds the second exactly, as it does 1000000.125. So `count --by-name` now
+asks where both names occur and no folder has both. `--as number` joins them if the longer has 12 digits or more, and otherwise the older bitmaps must be made again.
 
-**Test.** `GroupSpellingsTest`, and `ReadingTest.aFractionHasOneNameInEveryType`. `CountsTest` now gives `--as bytes` where it makes a day of one respelled integer.
+The shell never names a day's `Mail` or `True`, but `count` can look for it: in each folder that the glob covered and that lacks the name (`Respellings`). Someone who wants only `mail` says `--as bytes`.
+That lists those folders, and reads no file. Where only one folder matches, it looks at those that are numbered like it; `mon` and `tue` can't be told from any two folders.
+
+**Test.** `GroupSpellingsTest`, `BitmapFoldersTest`, and `ReadingTest.aFractionHasOneNameInEveryType`. `CountsTest` now gives `--as bytes` where it makes a day of one respelled integer.
 
 **Cost.** Postcodes with leading zeros, and names that differ only in case, need `--as bytes`. Files of fractions from floats, or below 0.001, have new names.

@@ -31,4 +31,4 @@ It and `SequencesTest` found five faults in the first form of the fix:
 | A replay's claim seemed to follow the jobs that came after its first run | The claim takes the manifest's standing |
 
 **Cost.** A small file for each withdrawn load, expired days included, as nothing tells those from withdrawn ones. One more listing of `--out` at the start. New optional fields in claims and manifests.
-Writing forgotten files again needs `--overwrite`. A load with no id whose claim was forgotten before it had read anything is a new command when it is run again.
+Writing forgotten files again needs `--overwrite`. A load with no id whose claim was forgotten before it had listed its files is a new command when it is run again, unless a restatement had followed it.

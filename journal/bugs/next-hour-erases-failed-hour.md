@@ -14,7 +14,7 @@ A run that lost its claim believed an earlier manifest. An empty folder was judg
 - So does a load with no id, an `encode` and a `mark`, after any failure or signal (`Errand`). The word has digests of the PATHs and of the files that were listed. A run clears it if it reads those files,
   whatever its dictionary and column; files that have since been deleted from beside its own don't count. The same command for other files doesn't clear it.
 - A PATH that held nothing is a late hour or a typing mistake, and the two leave the same bytes. So the next job marks such a word as passed over, and readers then miss it only once the PATH holds something (`Arrivals`).
-- `Globs` looks beside PATHs that lie in several folders. Beside one numbered folder it looks for failed jobs, if no other folder has such a file.
+- `Globs` looks beside PATHs that lie in several folders. Beside one folder that is a partition, a number or a date, it looks for failed jobs, if no other folder has such a file.
 - Readers look above each searched folder, ask about an output in a hidden folder, and refuse an empty folder among those that have `_SUCCESS`.
 - `forget` refuses a claim whose files stand. A run that was taken over checks each file's checksum.
 

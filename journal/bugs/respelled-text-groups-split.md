@@ -19,7 +19,7 @@ A third found that the mended `number` left `299.99` and the third release's `29
 asks where both names occur and no folder has both. `--as number` joins them if the longer has 12 digits or more, and otherwise the older bitmaps must be made again.
 
 The shell never names a day's `Mail` or `True`, but `count` can look for it: in each folder that the glob covered and that lacks the name (`Respellings`). Someone who wants only `mail` says `--as bytes`.
-That lists those folders, and reads no file. Where only one folder matches, it looks at those that are numbered like it; `mon` and `tue` can't be told from any two folders.
+That lists those folders, and reads no file. Where only one folder matches, it looks beside a partition, a number or a date; `mon` and `tue` can't be told from any two folders.
 
 **Test.** `GroupSpellingsTest`, `BitmapFoldersTest`, and `ReadingTest.aFractionHasOneNameInEveryType`. `CountsTest` now gives `--as bytes` where it makes a day of one respelled integer.
 

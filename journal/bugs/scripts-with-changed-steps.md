@@ -8,7 +8,8 @@ A restore by `cp -a` now stops every dictionary, and `cluster start` then exits 
 | copy-joins-the-original, gateway-misses-alter-after-restore | Runs `resume --nothing-lost` |
 | mark-vouches-for-later-codes, table-append-forges-marks | Ignores that status. The second also runs `resume --nothing-lost`. |
 | moved-shard-is-stranded-by-a-restore | Runs `resume d --after 200000`. |
+| encode-ignores-remembered-version | Restores with `cp -al`. A second copy keeps `cp -a`, and ignores that status. |
+| late-drain | Sends the `drain` to the leader while one node is down, since none is sent without a leader. Its late delivery gives no code again. |
 | bad-index-loses-an-overlapped-load | Flips a bit of the index. As written it hits the strings, which one replica can't mend; a second tester (a model) confirmed that. |
 
-Two scripts of earlier bugs stop in their set-up, and have no such copy yet: encode-ignores-remembered-version, for the same reason, and late-drain, since no `drain` is sent without a leader.
 The testers' checker of records takes an `alter`'s empty version for "a version that nobody loaded".

@@ -10,3 +10,5 @@ Mounts with no hard links keep the gap.
 call that fails if the name is taken. Refusing every such mount would refuse the one machine that may use it. Readers refuse the folder, as the name is in two manifests. `TwinsTest` shows both.
 
 **A `count` beside a `bitmap` that is rewriting its folder is refused**, as a killed one's would be: the two look the same, and some files may be new and some old.
+
+**An input of mode 0640 on an rclone mount** was once seen to fail after the commit. It doesn't now: a load, a restatement and a count of such files passed on a real mount.

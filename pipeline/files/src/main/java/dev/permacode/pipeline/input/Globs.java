@@ -26,7 +26,9 @@ import java.util.stream.Collectors;
  */
 public final class Globs {
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
-  private static final Pattern ONE_OF_MANY = Pattern.compile("(?s).*[0-9=].*");
+
+  /** A partition, a number or a date. Other folders side by side may have nothing in common. */
+  private static final Pattern ONE_OF_MANY = Pattern.compile("(?s).+=.*|[0-9][0-9T_.:-]*");
 
   /** The PATHs, and the folders above them, from the PATHs up to the one that has them all. */
   private final List<Set<Location>> levels = new ArrayList<>();

@@ -179,6 +179,9 @@ final class BitmapFoldersTest {
         .hasMessageContainingAll("hour=2", "failed");
     assertThat(count("day/hour=1/web.roaring")).isOne();
     assertThat(count("day/hour=1")).isOne();
+    announce("try1", "failed").close();
+    bitmap("try2", "1.csv");
+    assertThat(count("try2/mail.roaring")).isOne();
   }
 
   @Test

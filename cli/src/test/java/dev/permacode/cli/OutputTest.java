@@ -100,7 +100,7 @@ final class OutputTest extends Workbench {
     run("load", "other", "--out", "days/2").succeeded();
     run("decode", "days", "--out", "values").failed(1, "days/2", "failed");
     run("load", write("b.csv", "id\nc\n"), "--out", "days/2").succeeded();
-    run("decode", "days", "--out", "values").succeeded();
+    run("decode", "days/2/b.csv", "--column", "id_code", "--out", "values").succeeded();
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
-import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.TestCluster;
 import java.io.OutputStream;
 import java.net.InetAddress;

@@ -9,7 +9,9 @@ public final class MarkKeys {
   /** In a column's own metadata. */
   public static final String OF_COLUMN = "permacode.mark";
 
-  /** Where the Spark connector of release 0.1.0 kept the dictionary's identity, with no version. */
+  /**
+   * Where the Spark connector of the first release kept the dictionary's identity, with no version.
+   */
   public static final String OF_FIRST_RELEASE = "permacode.dictionary";
 
   private MarkKeys() {}

@@ -61,7 +61,7 @@ public record Mark(String dictionary, long version, long size, String eras)
     return version == 0 ? 0 : size;
   }
 
-  /** For codes that release 0.1.0 gave, which had no eras. An unknown version is 0. */
+  /** For codes that the first release gave, which had no eras. An unknown version is 0. */
   public static Mark ofFirstRelease(String dictionary, long version) {
     return new Mark(dictionary, version, 0, "");
   }

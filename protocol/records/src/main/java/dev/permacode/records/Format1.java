@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The records of format 1, as release 0.1.0 stored them. They are only read, and must never change:
- * the order of their components, and the names of alternatives, are in the bytes.
+ * The records of format 1, as the first release stored them. They are only read, and must never
+ * change: the order of their components, and the names of alternatives, are in the bytes.
  *
  * <p>The tags are not. They say which of today's fields each component becomes, so a field that has
  * been added since simply reads as zero.

@@ -52,7 +52,7 @@ class FrameTest {
     assertThat(refusalOf(Frame.encode(Later.class, new Later(7, true)))).isEqualTo(Kind.TOO_NEW);
   }
 
-  /** Release 0.1.0 wrote the file, with a different number in each field. */
+  /** The first release wrote the file, with a different number in each field. */
   @Test
   void everyCommandOfFormatOneIsRead() throws IOException {
     Format1.Head head = new Format1.Head(2, 3, 4);

@@ -28,8 +28,8 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
 /**
- * Converts the catalog's folder as release 0.1.0 kept it: a file {@code voters}, and the files of
- * Apache Ratis under {@code raft/}. The commands and the snapshot's content stay as they are.
+ * Converts the catalog's folder as the first release kept it: a file {@code voters}, and the files
+ * of Apache Ratis under {@code raft/}. The commands and the snapshot's content stay as they are.
  */
 public final class FirstFormat {
   private static final System.Logger LOG = System.getLogger(FirstFormat.class.getName());
@@ -195,7 +195,7 @@ public final class FirstFormat {
     }
   }
 
-  /** From here on release 0.1.0 refuses the folder, and does not take it for an empty one. */
+  /** From here on the first release refuses the folder, and does not take it for an empty one. */
   private void markConverted() {
     ByteBuffer mark = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(LABEL + 1);
     mark.putInt(Bytes.checksum(mark.array(), 0, Long.BYTES));

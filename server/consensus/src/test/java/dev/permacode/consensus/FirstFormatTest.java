@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The catalog's folder as release 0.1.0 left it, whole and otherwise. */
+/** The catalog's folder as the first release left it, whole and otherwise. */
 class FirstFormatTest {
   private static final Path STORED =
       Path.of("../../cli/src/test/stored/format-1/cluster/node-0/catalog");

@@ -143,7 +143,7 @@ record Plant(String name, String command, Edit... edits) {
           new Plant(
               "a commit forgets its spellings",
               new Edit("server.catalog.VersionLog", "commit.values().spellings()", "List.of()")),
-          // The rest are what release 0.1.0 did.
+          // The rest are what the first release did.
           new Plant(
               "R4 a read of a lost version is answered from another history",
               new Edit("server.replica.Replica", "!shards.history.contains(version)", "false")),

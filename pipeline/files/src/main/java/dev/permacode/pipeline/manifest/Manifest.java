@@ -94,7 +94,7 @@ public record Manifest(
    * One file.
    *
    * @param codeColumns whether the job added them or found them in its input
-   * @param content null in a manifest of release 0.1.0
+   * @param content null in a manifest of the first release
    */
   public record Entry(long bytes, Map<String, Origin> codeColumns, @Nullable Content content) {}
 

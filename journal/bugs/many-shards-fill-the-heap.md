@@ -17,3 +17,6 @@ A first figure of 12 KiB was too low: 12,000 shards ended a node of 256m at the 
 **Test:** `OversizedRequestTest.shardsThatTheNodesHaveNoRoomForAreRefused`.
 
 **Cost:** Many shards on few small nodes are refused. Existing dictionaries are not affected.
+
+**Later:** Each node now names its memory in its answer to the pulse (one skippable field), so a smaller node counts too. A create is also refused before the layouts outgrow the
+one message that a joining node is sent, which would have kept every restarted node out for good. That was worked out, not seen. `ShardRoomTest` shows both refusals.

@@ -60,9 +60,16 @@ public final class Ballast {
    * @param seemElsewhere a quick look, so that few files are taken out of use in vain
    */
   public void dropWasteful(
-      long freeBytes, Predicate<Set<Integer>> seemElsewhere, Predicate<Set<Integer>> areElsewhere) {
-    Optional<PackFile> file = Compaction.tooLargeToShrink(holdings, freeBytes);
-    List<Slab> slabs = file.stream().flatMap(holdings::slabsInUse).toList();
+      Predicate<Set<Integer>> seemElsewhere, Predicate<Set<Integer>> areElsewhere) {
+    Compaction.tooLargeToShrink(holdings, holdings.disk().freeBytes())
+        .ifPresent(wasteful -> drop(wasteful, seemElsewhere, areElsewhere));
+  }
+
+  private void drop(
+      MergePolicy.Candidate<PackFile> wasteful,
+      Predicate<Set<Integer>> seemElsewhere,
+      Predicate<Set<Integer>> areElsewhere) {
+    List<Slab> slabs = holdings.slabsInUse(wasteful.file()).toList();
     if (slabs.isEmpty()
         || !slabs.stream().allMatch(slab -> !slab.isDamaged() && isSettled(slab))
         || !seemElsewhere.test(shardsOf(slabs))) {
@@ -70,8 +77,10 @@ public final class Ballast {
     }
     slabs.forEach(slab -> slab.markDamaged("makes way"));
     try {
-      if (areElsewhere.test(shardsOf(slabs))) {
-        holdings.shards().forEach(shard -> shard.forget(file.orElseThrow()));
+      // The others may have read for minutes, and room may have been made meanwhile.
+      if (areElsewhere.test(shardsOf(slabs))
+          && !Compaction.canShrink(wasteful, holdings.disk().freeBytes())) {
+        holdings.shards().forEach(shard -> shard.forget(wasteful.file()));
       }
     } finally {
       slabs.forEach(Slab::recover);
@@ -79,9 +88,9 @@ public final class Ballast {
   }
 
   /** What is in use of the file that {@link #dropWasteful} would take. */
-  public Optional<Reply.Stranded> stranded(long freeBytes) {
-    return Compaction.tooLargeToShrink(holdings, freeBytes)
-        .map(file -> shardsOf(holdings.slabsInUse(file).toList()))
+  public Optional<Reply.Stranded> stranded() {
+    return Compaction.tooLargeToShrink(holdings, holdings.disk().freeBytes())
+        .map(wasteful -> shardsOf(holdings.slabsInUse(wasteful.file()).toList()))
         .map(
             shards ->
                 new Reply.Stranded(

@@ -90,14 +90,18 @@ public final class Compaction {
   }
 
   /** The smallest of the wasteful files, if no merge is running and none has room to begin. */
-  static Optional<PackFile> tooLargeToShrink(Holdings holdings, long freeBytes) {
+  static Optional<MergePolicy.Candidate<PackFile>> tooLargeToShrink(
+      Holdings holdings, long freeBytes) {
     synchronized (holdings.merging) {
       return filesOf(holdings.shards().stream().map(ShardHolding::chain).toList()).stream()
-          .filter(wastefulWhenFull(holdings))
+          .filter(wastefulWhenFull(holdings).and(MergePolicy::hasRoomToGive))
           .min(Comparator.comparingLong(MergePolicy.Candidate::liveBytes))
-          .filter(file -> holdings.merging.isEmpty() && file.liveBytes() > roomToShrink(freeBytes))
-          .map(MergePolicy.Candidate::file);
+          .filter(file -> holdings.merging.isEmpty() && !canShrink(file, freeBytes));
     }
+  }
+
+  static boolean canShrink(MergePolicy.Candidate<?> file, long freeBytes) {
+    return file.liveBytes() <= roomToShrink(freeBytes);
   }
 
   public long bytes() {

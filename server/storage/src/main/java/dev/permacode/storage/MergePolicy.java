@@ -48,6 +48,11 @@ final class MergePolicy {
         .toList();
   }
 
+  /** Whether enough of it is unused to be worth doing without a copy for a while. */
+  static boolean hasRoomToGive(Candidate<?> file) {
+    return file.bytes() > SMALLEST_SIZE + file.liveBytes();
+  }
+
   /** Whether a quarter of it is unused. */
   static boolean isWasteful(Candidate<?> file) {
     return file.bytes() > SMALLEST_SIZE + file.liveBytes() + file.liveBytes() / 3;

@@ -126,7 +126,11 @@ class OnlyCopyTest {
   }
 
   private List<String> wastefulFiles() {
-    TestReplica.load(numbered(0, 30_000), replica);
+    return wastefulFiles(30_000);
+  }
+
+  private List<String> wastefulFiles(int strings) {
+    TestReplica.load(numbered(0, strings), replica);
     replica.holdings.place(new int[] {0});
     replica.holdings.release(1);
     return replica.disk.list();
@@ -135,16 +139,46 @@ class OnlyCopyTest {
   @Test
   void aWastefulFileIsOutOfUseWhileOthersAreAskedAndStaysUnlessTheyHaveIt() {
     List<String> files = wastefulFiles();
+    replica.disk.freeBytes = 0;
     Ballast ballast = new Ballast(replica.holdings, reference.progress());
 
-    ballast.dropWasteful(0, _ -> true, _ -> !replica.holdings.shard(0).isBehind());
+    ballast.dropWasteful(_ -> true, _ -> !replica.holdings.shard(0).isBehind());
     assertThat(replica.follow()).isTrue();
     replica.sweep();
     assertThat(replica.disk.list()).isEqualTo(files);
 
-    ballast.dropWasteful(0, _ -> true, _ -> true);
+    ballast.dropWasteful(_ -> true, _ -> true);
     replica.sweep();
     assertThat(replica.disk.list()).isEmpty();
+  }
+
+  @Test
+  void noCopyIsGivenUpForAFewKilobytes() {
+    List<String> files = wastefulFiles(300);
+    replica.disk.freeBytes = 0;
+
+    new Ballast(replica.holdings, reference.progress()).dropWasteful(_ -> true, _ -> true);
+
+    replica.sweep();
+    assertThat(replica.disk.list()).isEqualTo(files);
+  }
+
+  @Test
+  void norOnceRoomHasBeenMadeWhileOthersWereAsked() {
+    List<String> files = wastefulFiles();
+    replica.disk.freeBytes = 0;
+
+    new Ballast(replica.holdings, reference.progress())
+        .dropWasteful(
+            _ -> true,
+            _ -> {
+              replica.disk.freeBytes = Long.MAX_VALUE;
+              return true;
+            });
+
+    assertThat(replica.disk.freeBytes).as("the others were asked").isPositive();
+    replica.sweep();
+    assertThat(replica.disk.list()).isEqualTo(files);
   }
 
   @Test

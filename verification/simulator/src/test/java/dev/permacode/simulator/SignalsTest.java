@@ -7,14 +7,18 @@ import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.DiskError;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +28,7 @@ class SignalsTest implements Observer {
   private final Scene.Client client = scene.new Client();
   private final Dictionary ids = client.open();
   private final Set<Host> unwritable = new HashSet<>();
+  private boolean mended;
 
   @Override
   public void disk(SimProcess process, String operation, String file) {
@@ -53,6 +58,83 @@ class SignalsTest implements Observer {
     scene.awaitStatus(now -> now.ready() && now.problems().isEmpty());
     long version = client.call(_ -> scene.load(ids));
     assertThat(version).isOne();
+  }
+
+  private void leaveRoomFor(long bytes) {
+    scene.cluster.hosts().forEach(host -> host.drive().leaveRoomFor(bytes));
+  }
+
+  private void loadTooMuch() {
+    byte[] noise = new byte[45_000];
+    Random random = new Random(1);
+    List<String> rows = new ArrayList<>();
+    while (rows.size() < 60) {
+      random.nextBytes(noise);
+      rows.add(Base64.getEncoder().encodeToString(noise));
+    }
+    assertThat(scene.finish(client.start(_ -> ids.load(Strings.of(rows)))).exceptionNow())
+        .hasMessageContaining("no more room");
+  }
+
+  /** As on a real disk, where the files of a load that failed give their room back. */
+  private void keepRoomFor(long bytes) {
+    leaveRoomFor(bytes);
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void disk(SimProcess process, String operation, String file) {
+            if (operation.equals("delete") && !mended) {
+              scene.cluster.host(process.name()).ifPresent(it -> it.drive().leaveRoomFor(bytes));
+            }
+          }
+        });
+  }
+
+  @Test
+  void fullDisksThatRefusedALoadAreNamedUntilTheyHaveRoom() {
+    keepRoomFor(200_000);
+    loadTooMuch();
+    scene.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(status().ready()).isFalse();
+    assertThat(status().problems()).anyMatch(it -> it.startsWith("Node n1:7000: Its disk is full"));
+
+    mended = true;
+    scene.cluster.hosts().forEach(host -> host.drive().mend());
+    scene.awaitStatus(now -> now.ready() && now.problems().isEmpty());
+  }
+
+  @Test
+  void orUntilASmallerLoadHasFitted() {
+    keepRoomFor(200_000);
+    loadTooMuch();
+    scene.awaitStatus(now -> !now.ready());
+
+    client.call(_ -> scene.load(ids));
+
+    scene.awaitStatus(now -> now.ready() && now.problems().isEmpty());
+  }
+
+  @Test
+  void aLoadThatIsTooLargeForDisksWithRoomStopsNoOther() {
+    keepRoomFor(1_200_000);
+    loadTooMuch();
+    scene.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(status().ready()).isTrue();
+  }
+
+  @Test
+  void disksWithNoRoomAtAllAreNamedBeforeAnyLoadFails() {
+    client.call(_ -> scene.load(ids));
+    scene.world.runFor(Duration.ofSeconds(10));
+    assertThat(status().ready()).isTrue();
+
+    scene.host(1).drive().leaveRoomFor(0);
+    scene.host(2).drive().leaveRoomFor(0);
+    scene.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(status().ready()).isFalse();
   }
 
   @Test

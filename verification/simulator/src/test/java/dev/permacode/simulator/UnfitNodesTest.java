@@ -84,7 +84,13 @@ class UnfitNodesTest {
           return true;
         });
 
-    scene.awaitStatus(status -> status.dictionaries().getFirst().shardsDegraded() == 0);
+    // No load fits on the full node, so its shards count as a replica short, but no others do.
+    scene.awaitStatus(
+        status ->
+            replicasOn(lost) == 0
+                && status.dictionaries().getFirst().shardsDegraded() == replicasOn(odd));
+    assertThat(client.call(Permacode::status).dictionaries().getFirst().shardsWithoutMajority())
+        .isZero();
   }
 
   @Test

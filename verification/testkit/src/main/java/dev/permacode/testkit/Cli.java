@@ -29,8 +29,10 @@ public record Cli(List<String> program, Path folder, Map<String, String> environ
   private static final Path STATE =
       CHECKOUT.resolve("target/state/" + ProcessHandle.current().pid() + "-" + System.nanoTime());
 
-  /** The first command also builds the product, perhaps on two cores. */
+  /** A command in another checkout also builds the product, perhaps on two cores. */
   private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  private static boolean isBuilt;
 
   public static Cli in(Path folder) {
     return new Cli(List.of(LAUNCHER.toString()), folder, Map.of());
@@ -57,6 +59,9 @@ public record Cli(List<String> program, Path folder, Map<String, String> environ
 
   /** Leaves standard input open. */
   public Running start(Object... args) throws IOException {
+    if (program.contains(LAUNCHER.toString())) {
+      buildOnce();
+    }
     Path out = Files.createTempFile("permacode-test-", ".out");
     Path err = Files.createTempFile("permacode-test-", ".err");
     out.toFile().deleteOnExit();
@@ -68,6 +73,17 @@ public record Cli(List<String> program, Path folder, Map<String, String> environ
     builder.environment().putAll(environment);
     builder.directory(folder.toFile()).redirectOutput(out.toFile()).redirectError(err.toFile());
     return new Running(builder.command(), builder.start(), out, err);
+  }
+
+  /** Or whichever command came first would also print the build's news, and take its time. */
+  private static synchronized void buildOnce() throws IOException {
+    if (!isBuilt) {
+      Process build =
+          new ProcessBuilder(LAUNCHER.toString(), "--version").redirectErrorStream(true).start();
+      String output = new String(build.getInputStream().readAllBytes(), UTF_8);
+      assertThat(build.onExit().join().exitValue()).as(output).isZero();
+      isBuilt = true;
+    }
   }
 
   private static List<String> flatten(Collection<?> words) {

@@ -2,15 +2,15 @@ package dev.permacode.server.leader;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Permits;
+import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.Layout;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Refuses a dictionary whose shards would fill the nodes' heaps, since none can be dropped. Shards
- * are spread evenly, so the leader goes by its own memory.
+ * Refuses a dictionary whose shards would fill a node's heap, or the message that lists them, since
+ * none can be dropped.
  */
 final class ShardRoom {
   /** A replica takes a quarter of this, and most of it again for each file that it is in. */
@@ -24,11 +24,18 @@ final class ShardRoom {
   /** What a voter has to spare of the heap that is set aside for its catalog. */
   private static final long SPARE_BYTES = 64 << 20;
 
+  /** The rest of the message is for the members, and for moves. */
+  private static final long MOST_LAYOUT_BYTES = Transport.MAX_MESSAGE_BYTES / 4 * 3;
+
+  private static final long BYTES_PER_LAYOUT = 256;
+
   private final Office office;
+  private final Pulses pulses;
   private final long roomBytes;
   private final Permits turn;
 
-  ShardRoom(Office office, long memoryBytes) {
+  ShardRoom(Office office, Pulses pulses, long memoryBytes) {
+    this.pulses = pulses;
     this.office = office;
     this.roomBytes = memoryBytes + SPARE_BYTES;
     this.turn = new Permits(office.scheduler, 1);
@@ -40,27 +47,54 @@ final class ShardRoom {
         () -> {
           List<Layout> present = office.catalog.topology().layouts();
           if (office.catalog.layout(wanted.spec().name()).isEmpty()) {
-            check(present, wanted);
+            checkMessage(present, wanted);
+            checkHeaps(present, wanted);
             create.run();
           }
         });
   }
 
-  private void check(List<Layout> present, Layout wanted) {
+  private void checkHeaps(List<Layout> present, Layout wanted) {
     Map<Integer, Long> bytesByNode = new HashMap<>();
     present.forEach(layout -> add(layout, bytesByNode));
     add(wanted, bytesByNode);
-    long most =
-        Arrays.stream(wanted.nodes())
-            .mapToLong(n -> bytesByNode.getOrDefault(n, 0L))
-            .max()
-            .orElse(0);
-    if (most > roomBytes) {
-      throw PermacodeException.invalid(
-          ("With %d more shards, a node would need %d MiB of heap for shards, and has %d MiB for them."
-                  + " Ask for fewer shards, add nodes, or give the nodes more --memory.")
-              .formatted(wanted.spec().shards(), Math.ceilDiv(most, 1 << 20), roomBytes >> 20));
+    for (int node : wanted.nodes()) {
+      long needed = bytesByNode.getOrDefault(node, 0L);
+      long room = roomOf(node);
+      if (needed > room) {
+        throw PermacodeException.invalid(
+            ("With %d more shards, node %s would need %d MiB of heap for shards, and has %d MiB for them."
+                    + " Ask for fewer shards, add nodes, or give the nodes more --memory.")
+                .formatted(
+                    wanted.spec().shards(),
+                    office.catalog.topology().member(node).address(),
+                    Math.ceilDiv(needed, 1 << 20),
+                    room >> 20));
+      }
     }
+  }
+
+  /** No more than the leader's, since its shards may move to any node. */
+  private long roomOf(int node) {
+    long memory = pulses.health(node).map(health -> health.space().memoryBytes()).orElse(0L);
+    boolean votes =
+        office.consensus.voters().contains(office.catalog.topology().member(node).address());
+    return memory == 0 ? roomBytes : Math.min(roomBytes, memory + (votes ? SPARE_BYTES : 0));
+  }
+
+  /** A node that joins is sent every layout in one message. */
+  private static void checkMessage(List<Layout> present, Layout wanted) {
+    long bytes = present.stream().mapToLong(ShardRoom::bytesOf).sum() + bytesOf(wanted);
+    if (bytes > MOST_LAYOUT_BYTES) {
+      throw PermacodeException.invalid(
+          "With %d more shards, the cluster would have too many to describe to its nodes. Ask for fewer shards, or use another cluster."
+              .formatted(wanted.spec().shards()));
+    }
+  }
+
+  /** Once its shards have moved to nodes whose ids take two bytes. */
+  private static long bytesOf(Layout layout) {
+    return BYTES_PER_LAYOUT + 2L * (layout.holders().length + layout.ring().length);
   }
 
   private static void add(Layout layout, Map<Integer, Long> bytesByNode) {

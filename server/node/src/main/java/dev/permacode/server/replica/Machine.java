@@ -4,6 +4,7 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param pieceMemory the bytes left for loads' {@link Allowance}s
  * @param merges a permit for each merge that may run, whichever load it belongs to
  * @param largeMerges a permit for each MiB that merges too large for one worker may take together
+ * @param lastLoadLackedRoom whether the last load that had to write here found no room
  */
 record Machine(
     Scheduler scheduler,
@@ -27,7 +29,8 @@ record Machine(
     AtomicLong pieceMemory,
     Permits merges,
     Permits largeMerges,
-    Copying copying) {
+    Copying copying,
+    AtomicBoolean lastLoadLackedRoom) {
 
   /** What one thread needs to build or copy a segment. */
   private static final long BYTES_PER_WORKER = 24 << 20;
@@ -54,7 +57,8 @@ record Machine(
         new AtomicLong(Math.max(LEAST_PIECE_MEMORY, memoryBytes / 2)),
         new Permits(scheduler, turns),
         new Permits(scheduler, Math.clamp((memoryBytes / 4) >> 20, 1, Integer.MAX_VALUE)),
-        new Copying(scheduler, memoryBytes / 16, turns));
+        new Copying(scheduler, memoryBytes / 16, turns),
+        new AtomicBoolean());
   }
 
   Spool newSpool() {

@@ -16,6 +16,9 @@ import java.util.stream.Collectors;
 
 /** This node's replica of each dictionary, opened when it is first needed. */
 final class Replicas implements AutoCloseable {
+  /** A file takes at least one block. */
+  private static final long SMALLEST_LOAD_BYTES = 4096;
+
   private final Machine machine;
   private final CheckLog checks;
   private final Map<Long, Replica> open = new ConcurrentSkipListMap<>();
@@ -23,12 +26,14 @@ final class Replicas implements AutoCloseable {
   private final Reserve reserve;
   private volatile boolean stopping;
   private volatile boolean diskFull;
-  private volatile Reply.Space space = Reply.Space.NONE;
+  private volatile long freeBytes = Long.MAX_VALUE;
+  private volatile Reply.Space space;
 
   Replicas(Machine machine, CheckLog checks) {
     this.checks = checks;
     this.reserve = new Reserve(machine.scheduler());
     this.machine = machine;
+    this.space = new Reply.Space(0, List.of(), machine.memoryBytes());
     this.opening = new Permits(machine.scheduler(), 1);
   }
 
@@ -114,11 +119,13 @@ final class Replicas implements AutoCloseable {
   /** In the background, since a disk may hang. */
   void measureRoom() {
     long stored = holdings().stream().mapToLong(Holdings::bytes).sum();
+    freeBytes = machine.disk().freeBytes();
     long spare =
-        reserve.measure(
-            machine.disk().freeBytes(), stored, allOpen().stream().anyMatch(Replica::isReceiving));
+        reserve.measure(freeBytes, stored, allOpen().stream().anyMatch(Replica::isReceiving));
     diskFull = spare < 0;
-    space = diskFull ? new Reply.Space(0, stranded()) : new Reply.Space(spare, List.of());
+    space =
+        new Reply.Space(
+            Math.max(0, spare), diskFull ? stranded() : List.of(), machine.memoryBytes());
   }
 
   private List<Reply.Stranded> stranded() {
@@ -133,6 +140,11 @@ final class Replicas implements AutoCloseable {
 
   boolean isDiskFull() {
     return diskFull;
+  }
+
+  /** Not for a load that is merely too large, since the next may well fit. */
+  boolean isTooFullForLoads() {
+    return freeBytes < SMALLEST_LOAD_BYTES || (diskFull && machine.lastLoadLackedRoom().get());
   }
 
   boolean needsRoom() {

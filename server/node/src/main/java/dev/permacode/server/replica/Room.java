@@ -36,18 +36,13 @@ final class Room {
   /** For a disk that is full of shards that have left. A majority keeps those that have not. */
   void dropAWastefulFile() {
     if (canSpareACopy() && isSettled()) {
-      ballast.dropWasteful(
-          shards.machine.disk().freeBytes(),
-          some -> othersPass(some, others::has),
-          this::areVerified);
+      ballast.dropWasteful(some -> othersPass(some, others::has), this::areVerified);
     }
   }
 
   /** The shards that keep a wasteful file here, if only their moving away can free it. */
   Optional<Reply.Stranded> stranded() {
-    return canSpareACopy() || !isTrusted()
-        ? Optional.empty()
-        : ballast.stranded(shards.machine.disk().freeBytes());
+    return canSpareACopy() || !isTrusted() ? Optional.empty() : ballast.stranded();
   }
 
   private boolean canSpareACopy() {
@@ -56,7 +51,6 @@ final class Room {
 
   /** Waits for moves, or a file would be fetched again for each shard that leaves. */
   private boolean isSettled() {
-
     return isTrusted()
         && (layout.moves().isEmpty() || shards.sinceMovesChanged().compareTo(others.patience()) > 0)
         && shards.holdings.departed().isEmpty()

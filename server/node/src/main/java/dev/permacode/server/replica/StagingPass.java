@@ -131,6 +131,9 @@ final class StagingPass {
       Optional<PackFile> sealed = pack.seal();
       shards.rebaseEarly(List.copyOf(written.values()));
       shards.holdings.addStaged(sealed, written.values());
+      if (sealed.isPresent() && failed.isEmpty() && !cancelled.isDone()) {
+        machine.lastLoadLackedRoom().set(false);
+      }
     } catch (RuntimeException | VirtualMachineError e) {
       written.clear();
       toCopy.values().forEach(failed::addAll);
@@ -315,6 +318,7 @@ final class StagingPass {
     if (!diskFull) {
       trouble = String.valueOf(cause.getMessage());
       diskFull = cause instanceof PermacodeException e && e.kind() == Kind.DISK_FULL;
+      machine.lastLoadLackedRoom().compareAndSet(false, diskFull);
     }
     failed.addAll(given);
     load.news.raise();

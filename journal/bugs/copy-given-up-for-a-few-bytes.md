@@ -1,0 +1,8 @@
+# A full node gave up a copy to free a few bytes
+
+- **Found by:** The simulator (`DeletesOnlyTheNeedless`), in seed 1531 at 91410eaf.
+- **Showed as:** A node whose disk was full for a second deleted a file of 30 strings that two of its shards needed, since a third shard had left it. Two other holders had read their copies back, so nothing was lost.
+- **Cause:** When [1% of a file](adding-a-few-nodes-frees-nothing.md) became enough, the floor of 256 KiB went with the old rule. The free space was also measured only before the others were asked, which may take minutes.
+- **Fix:** A sound file is dropped, or its shards are moved away, only if over 256 KiB of it is unused. The free space is measured again before the file goes. With that alone, that seed passes at that commit.
+- **Test:** `OnlyCopyTest.noCopyIsGivenUpForAFewKilobytes` and `norOnceRoomHasBeenMadeWhileOthersWereAsked`.
+- **Cost:** A node with no room to rewrite a file keeps up to 256 KiB of waste in it.

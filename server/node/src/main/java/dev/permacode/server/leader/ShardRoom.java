@@ -77,9 +77,7 @@ final class ShardRoom {
   /** No more than the leader's, since its shards may move to any node. */
   private long roomOf(int node) {
     long memory = pulses.health(node).map(health -> health.space().memoryBytes()).orElse(0L);
-    boolean votes =
-        office.consensus.voters().contains(office.catalog.topology().member(node).address());
-    return memory == 0 ? roomBytes : Math.min(roomBytes, memory + (votes ? SPARE_BYTES : 0));
+    return memory == 0 ? roomBytes : Math.min(roomBytes, memory + SPARE_BYTES);
   }
 
   /** A node that joins is sent every layout in one message. */

@@ -63,9 +63,9 @@ class ShardRoomTest {
             false,
             false,
             Optional.empty(),
-            new Reply.Space(0, List.of(), 64 << 20)));
+            new Reply.Space(0, List.of(), 32 << 20)));
 
-    assertThatThrownBy(() -> create(4096)).hasMessageContainingAll("node node:3", "has 64 MiB");
+    assertThatThrownBy(() -> create(4096)).hasMessageContainingAll("node node:3", "has 96 MiB");
     create(1024);
   }
 

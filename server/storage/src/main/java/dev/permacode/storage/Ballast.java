@@ -69,6 +69,7 @@ public final class Ballast {
       MergePolicy.Candidate<PackFile> wasteful,
       Predicate<Set<Integer>> seemElsewhere,
       Predicate<Set<Integer>> areElsewhere) {
+    boolean wasTooLarge = !Compaction.canShrink(wasteful, holdings.disk().freeBytes());
     List<Slab> slabs = holdings.slabsInUse(wasteful.file()).toList();
     if (slabs.isEmpty()
         || !slabs.stream().allMatch(slab -> !slab.isDamaged() && isSettled(slab))
@@ -79,7 +80,7 @@ public final class Ballast {
     try {
       // The others may have read for minutes, and room may have been made meanwhile.
       if (areElsewhere.test(shardsOf(slabs))
-          && !Compaction.canShrink(wasteful, holdings.disk().freeBytes())) {
+          && !(wasTooLarge && Compaction.canShrink(wasteful, holdings.disk().freeBytes()))) {
         holdings.shards().forEach(shard -> shard.forget(wasteful.file()));
       }
     } finally {

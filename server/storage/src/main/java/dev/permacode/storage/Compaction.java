@@ -4,6 +4,7 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,14 +90,32 @@ public final class Compaction {
     return freeBytes - freeBytes / 8;
   }
 
-  /** The smallest of the wasteful files, if no merge is running and none has room to begin. */
+  /** The smallest of the wasteful files, if no merge is running and none can shrink it. */
   static Optional<MergePolicy.Candidate<PackFile>> tooLargeToShrink(
       Holdings holdings, long freeBytes) {
     synchronized (holdings.merging) {
-      return filesOf(holdings.shards().stream().map(ShardHolding::chain).toList()).stream()
+      Map<PackFile, Long> liveBytes = new LinkedHashMap<>();
+      Set<PackFile> beyondAGap = new HashSet<>();
+      for (ShardHolding shard : holdings.shards()) {
+        Set<Slab> counted = new HashSet<>();
+        for (Link link : shard.chain().links()) {
+          counted.add(link.slab());
+          liveBytes.merge(link.slab().file(), link.liveBytes(), Long::sum);
+        }
+        // A merge goes by the chains, and so can't shrink what lies past a missing version.
+        for (Slab slab : shard.isBehind() ? shard.slabs().toList() : List.<Slab>of()) {
+          if (counted.add(slab)) {
+            liveBytes.merge(slab.file(), slab.header().pages() * Pages.STORED_BYTES, Long::sum);
+            beyondAGap.add(slab.file());
+          }
+        }
+      }
+      return liveBytes.entrySet().stream()
+          .map(it -> new MergePolicy.Candidate<>(it.getKey(), it.getKey().size(), it.getValue()))
           .filter(wastefulWhenFull(holdings).and(MergePolicy::hasRoomToGive))
           .min(Comparator.comparingLong(MergePolicy.Candidate::liveBytes))
-          .filter(file -> holdings.merging.isEmpty() && !canShrink(file, freeBytes));
+          .filter(file -> holdings.merging.isEmpty())
+          .filter(file -> beyondAGap.contains(file.file()) || !canShrink(file, freeBytes));
     }
   }
 

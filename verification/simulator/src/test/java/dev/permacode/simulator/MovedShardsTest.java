@@ -223,6 +223,29 @@ class MovedShardsTest {
     assertThat(shareKept(3, 0.01, 1)).isLessThan(0.95);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFullOneThatHasMissedALoadDoesSoAndCatchesUp(boolean lacksItsFirstFile) {
+    create(3);
+    load(200);
+    String first = odd.drive().packs().getFirst();
+    load(8000);
+    int before = packBytes();
+    leaveRoomFor(0);
+    load(500);
+    if (lacksItsFirstFile) {
+      odd.drive().loseFile(first);
+      odd.losePower();
+      odd.startIfDown();
+    }
+    addNodes(4);
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+
+    assertThat(packBytes()).isLessThan(before * 3 / 4);
+    scene.awaitStatus(status -> status.nodes().stream().allMatch(it -> it.replicasBehind() == 0));
+    assertThat(readAll()).isCompleted();
+  }
+
   @Test
   void aMoveThatIsStuckDoesNotKeepItFull() {
     create(3);

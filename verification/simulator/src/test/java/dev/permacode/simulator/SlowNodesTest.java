@@ -103,6 +103,27 @@ class SlowNodesTest implements Observer {
     assertThat(most).hasValueLessThan(100);
   }
 
+  /** Writing a version down then takes longer than the leader waits for one answer. */
+  @Test
+  void loadsAreConfirmedWhileOthersGoOnThoughEverySyncIsSlow() {
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void disk(SimProcess process, String operation, String file) {
+            if (operation.equals("sync") && file.contains("witness")) {
+              process.sleep(Duration.ofSeconds(3));
+            }
+          }
+        });
+    List<CompletableFuture<Long>> loads = new ArrayList<>();
+    while (loads.size() < 60) {
+      loads.add(client.start(_ -> scene.load(ids)));
+      scene.world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(loads.subList(0, 40)).allSatisfy(load -> assertThat(load).isCompleted());
+  }
+
   @Test
   void aBusyDictionaryHoldsUpNoOthersRepair() {
     Dictionary quiet =

@@ -33,6 +33,9 @@ final class Receipts {
   /** By dictionary, the newest version that is known to be written down. */
   private final Map<Long, Long> witnessed = new ConcurrentHashMap<>();
 
+  /** Asked for until it is written down, since a slow disk would never have the newest in time. */
+  private final Map<Long, Head> asked = new ConcurrentHashMap<>();
+
   /** So that many writers of one load cause one round. */
   private final Map<Long, CompletableFuture<Boolean>> rounds = new HashMap<>();
 
@@ -66,7 +69,7 @@ final class Receipts {
   private boolean witnessHead(long dictionary) {
     Topology topology = office.catalog.topology();
     Layout layout = topology.layout(dictionary);
-    Head head = office.catalog.head(dictionary);
+    Head head = asked.computeIfAbsent(dictionary, office.catalog::head);
     Signal answered = new Signal(office.scheduler);
     List<Call<Reply.Proved>> calls = new ArrayList<>();
     for (int node : layout.holdersOf(0)) {
@@ -81,6 +84,7 @@ final class Receipts {
     calls.forEach(Call::cancel);
     if (enough) {
       witnessed.merge(dictionary, head.version(), Math::max);
+      asked.remove(dictionary);
     }
     return enough;
   }

@@ -135,7 +135,8 @@ final class History {
     if (witness.newest(dictionary).filter(it -> it.version() >= version.version()).isEmpty()) {
       throw forked(version);
     }
-    witness.save();
+    witness.saveUnless(
+        dictionary, saved -> saved.version() >= version.version() && lineage.contains(saved));
   }
 
   private static long[] numbers(Stream<Head> versions) {

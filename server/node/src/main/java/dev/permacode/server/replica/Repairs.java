@@ -17,7 +17,7 @@ final class Repairs {
   private final LongSupplier reserve;
   private final Deadline nextWideSearch;
   private volatile boolean fails;
-  private boolean lacksRoom;
+  private volatile boolean lacksRoom;
   private boolean gainsByWideSearch;
 
   /** {@code reserve} is how many bytes they must leave free. */

@@ -13,13 +13,15 @@ import java.util.stream.IntStream;
 /** Makes room on a full disk, by giving up {@link Ballast} whose strings can be fetched again. */
 final class Room {
   private final Shards shards;
+  private final Repairs ofHeld;
   private final Progress progress;
   private final Layout layout;
   private final Ballast ballast;
   private final OtherCopies others;
 
-  Room(Shards shards, Progress progress) {
+  Room(Shards shards, Repairs ofHeld, Progress progress) {
     this.shards = shards;
+    this.ofHeld = ofHeld;
     this.progress = progress;
     this.layout = shards.layout();
     this.others = new OtherCopies(shards, progress.head());
@@ -49,13 +51,17 @@ final class Room {
     return shards.spec.replicas() > shards.spec.majority();
   }
 
-  /** Waits for moves, or a file would be fetched again for each shard that leaves. */
+  /**
+   * Waits for moves, or a file would be fetched again for each shard that leaves. Waits for a
+   * repair too, unless that waits for room.
+   */
   private boolean isSettled() {
     return isTrusted()
         && (layout.moves().isEmpty() || shards.sinceMovesChanged().compareTo(others.patience()) > 0)
         && shards.holdings.departed().isEmpty()
-        && shards.holdings.shards().stream()
-            .noneMatch(shard -> shard.isBehind() && shards.isHeld(shard));
+        && (ofHeld.lacksRoom()
+            || shards.holdings.shards().stream()
+                .noneMatch(shard -> shard.isBehind() && shards.isHeld(shard)));
   }
 
   private boolean isTrusted() {

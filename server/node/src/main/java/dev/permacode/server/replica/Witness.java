@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -85,6 +87,16 @@ final class Witness {
   /** Returns whether there was anything to write. */
   boolean save() {
     return saving.call(this::write);
+  }
+
+  /** Waits for no later version's write if the one on the disk will do. */
+  void saveUnless(long dictionary, Predicate<Head> willDo) {
+    BooleanSupplier isSaved =
+        () ->
+            saved.stream().anyMatch(it -> it.dictionary() == dictionary && willDo.test(it.head()));
+    if (!isSaved.getAsBoolean()) {
+      saving.call(() -> isSaved.getAsBoolean() || write());
+    }
   }
 
   private boolean write() {

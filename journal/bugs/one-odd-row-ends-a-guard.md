@@ -17,3 +17,4 @@ spelling, which the third release passes over.
 
 **Cost:** With no kind, a hash for each row that is a word, a code, hex or raw bytes. Not measured. A very small first load of digests may be asked about once, and so
 may a dictionary in which such ids are real but under 3%. Junk above that share is taken for ids: some line must part it from a column that has both sorts.
+That has no fix, since the two have the same bytes: of ids in base 62, a tenth may be all that look it, and the census is good to within a third.

@@ -187,7 +187,7 @@ public record Spelling(
   boolean isDetail() {
     return !text.isEmpty()
         && switch (style) {
-          case QUOTED, PADDED, PREFIXED, HYPHENS, EXPONENT -> true;
+          case QUOTED, PADDED, BRACED, PREFIXED, HYPHENS, EXPONENT -> true;
           default -> false;
         };
   }

@@ -155,7 +155,7 @@ public final class SpellingScan {
     // About one raw UUID in a million is also text, and many a name would pass for one.
     if (end - start == Uuids.BYTES && !Cells.isUtf8(bytes, start, end)) {
       note(Family.UUID, Style.RAW, 0);
-      count(Variety.BINARY);
+      noteVariety(Variety.BINARY, Uuids.BYTES);
       return;
     } else if (end - start == Uuids.BYTES && has(classOf(start, end), CONTROL)) {
       note(Family.UUID, Style.RAW, 0);
@@ -312,6 +312,9 @@ public final class SpellingScan {
 
   private void spellText(int from, int to, int classes, Style wrapping) {
     note(Family.TEXT, wrapping, 0);
+    if (wrapping == Style.QUOTED) {
+      noteWithText(Family.TEXT, wrapping, 0, isPadded() ? "and padding" : "and no padding");
+    }
     note(Family.TEXT, has(classes, DIGIT) ? Style.NOT_A_WORD : Style.WORD, 0);
     if (within(classes, LOWER | UPPER)) {
       noteVariety(Variety.NAMES, 0);
@@ -454,10 +457,18 @@ public final class SpellingScan {
     if (wrapping == Style.PADDED && width <= LONGEST) {
       String side = from > cellStart ? " from the left" : "";
       noteWithText(family, wrapping, to - from, (to - from) + " characters to " + width + side);
-    } else if (wrapping == Style.QUOTED || wrapping == Style.PREFIXED) {
+    } else if (wrapping == Style.QUOTED || wrapping == Style.BRACED || wrapping == Style.PREFIXED) {
+      String opening = Cells.unpadded(cell(cellStart, from));
       noteWithText(
-          family, wrapping, Math.min(size, LONGEST), Cells.unpadded(cell(cellStart, from)));
+          family,
+          wrapping,
+          Math.min(size, LONGEST),
+          isPadded() ? opening + " and padding" : opening);
     }
+  }
+
+  private boolean isPadded() {
+    return (bytes[cellStart] & 0xFF) <= ' ' || (bytes[cellEnd - 1] & 0xFF) <= ' ';
   }
 
   /** Returns the hash of the value in hand. */

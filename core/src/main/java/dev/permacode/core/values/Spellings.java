@@ -7,6 +7,7 @@ import dev.permacode.core.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -16,6 +17,9 @@ import java.util.stream.Stream;
  */
 public record Spellings(@Tag(1) List<Spelling> all) {
   public static final Spellings NONE = new Spellings(List.of());
+
+  /** Of mixed lengths: about as many as show every level of one. */
+  private static final int FEWEST_RAW_IDS = 6;
 
   public Spellings {
     long scanned = scanned(all);
@@ -127,9 +131,21 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     } else if (one.family() == Family.HEX && one.aspect() == Aspect.CASE) {
       return hasCodes(one.size());
     }
-    return (one.family() == Family.TEXT || one.family() == Family.EMAIL)
-        && has(
-            other -> other.style() == Style.BINARY && Variety.BINARY.isShownBy(all, other.size()));
+    // A short raw id may be a digit among bytes that pad.
+    boolean isPaddedDigits = one.family() == Family.INTEGER && one.style() == Style.PADDED;
+    return (one.family() == Family.TEXT || one.family() == Family.EMAIL || isPaddedDigits)
+        && hasRawIds(length -> true);
+  }
+
+  /** Each level of each length takes a value of its own. */
+  private boolean hasRawIds(IntPredicate length) {
+    List<Spelling> levels =
+        all.stream()
+            .filter(each -> each.style() == Style.BINARY && !each.text().isEmpty())
+            .filter(each -> length.test(each.size()))
+            .toList();
+    return levels.size() >= FEWEST_RAW_IDS
+        || levels.stream().anyMatch(each -> Variety.BINARY.isShownBy(all, each.size()));
   }
 
   /**
@@ -138,6 +154,7 @@ public record Spellings(@Tag(1) List<Spelling> all) {
   boolean mayBeRawIntegers() {
     return has(each -> each.family() == Family.UUID && each.style() == Style.RAW)
         && !has(each -> each.family() == Family.INTEGER)
+        && !hasRawIds(length -> length > Uuids.BYTES)
         && !hasNames();
   }
 

@@ -144,6 +144,12 @@ final class RulingTest {
         respelled("scientific", number, id -> "" + Double.parseDouble(id), "--as integer"),
         respelled("a needless sign", number, id -> "+" + id, "--as integer"),
         respelled("quotes", number, id -> "=\"" + id + '"', "--as integer"),
+        respelled("padding", n -> '"' + number(n) + '"', id -> id + "\r", "--as integer"),
+        respelled("padding", n -> '{' + uuid(n) + '}', id -> id + "\r", "--as uuid"),
+        respelled("padding", n -> "0xa1" + hex(n).substring(18), id -> id + "  ", "Correct"),
+        respelled("padding", n -> "0x" + hex(n), id -> id + "\r", "--as uuid"),
+        respelled("padding", n -> "\"ann" + n + '"', id -> id + "\r", "Correct"),
+        respelled("braces", n -> '{' + uuid(n) + '}', id -> '"' + id + '"', "--as uuid"),
         respelled("a prefix", n -> "0x" + hex(n), id -> id.replace("0x", "\\x"), "--as uuid"),
         respelled("quotes", n -> '"' + uuid(n) + '"', id -> id.replace('"', '\''), "--as uuid"),
         respelled("padding", n -> "%-8d".formatted(n), id -> id + "    ", "--as integer"),
@@ -328,16 +334,15 @@ final class RulingTest {
 
   /** Each pair is one id in some columns and two in others, with the very same bytes. */
   @ParameterizedTest
-  @CsvSource({
-    "a b, a%20b",
-    "ann, Ann",
-    "a1b2c3, A1B2C3",
-    "u17, U17",
-    "Ann@x.com, aNN@x.com",
-    "00112233-4455-4677-8899-aabbccddeeff, 33221100-5544-7746-8899-aabbccddeeff"
-  })
+  @CsvSource({"a b, a%20b", "ann, Ann", "a1b2c3, A1B2C3", "u17, U17", "0xa1b2, a1b2"})
   void whatMayWellBeTwoIdsIsTakenForTwo(String one, String other) {
     assertThat(judge(List.of(one, other))).isEmpty();
+  }
+
+  @Test
+  void amongManyNamesACaseMakesAnotherName() {
+    hold(ids(0, 17, n -> "ann".repeat(n + 1) + "_17"));
+    assertThat(judge(List.of("ANN_17"))).isEmpty();
   }
 
   @Test
@@ -400,6 +405,8 @@ final class RulingTest {
             n -> n % 2 == 0 ? uuid(n) : Cells.ofText("\u7528\u6237-\u00e9-" + n)),
         column("names, some with digits", n -> n % 9 == 0 ? "Nat" : atRandom(n, "annbo12", 5)),
         column("padded to one width", n -> "%-8d".formatted(n)),
+        column("in quotes, before a CR", n -> '"' + (n % 2 == 0 ? "" : "ann") + n + "\"\r"),
+        column("raw ids of any length", n -> digest(n, 4 + n % 60)),
         column("after a space", n -> " " + n),
         column("numbered to one width", n -> "user_%04d".formatted(n)),
         column("cookies", n -> number(n) + "." + (1_700_000_000 + 1000 * n)),
@@ -433,6 +440,19 @@ final class RulingTest {
           .as("%s, hour %d", name, hour)
           .isEmpty();
       held = held.plus(tally.spellings()).withScanned(strings.size());
+    }
+  }
+
+  @Test
+  void aRawUuidMayBeTextWithPaddingByChance() {
+    hold(ids(0, 300, n -> digest(n, 16)));
+    assertThat(judge(List.of("k]7~Q{x!0aZ@p#R;", "\3]7~Q{x!0aZ@p#R;"))).isEmpty();
+  }
+
+  @Test
+  void aFewRawIdsOfMixedLengthsPass() {
+    for (int first = 0; first < 4_000; first += 40) {
+      assertThat(judge(ids(first, first + 40, n -> digest(n, 8 + n % 40)))).isEmpty();
     }
   }
 

@@ -1,0 +1,15 @@
+# Padding around quotes, braces or a prefix gave a second code
+
+Also padded-prefixed-hex-gets-second-codes.
+
+**Found by** one who wrote the checks and an independent tester (both models), reading the code.
+
+**How it showed.** With no kind, `"1000"` before a CR got a second code beside `"1000"`. So did `{UUID}` and `0x` hex with padding.
+
+**Cause.** The scan noted one wrapping for each value: the innermost.
+
+**Fix.** That wrapping's detail also tells what is around it, and two details are rivals. Noting both wrappings would have made a column's one spelling its own rival.
+
+**Test.** `RulingTest.oneRowInASecondSpellingIsRefusedWhicheverCameFirst`, and the ordinary column "in quotes, before a CR".
+
+**Cost.** A column that has such ids both with padding and without is refused.

@@ -55,6 +55,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -310,6 +311,39 @@ class WatchedClientTest {
           };
       assertThat(load.commit(slowTheSecondTime).added()).isOne();
     }
+  }
+
+  @Test
+  @Timeout(300)
+  void aLoadThatNamesARunWhichNeverArrivesEnds() {
+    Dictionary users = create(2);
+    Transport withAStranger =
+        (to, request) -> {
+          Envelope sent = Envelope.decode(request);
+          if (!(sent.request() instanceof CatalogRequest.Report it)) {
+            return network.call(to, request);
+          }
+          Request<?> report =
+              new CatalogRequest.Report(
+                  it.writer(),
+                  new long[] {7},
+                  it.sequence(),
+                  it.phase(),
+                  it.strikes(),
+                  it.routing(),
+                  it.hold(),
+                  it.listing(),
+                  it.rule(),
+                  it.tally(),
+                  it.work());
+          return network.call(
+              to, new Envelope(sent.cluster(), sent.node(), sent.revision(), report).encode());
+        };
+    Dictionary impatient =
+        over(withAStranger, users, ClientOptions.defaults().withTimeout(Duration.ofSeconds(3)));
+    assertThatThrownBy(() -> impatient.load(Strings.of(List.of("ann"))))
+        .hasMessageContaining("no progress");
+    assertThat(users.versions()).isEmpty();
   }
 
   @Test

@@ -14,6 +14,9 @@ public final class MarkKeys {
    */
   public static final String OF_FIRST_RELEASE = "permacode.dictionary";
 
+  /** In a mark whose version is not known either. With the size 0 it would be version 0's. */
+  public static final long UNKNOWN_SIZE = Long.MAX_VALUE;
+
   private MarkKeys() {}
 
   /** In the metadata of the whole table. */
@@ -34,7 +37,7 @@ public final class MarkKeys {
     return Stream.of(
             ofTable.apply(inTable(column)),
             ofColumn.apply(OF_COLUMN),
-            ofColumn.apply(OF_FIRST_RELEASE).map(identity -> identity + ":0:0"))
+            ofColumn.apply(OF_FIRST_RELEASE).map(identity -> identity + ":0:" + UNKNOWN_SIZE))
         .flatMap(Function.identity())
         .distinct()
         .toList();

@@ -27,7 +27,8 @@ import java.util.stream.LongStream;
  * in the same era.
  *
  * @param dictionary its {@linkplain Dictionary#identity identity}
- * @param size the version's highest code. With no eras, 0 means that it is not known.
+ * @param size the version's highest code. After version 0 and with no eras, 0 means that it is not
+ *     known.
  * @param eras those that have begun by the version, as in {@link #toString}. Versions before the
  *     first are in era 0.
  */
@@ -37,6 +38,10 @@ public record Mark(String dictionary, long version, long size, String eras)
   public static final String KEY = MarkKeys.OF_COLUMN;
 
   private static final Pattern HEAD = Pattern.compile("([0-9a-f]{16}):([0-9]{1,18}):([0-9]{1,19})");
+
+  /** Of marks that mix, the last vouches for the codes of all. */
+  public static final Comparator<Mark> ORDER =
+      Comparator.comparingLong(Mark::version).thenComparingLong(Mark::vouchesUpTo);
 
   public Mark {
     Eras.check(eras, version);
@@ -48,22 +53,19 @@ public record Mark(String dictionary, long version, long size, String eras)
     return new Mark(spec.identity(), head.version(), head.size(), Eras.of(lineage.eras()));
   }
 
-  /** It mixes with every history of the dictionary, and vouches for no code: version 0 has none. */
+  /** That of version 0, which mixes with every history of the dictionary. */
   public static Mark ofNoCode(String dictionary) {
-    return new Mark(dictionary, 0, 1, "");
+    return new Mark(dictionary, 0, 0, "");
   }
 
   /** The highest code that it can be the mark of. */
   public long vouchesUpTo() {
-    if (size == 0 && eras.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    return version == 0 ? 0 : size;
+    return version > 0 && size == 0 && eras.isEmpty() ? MarkKeys.UNKNOWN_SIZE : size;
   }
 
   /** For codes that the first release gave, which had no eras. An unknown version is 0. */
   public static Mark ofFirstRelease(String dictionary, long version) {
-    return new Mark(dictionary, version, 0, "");
+    return new Mark(dictionary, version, version == 0 ? MarkKeys.UNKNOWN_SIZE : 0, "");
   }
 
   /** Reads what {@link #toString} wrote. Fails with {@code INVALID} on anything else. */
@@ -119,7 +121,7 @@ public record Mark(String dictionary, long version, long size, String eras)
    * @param theirs what has the other
    */
   public Mark merge(String mine, Mark other, String theirs) {
-    if (other.version > version) {
+    if (ORDER.compare(other, this) > 0) {
       return other.merge(theirs, this, mine);
     } else if (mixesWith(other)) {
       return withEras(Eras.filledIn(eras, other.eras));
@@ -146,7 +148,7 @@ public record Mark(String dictionary, long version, long size, String eras)
    */
   public static Mark mergeAll(Map<Mark, String> holders, Consumer<String> unproven) {
     List<Mark> newestFirst = new ArrayList<>(holders.keySet());
-    newestFirst.sort(Comparator.comparingLong(Mark::version).reversed());
+    newestFirst.sort(ORDER.reversed());
     List<Mark> chains = new ArrayList<>();
     Mark chain = newestFirst.get(0);
     String holder = holders.getOrDefault(chain, "");
@@ -166,7 +168,7 @@ public record Mark(String dictionary, long version, long size, String eras)
 
   /** Of one column's marks, which must also mix, the one that vouches for the most codes. */
   public static Optional<Mark> latest(Collection<Mark> marks) {
-    return marks.stream().max(Comparator.comparingLong(Mark::version));
+    return marks.stream().max(ORDER);
   }
 
   /**

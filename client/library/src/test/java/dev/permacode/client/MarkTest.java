@@ -120,6 +120,17 @@ class MarkTest {
   }
 
   @Test
+  void version0VouchesForNoCodeAndAnUnknownVersionForAny() {
+    Mark empty = Mark.parse(USERS + ":0:0");
+    Mark unknown = Mark.parse(Mark.ofFirstRelease(USERS, 0).toString());
+    assertThat(empty.vouchesUpTo()).isZero();
+    assertThat(unknown.vouchesUpTo()).isEqualTo(Long.MAX_VALUE);
+    assertThat(Mark.ofFirstRelease(USERS, 3).vouchesUpTo()).isEqualTo(Long.MAX_VALUE);
+    assertThat(empty.merge("a", unknown, "b")).isEqualTo(unknown);
+    assertThat(Mark.latest(List.of(empty, unknown))).contains(unknown);
+  }
+
+  @Test
   void aMergeKeepsTheLaterMarkOrSaysWhereTheHistoriesPart() {
     Mark old = Mark.ofFirstRelease(USERS, 3);
     Mark later = Mark.parse(USERS + ":9:90,0000000000000001@4");

@@ -6,6 +6,7 @@ import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.SharedCluster;
 import dev.permacode.testkit.TestCluster;
 import io.grpc.Status;
@@ -67,6 +68,25 @@ final class FlightOverloadTest {
       assertThat(unread).allMatch(call -> call.ended().join().isOk());
       gateway.awaitMetric(RUNNING + "0.0");
     }
+  }
+
+  @Test
+  void longAnswersThatAreNotReadYetStopNoOtherCall() throws Exception {
+    // Its answer is 16 MB: more than is written ahead.
+    List<byte[]> longCall = new ArrayList<>(List.of(ENCODE));
+    longCall.addAll(nCopies(8, batch(nCopies(250_000, "a"))));
+    Status other;
+    try (TestGateway gateway = TestGateway.start(cli, "--timeout", 10);
+        RawFlight flight = RawFlight.connect(gateway)) {
+      List<RawFlight.Call> unread = List.of(flight.begin(longCall), flight.begin(longCall));
+      gateway.awaitMetric(RUNNING + "2.0");
+      unread.forEach(RawFlight.Call::end);
+      other = flight.call(SMALL_CALL);
+      assertThat(unread).allMatch(call -> call.read().isOk());
+    }
+    KnownIssue.expectFailure(
+        "unread-answers-exhaust-the-gateway",
+        () -> assertThat(other.getCode()).isEqualTo(Status.Code.OK));
   }
 
   @Test

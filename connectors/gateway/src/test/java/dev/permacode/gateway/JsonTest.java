@@ -109,6 +109,19 @@ final class JsonTest {
   }
 
   @Test
+  void aMarkVouchesForNoLaterCode() throws Exception {
+    JsonNode empty = answer("encode", "'values': [], 'version': 0");
+    JsonNode first = answer("load", "'values': ['earlier']");
+    String codes = "'codes': " + answer("load", "'values': ['later']").get("codes");
+    for (JsonNode earlier : List.of(first, empty)) {
+      String mark = "'permacode.mark': " + earlier.get("permacode.mark");
+      assertThat(post("decode", "{'dictionary': 'json', " + codes + ", " + mark + "}"))
+          .contains("codes up to " + earlier.get("size"))
+          .endsWith("400");
+    }
+  }
+
+  @Test
   void theHighestCodeAndNumbersThatNoDoubleHoldsStayExact() throws Exception {
     for (String number : new String[] {"9007199254740993", "'9007199254740993'"}) {
       assertThat(post("decode", "{'dictionary': 'wide', 'codes': [" + number + "]}"))

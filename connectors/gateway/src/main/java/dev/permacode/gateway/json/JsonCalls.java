@@ -27,6 +27,9 @@ public final class JsonCalls {
   /** JSON may spell one byte with six. */
   private static final int MOST_DECODED_BYTES = Budget.DECODED_BYTES / 4;
 
+  private static final String TO_VOUCH =
+      "If they are from this one, send the mark of the newest codes, or none.";
+
   private final Dictionaries dictionaries;
   private final Meter meter;
 
@@ -84,6 +87,7 @@ public final class JsonCalls {
     Codes codes = JsonRows.codes(fields.requiredArray("codes"));
     Request.Decode request = fields.whole(Request.Decode::of);
     Snapshot snapshot = dictionaries.at(request.pin());
+    request.pin().mark().ifPresent(mark -> mark.checkVouchesFor(codes, "the request", TO_VOUCH));
     Strings values =
         snapshot.decodeWithin(codes, MOST_DECODED_BYTES).orElseThrow(JsonCalls::tooLong);
     Map<String, Object> answer = dictionaries.report(request.pin(), snapshot);

@@ -125,7 +125,7 @@ class OtherReadersTest {
     Map<String, String> stored = Map.of(SparkSchema.KEY, schema, "permacode.mark.gone", "x");
     changeFooter(in, footer -> footer.setKey_value_metadata(StoredSchemas.asList(stored)));
     assertThat(Tables.open(in, "a").marks())
-        .isEqualTo(Map.of("a", List.of("new"), "b", List.of("old:0:0")));
+        .isEqualTo(Map.of("a", List.of("new"), "b", List.of("old:0:" + Long.MAX_VALUE)));
 
     try (OutputStream stream = Files.newOutputStream(out)) {
       Formats.copyMarked(new Source(in), "b", marked(stream, MARK));

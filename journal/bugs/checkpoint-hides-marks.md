@@ -7,15 +7,28 @@ later part of another history passed under the first part's mark.
 
 **Cause.** A checkpoint is a leaf that keeps no plan, and `mapInPandas` takes its schema from the user. Both have the metadata that Spark gave the union.
 
-**Fix.** A function's marked column is followed into its input's columns that have the same metadata. For a checkpoint, an optimizer rule notes the marks behind
-each marked column of a result (`Checkpoints`). A checkpoint's RDD takes the last note from before it was made. Footers are read only if the frame is
-being planned by a checkpoint, since other queries should run no job for it.
+**Fix.** A function's marked column is followed into its input's columns that have the same metadata. For a checkpoint or `foreachBatch`, an optimizer rule notes the marks
+behind each column of integers (`Checkpoints`), and the RDD takes the last note from before it was made. Footers are read at once if a mark shows in the plan, and
+otherwise when they are asked for. A second tester (a model) broke the first fix in three ways:
 
-**What is left.** Spark plans each `Dataset` object once. If that was done before the checkpoint (by `collect`, say), its note has no footers, and a frame with the same
-column that was planned in between is taken for it. Nothing else ties a checkpoint to its plan: its RDD drops its parents, a listener hears of it later and without
-the RDD, and the analyzer, which could correct the union's metadata, is built before a dictionary is opened.
+| Case | Cause | Fix |
+|---|---|---|
+| persisted-batch-keeps-first-mark | The optimized plan has other ids than the frame, so a query of the first batch outranked the stream's later notes. | Notes go by the ids of the user's frame. |
+| checkpoint-drops-unlisted-marks | Only a column whose own metadata had a mark got a note: none after a cast, `max` or `dropDuplicates`, or for the command's files. | Every column of integers gets one. |
+| stream-state-takes-last-batchs-mark | A batch's plan doesn't show what an aggregate has kept. | A stream with state adds each batch's marks to the last one's. |
 
-**Test.** `MarkChecks`: `aCheckpointOfAUnionKeepsTheMarksOfAllItsParts` and `aCheckpointOfAFolderKeepsTheMarksOfItsFiles`, and
-`test_a_function_keeps_the_marks_of_all_of_a_union`. `aCheckpointOfAFolderThatHasBeenRunKeepsTheMarksOfItsFiles` is expected to fail.
+Spark plans each `Dataset` object once. If the last note is not from a checkpoint's own call, the frame was run before (by `collect`, say), and it gets the marks and files
+of every earlier query of its column.
 
-**Cost.** A walk over the plan of each query that returns a marked column, and a job over the footers for a checkpoint of one. Not measured.
+**What is left.** Another history's codes can still pass:
+
+- if such a frame's column was checkpointed in another frame in between. Nothing ties a checkpoint to its plan: its RDD drops its parents, a listener hears of it later and without
+  the RDD, and the analyzer is built before a dictionary is opened. To give every checkpoint all earlier marks would refuse the one that filters a lost hour out;
+- if the footers were left for later and the files have gone by then, or a mark is only in footers and the frame was run before, is joined to itself or goes through `mapInPandas`;
+- from the state that a stream kept before it was started again, which has no marks.
+
+**Test.** `MarkChecks`: the four whose names begin with `aCheckpoint`, `aFrameThatHasBeenRunIsNotTakenForALaterQuery`, `eachBatchHasItsOwnMarksWhateverWasDoneWithTheOneBefore` and
+`aStreamsStateKeepsTheMarksOfEarlierBatches`; and `test_a_function_keeps_the_marks_of_all_of_a_union`. `aFrameThatHasBeenRunIsNotTakenForALaterCheckpoint` is expected to fail.
+
+**Cost.** A walk over each query's plan, and a second listing of the files behind a marked column. A job over the footers for a checkpoint of one, and for each column of integers
+that a stream with state passes to `foreachBatch` from Parquet. Not measured. A frame that was run before is refused if an earlier query of its column had other codes.

@@ -16,6 +16,10 @@ writes pass no rule as a write, and the frame of `foreachBatch` has no plan.
 so a batch whose marks don't mix with the schema's stops the stream. Sound codes of later versions are written, and readers then ask for `assumeSame`.
 Partitions are pruned by all that a condition implies of them. What a join or a subquery leaves out shows only as the query runs, when the mark has been chosen.
 
+**What is left.** Sound codes are refused in those two cases, until `assumeSame` is set. No wrong code passes. To know a join's partitions the query would have to run twice, and
+might then choose others. A stream's files could get another mark only if their footers were rewritten after Spark had committed them.
+`aPartitionThatAJoinLeavesOutSpoilsNoCopy` and `aStreamWritesFilesWithTheMarkOfTheirCodes` are expected to fail.
+
 **Test.** `MarkChecks`: `codesKeepTheirMarkWhereTheOptimizerDropsIt` and `abridgedMarksAreJoinedByThatOfAnOpenedDictionary`. In Python,
 `test_a_batch_is_written_with_the_mark_of_its_files` and `test_a_stream_gives_no_file_the_mark_of_another_dictionary`.
 

@@ -1,106 +1,141 @@
 package dev.permacode.spark;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.spark.Footers.Finding;
 import dev.permacode.spark.plan.Checkpoint;
-import dev.permacode.spark.plan.Provenance;
-import dev.permacode.spark.plan.Results;
-import java.lang.ref.WeakReference;
+import dev.permacode.spark.plan.Result;
+import dev.permacode.spark.plan.Result.Use;
+import dev.permacode.spark.plan.Scan;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.Function;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
+import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.Metadata;
 
 /**
- * The marks behind a checkpoint. Spark drops the plan there, and keeps the metadata of a union's
- * first part or of a folder's first file. It plans the frame just before it makes the checkpoint's
- * RDD, so the marks are noted then, and found again by the order of RDDs' ids.
+ * The marks behind a checkpoint, or a batch of {@code foreachBatch}. Spark drops the plan there,
+ * and keeps the metadata of a union's first part or of a folder's first file. It plans the frame
+ * just before it makes the RDD, so the marks are noted then, and found again by the order of RDDs'
+ * ids. But it plans no frame twice, so one that was run before may be behind any earlier note.
  */
 final class Checkpoints {
-  /** It lasts as long as a frame has the column. */
   private record Note(
-      WeakReference<ExprId> column,
-      String name,
-      Metadata metadata,
-      int nextRdd,
-      List<Finding> marks) {
-    boolean isOf(Attribute other) {
-      return other.exprId().equals(column.get());
-    }
-
-    /** A self-join gives one side's columns new ids. */
-    boolean mayBeOf(Attribute other) {
-      return isOf(other) || (other.name().equals(name) && other.metadata().equals(metadata));
-    }
-  }
-
-  private static final Set<String> CALLS = Set.of("checkpoint", "localCheckpoint");
+      String name, Metadata metadata, int nextRdd, Use use, String stream, Backing backing) {}
 
   /** A stream's column gets one for each batch. */
   private static final int MOST_FOR_A_COLUMN = 256;
 
-  /** Oldest first. */
-  private static final List<Note> NOTES = new ArrayList<>();
+  /** Oldest first. They last as long as a frame has the column. */
+  private static final Map<ExprId, List<Note>> NOTES = new WeakHashMap<>();
 
   private Checkpoints() {}
 
-  /** For a marked column of a frame that is being planned. Other queries are worth no job. */
-  static void note(Attribute column, Provenance cells, boolean isOfAStream) {
-    List<Finding> marks;
-    try {
-      marks = Marks.behind(cells, !cells.scans().isEmpty() && (isOfAStream || isBeingMade()));
-    } catch (PermacodeException damagedMark) {
-      // That is for those who use the codes to refuse, and not for any query.
+  static void note(Result result) {
+    Use use = result.use();
+    boolean makesAnRdd = use == Use.CHECKPOINT || use == Use.FOREACH_BATCH;
+    boolean mayHideAMark = makesAnRdd || (use == Use.OTHER && result.hasAnywhere(Marks::isOn));
+    boolean keepsState = use == Use.FOREACH_BATCH && result.keepsState();
+    IdentityHashMap<Object, Optional<Scan.Files>> listed = new IdentityHashMap<>();
+    Function<Scan, Optional<Scan.Files>> filesOf =
+        scan -> listed.computeIfAbsent(scan.node(), absent -> scan.possibleFiles());
+    List<Attribute> columns = use == Use.OTHER_STREAM ? List.of() : result.columns();
+    for (int position = 0; position < columns.size(); position++) {
+      Attribute column = columns.get(position);
+      if (!Marks.isOn(column) && !(mayHideAMark && column.dataType() instanceof IntegralType)) {
+        continue;
+      }
+      Backing backing;
+      try {
+        backing = Backing.of(result.cellsAt(position), filesOf);
+        // Other columns and queries are worth no job until their marks are asked for.
+        backing =
+            keepsState || (use != Use.OTHER && backing.showsAMark()) ? backing.read() : backing;
+      } catch (PermacodeException damagedMark) {
+        // That is for those who use the codes to refuse, and not for any query.
+        continue;
+      }
+      if (use == Use.STREAM_TO_FILES) {
+        Marks.checkForSink(column, backing.marks());
+      } else if (makesAnRdd || backing.showsAMark()) {
+        add(column, use, keepsState ? withEarlierBatches(column, backing) : backing);
+      }
+    }
+  }
+
+  private static synchronized Backing withEarlierBatches(Attribute column, Backing batch) {
+    String stream = Result.streamOfThisThread();
+    Backing earlier =
+        NOTES.getOrDefault(column.exprId(), List.of()).stream()
+            .filter(note -> note.use == Use.FOREACH_BATCH && note.stream.equals(stream))
+            .reduce((first, second) -> second)
+            .map(Note::backing)
+            .orElse(Backing.NONE);
+    return Backing.union(List.of(earlier, batch)).condensed();
+  }
+
+  private static synchronized void add(Attribute column, Use use, Backing backing) {
+    List<Note> own = NOTES.computeIfAbsent(column.exprId(), absent -> new ArrayList<>());
+    String stream = Result.streamOfThisThread();
+    // A note of a plain query only counts together with those before it.
+    Backing news = use == Use.OTHER ? backing.withoutFilesOf(behindAll(own)) : backing;
+    Note last = own.isEmpty() ? null : own.get(own.size() - 1);
+    if (last != null
+        && last.use == use
+        && last.stream.equals(stream)
+        && last.backing.equals(news)) {
       return;
     }
-    if (isOfAStream && Results.areStreamedToFiles()) {
-      Marks.checkForSink(column, marks);
-    }
-    synchronized (NOTES) {
-      NOTES.removeIf(note -> note.column.get() == null);
-      boolean isKnown =
-          last(column, Integer.MAX_VALUE)
-              .filter(note -> note.isOf(column) && note.marks.equals(marks))
-              .isPresent();
-      if (!isKnown) {
-        int nextRdd = SparkContext.getOrCreate().newRddId();
-        WeakReference<ExprId> id = new WeakReference<>(column.exprId());
-        NOTES.add(new Note(id, column.name(), column.metadata(), nextRdd, marks));
-      }
-      List<Note> own = NOTES.stream().filter(note -> note.isOf(column)).toList();
-      if (own.size() > MOST_FOR_A_COLUMN) {
-        NOTES.remove(own.get(0));
-      }
+    int nextRdd = SparkContext.getOrCreate().newRddId();
+    own.add(new Note(column.name(), column.metadata(), nextRdd, use, stream, news));
+    if (own.size() > MOST_FOR_A_COLUMN) {
+      own.remove(0);
     }
   }
 
-  private static boolean isBeingMade() {
-    return StackWalker.getInstance()
-        .walk(
-            calls ->
-                calls.anyMatch(
-                    call ->
-                        CALLS.contains(call.getMethodName())
-                            && call.getClassName().startsWith("org.apache.spark.sql.")));
+  /** Nothing, if the checkpoint was planned before a dictionary was opened. */
+  static synchronized Backing behind(Checkpoint checkpoint) {
+    List<Note> notes = before(checkpoint);
+    String stream = Result.streamOfThisThread();
+    // Streams of one frame run side by side.
+    Note last =
+        notes.stream()
+            .reduce(
+                (first, second) ->
+                    !stream.isEmpty()
+                            && first.stream.equals(stream)
+                            && !second.stream.equals(stream)
+                        ? first
+                        : second)
+            .orElse(null);
+    return last == null || last.use == Use.OTHER ? behindAll(notes) : last.backing;
   }
 
-  /** None, if the checkpoint was planned before a dictionary was opened. */
-  static List<Finding> marks(Checkpoint checkpoint) {
-    synchronized (NOTES) {
-      return last(checkpoint.column(), checkpoint.rdd()).map(Note::marks).orElse(List.of());
+  private static List<Note> before(Checkpoint checkpoint) {
+    Attribute column = checkpoint.column();
+    List<Note> own =
+        NOTES.getOrDefault(column.exprId(), List.of()).stream()
+            .filter(note -> note.nextRdd < checkpoint.rdd())
+            .toList();
+    if (!own.isEmpty() || !Marks.isOn(column)) {
+      return own;
     }
+    // A self-join gives one side's columns new ids.
+    return NOTES.values().stream()
+        .flatMap(List::stream)
+        .filter(note -> note.nextRdd < checkpoint.rdd())
+        .filter(note -> note.name.equals(column.name()) && note.metadata.equals(column.metadata()))
+        .sorted(Comparator.comparingInt(Note::nextRdd))
+        .toList();
   }
 
-  private static Optional<Note> last(Attribute column, int beforeRdd) {
-    List<Note> earlier =
-        NOTES.stream().filter(note -> note.nextRdd < beforeRdd && note.mayBeOf(column)).toList();
-    return earlier.stream()
-        .filter(note -> note.isOf(column))
-        .reduce((first, second) -> second)
-        .or(() -> earlier.stream().reduce((first, second) -> second));
+  private static Backing behindAll(List<Note> notes) {
+    return Backing.union(notes.stream().map(Note::backing).toList());
   }
 }

@@ -17,9 +17,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.ipc.ReadChannel;
@@ -33,7 +31,6 @@ import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
-import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
 
@@ -59,21 +56,10 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
     }
   }
 
-  /** Runs a job, if the column could hold codes. */
-  static List<Finding> marks(Scan scan, Function<Scan, Optional<Scan.Files>> which) {
-    if (!(scan.column().dataType() instanceof IntegralType)) {
-      return List.of();
-    }
-    return which
-        .apply(scan)
-        .map(
-            files ->
-                new Footers(
-                        new SerializableConfiguration(files.hadoop()),
-                        scan.column().name(),
-                        files.ignoreCorrupt())
-                    .read(files.paths()))
-        .orElse(List.of());
+  /** Runs a job. */
+  static List<Finding> marks(String column, Scan.Files files) {
+    return new Footers(new SerializableConfiguration(files.hadoop()), column, files.ignoreCorrupt())
+        .read(files.paths());
   }
 
   private List<Finding> read(List<String> files) {

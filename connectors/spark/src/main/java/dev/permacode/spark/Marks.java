@@ -5,18 +5,14 @@ import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.spark.Footers.Finding;
-import dev.permacode.spark.plan.Checkpoint;
 import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Scan;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -54,9 +50,9 @@ final class Marks {
           .forEach(mark -> marks.putIfAbsent(mark, "column '" + column.name() + "'"));
     }
     Stream.concat(
-            provenance.scans().stream()
-                .flatMap(scan -> Footers.marks(scan, Scan::chosenFiles).stream()),
-            provenance.checkpoints().stream().flatMap(each -> Checkpoints.marks(each).stream()))
+            provenance.scans().stream().filter(Scan::mayHoldCodes).flatMap(Marks::inChosenFiles),
+            provenance.checkpoints().stream()
+                .flatMap(each -> Checkpoints.behind(each).read().marks().stream()))
         .forEach(
             found -> {
               marks.putIfAbsent(found.mark(), found.file());
@@ -68,30 +64,17 @@ final class Marks {
     return marks;
   }
 
+  private static Stream<Finding> inChosenFiles(Scan scan) {
+    return scan.chosenFiles().stream()
+        .flatMap(files -> Footers.marks(scan.column().name(), files).stream());
+  }
+
   static boolean isOn(Attribute column) {
     return isIn(column.metadata());
   }
 
   private static boolean isIn(Metadata metadata) {
     return metadata.contains(Mark.KEY) || metadata.contains(MarkKeys.OF_FIRST_RELEASE);
-  }
-
-  /** The marks that the codes were given first, which Spark has not chosen for them. */
-  static List<Finding> behind(Provenance codes, boolean readFooters) {
-    String holder = "column '" + codes.columns().get(0).name() + "'";
-    Function<Metadata, List<Finding>> inMetadata =
-        metadata -> in(metadata).map(mark -> new Finding(mark, holder, 0)).toList();
-    Set<Finding> all = new LinkedHashSet<>();
-    codes.origins().forEach(origin -> all.addAll(inMetadata.apply(origin)));
-    for (Scan scan : codes.scans()) {
-      List<Finding> found = readFooters ? Footers.marks(scan, Scan::possibleFiles) : List.of();
-      all.addAll(found.isEmpty() ? inMetadata.apply(scan.column().metadata()) : found);
-    }
-    for (Checkpoint checkpoint : codes.checkpoints()) {
-      List<Finding> found = Checkpoints.marks(checkpoint);
-      all.addAll(found.isEmpty() ? inMetadata.apply(checkpoint.column().metadata()) : found);
-    }
-    return List.copyOf(all);
   }
 
   /** Spark's sink for files writes the mark that its stream began with, and asks no rule. */
@@ -112,10 +95,11 @@ final class Marks {
   static Metadata toWrite(Metadata chosen, Provenance codes) {
     Stream<Metadata> had =
         Stream.concat(codes.columns().stream().map(Attribute::metadata), codes.origins().stream());
-    if (had.noneMatch(Marks::isIn)) {
+    if (had.noneMatch(Marks::isIn)
+        && codes.checkpoints().stream().map(Checkpoints::behind).noneMatch(Backing::showsAMark)) {
       return chosen;
     }
-    List<Finding> findings = behind(codes, true);
+    List<Finding> findings = Backing.of(codes, Scan::possibleFiles).read().marks();
     List<Mark> marks = findings.stream().map(Finding::mark).toList();
     long maxSize =
         findings.stream()
@@ -141,7 +125,7 @@ final class Marks {
     Optional<Mark> merged = merged(marks);
     List<Mark> common =
         marks.stream()
-            .filter(mark -> mark.size() > 0 && mark.size() <= maxSize)
+            .filter(mark -> mark.vouchesUpTo() <= Math.min(maxSize, MarkKeys.UNKNOWN_SIZE - 1))
             .filter(mark -> merged.isPresent() || marks.stream().allMatch(mark::mixesWith))
             .toList();
     return merged
@@ -178,7 +162,7 @@ final class Marks {
         });
   }
 
-  private static Stream<Mark> in(Metadata metadata) {
+  static Stream<Mark> in(Metadata metadata) {
     return MarkKeys.findAll(
             "",
             key -> Stream.empty(),

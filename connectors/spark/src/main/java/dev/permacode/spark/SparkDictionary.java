@@ -34,7 +34,7 @@ public final class SparkDictionary {
     Marks.remember(target.dictionary().identity(), () -> target.dictionary().latest().mark());
     Planner.join(spark);
     Planner.join(spark, new WrittenColumns(Marks::toWrite));
-    Planner.join(spark, new Results(Marks::isOn, Checkpoints::note));
+    Planner.join(spark, new Results(Checkpoints::note));
     return new SparkDictionary(target, Target.reading(spark));
   }
 

@@ -3,12 +3,15 @@ package dev.permacode.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.lit;
+import static org.apache.spark.sql.functions.max;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.testkit.KnownIssue;
 import java.io.ByteArrayInputStream;
@@ -18,10 +21,14 @@ import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -41,10 +48,13 @@ import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -441,16 +451,167 @@ class MarkChecks extends Checks {
   }
 
   @Test
-  void aCheckpointOfAFolderThatHasBeenRunKeepsTheMarksOfItsFiles() throws Exception {
-    Dataset<Row> days = stored("days", List.of(ours, theirs));
+  void aCheckpointOfAFolderThatHasBeenRunKeepsTheMarksOfItsFiles() {
+    Dataset<Row> bob = loaded("bob");
+    Dataset<Row> days = stored("days", List.of(ours, bob, theirs));
+    Dataset<Row> early = days.where("hour < 2");
+    early.collect();
+    Dataset<Row> sound = early.localCheckpoint();
     days.collect();
-    Dataset<Row> same = days.localCheckpoint();
-    Dataset<Row> anew = days.select("*").localCheckpoint();
+    Dataset<Row> all = days.localCheckpoint();
 
-    assertThatThrownBy(() -> decoded(anew)).hasMessageContaining(FORKED);
+    assertThatThrownBy(() -> decoded(all)).hasMessageContaining(FORKED);
+    assertThat(markOf(copied("copy", sound))).isEqualTo(markOf(bob));
+    assertThat(decoded(early.select("*").localCheckpoint()))
+        .containsExactlyInAnyOrder("ann", "bob");
+  }
+
+  @Test
+  void aCheckpointKeepsAMarkThatItsColumnDoesNotShow() {
+    Dataset<Row> events = copied("events", theirs).withColumn("event", lit(1));
+    List<Dataset<Row>> frames =
+        List.of(
+            ours.withColumn("event", lit(2)).union(events).dropDuplicates("event"),
+            copied("wide", theirs).selectExpr("int(id_code) AS id_code"),
+            events.groupBy("event").agg(max("id_code").as("id_code")),
+            unmarked("footers", theirs));
+
+    for (int i = 0; i < frames.size(); i++) {
+      Dataset<Row> once = frames.get(i).localCheckpoint();
+      for (Dataset<Row> codes : List.of(once, once.where("id_code > 0").localCheckpoint())) {
+        assertThatThrownBy(() -> decoded(codes), "frame %d", i).hasMessageContaining(FORKED);
+      }
+    }
+    Dataset<Row> narrow = ours.selectExpr("int(id_code) AS id_code").localCheckpoint();
+    assertThat(markOf(copied("copy", narrow))).isEqualTo(markOf(ours));
+  }
+
+  /** A stream with one batch for each frame. */
+  private Dataset<Row> streamOf(String name, StructType schema, List<Dataset<Row>> batches)
+      throws Exception {
+    Path landing = Files.createDirectory(folder.resolve(name));
+    for (int i = 0; i < batches.size(); i++) {
+      Path hour = folder.resolve(name + i);
+      batches.get(i).coalesce(1).write().parquet(hour.toString());
+      try (Stream<Path> files = Files.list(hour)) {
+        Path file = files.filter(it -> it.toString().endsWith(".parquet")).findAny().orElseThrow();
+        Files.setLastModifiedTime(
+            Files.copy(file, landing.resolve(i + ".parquet")),
+            FileTime.fromMillis(1000L * (i + 1)));
+      }
+    }
+    spark.conf().set("spark.sql.streaming.checkpointLocation", folder + "/progress");
+    return spark
+        .readStream()
+        .schema(schema)
+        .option("maxFilesPerTrigger", 1)
+        .parquet(landing.toString());
+  }
+
+  /** What {@code use} gave for each batch, or why it was refused. */
+  private List<String> eachBatch(Dataset<Row> stream, Function<Dataset<Row>, Object> use)
+      throws Exception {
+    List<String> outcomes = new CopyOnWriteArrayList<>();
+    VoidFunction2<Dataset<Row>, Long> each =
+        (batch, number) -> {
+          batch.collect();
+          try {
+            outcomes.add(use.apply(batch).toString());
+          } catch (PermacodeException refusal) {
+            outcomes.add(refusal.getMessage());
+          }
+        };
+    stream
+        .writeStream()
+        .outputMode("update")
+        .foreachBatch(each)
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
+    return outcomes;
+  }
+
+  @Test
+  void eachBatchHasItsOwnMarksWhateverWasDoneWithTheOneBefore() throws Exception {
+    for (StructType schema : List.of(ours.schema(), StructType.fromDDL("id_code long"))) {
+      String name = "landing" + schema.equals(ours.schema());
+      List<String> outcomes =
+          eachBatch(streamOf(name, schema, List.of(ours, theirs, ours)), this::decoded);
+
+      assertThat(outcomes).hasSize(3).startsWith("[ann]").endsWith("[ann]");
+      assertThat(outcomes.get(1)).contains(FORKED);
+    }
+  }
+
+  @Test
+  void aStreamsStateKeepsTheMarksOfEarlierBatches() throws Exception {
+    Dataset<Row> bob = loaded("bob");
+    Dataset<Row> late = streamOf("late", ours.schema(), List.of(bob, ours));
+    Dataset<Row> mixed = streamOf("mixed", ours.schema(), List.of(theirs, ours));
+
+    assertThat(
+            eachBatch(
+                late.groupBy("id_code").count(),
+                batch -> markOf(copied(UUID.randomUUID().toString(), batch))))
+        .containsExactly(markOf(bob), markOf(bob));
+    assertThat(eachBatch(mixed.groupBy("id_code").count(), this::decoded))
+        .hasSize(2)
+        .allMatch(outcome -> outcome.contains(FORKED));
+  }
+
+  @Test
+  void aFrameThatHasBeenRunIsNotTakenForALaterQuery() {
+    Dataset<Row> both = ours.union(theirs);
+    both.collect();
+    ours.select("*").collect();
+    Dataset<Row> kept = both.localCheckpoint();
+
+    assertThatThrownBy(() -> decoded(kept)).hasMessageContaining(FORKED);
+  }
+
+  @Test
+  void aFrameThatHasBeenRunIsNotTakenForALaterCheckpoint() throws Exception {
+    Dataset<Row> both = ours.union(theirs);
+    both.collect();
+    ours.select("*").localCheckpoint();
+    Dataset<Row> kept = both.localCheckpoint();
+
     KnownIssue.expectFailure(
         "checkpoint-hides-marks",
-        () -> assertThatThrownBy(() -> decoded(same)).hasMessageContaining(FORKED));
+        () -> assertThatThrownBy(() -> decoded(kept)).hasMessageContaining(FORKED));
+  }
+
+  @Test
+  void aPartitionThatAJoinLeavesOutSpoilsNoCopy() throws Exception {
+    Dataset<Row> bob = loaded("bob");
+    Dataset<Row> days = stored("days", List.of(ours, bob, theirs));
+    Dataset<Row> copy = copied("copy", days.join(spark.range(2).toDF("hour"), "hour"));
+
+    assertThat(copy.count()).isEqualTo(2);
+    KnownIssue.expectFailure(
+        "spark-writes-other-marks", () -> assertThat(markOf(copy)).isEqualTo(markOf(bob)));
+  }
+
+  @Test
+  void aStreamWritesFilesWithTheMarkOfTheirCodes() throws Exception {
+    Dataset<Row> bob = loaded("bob");
+    stored("days", List.of(ours, bob));
+    String copy = folder.resolve("copy").toString();
+    spark.conf().set("spark.sql.streaming.checkpointLocation", folder + "/progress");
+    spark
+        .readStream()
+        .schema(ours.schema())
+        .parquet(folder.resolve("days").toString())
+        .writeStream()
+        .trigger(Trigger.AvailableNow())
+        .start(copy)
+        .awaitTermination();
+    Dataset<Row> written = spark.read().parquet(copy);
+
+    assertThat(written.count()).isEqualTo(2);
+    KnownIssue.expectFailure(
+        "spark-writes-other-marks",
+        () -> assertThatCode(() -> decoded(written)).doesNotThrowAnyException());
   }
 
   @Test
@@ -502,8 +663,10 @@ class MarkChecks extends Checks {
   @Test
   void theMarkOfAnEmptyVersionVouchesForNoCode() {
     Dataset<Row> empty = marked(Mark.KEY, markOf(ours).replace(":1:1", ":1:0"));
+    Dataset<Row> first = marked(Mark.KEY, plain.at(0).mark().toString());
 
     assertThatThrownBy(() -> decoded(copied("empty", empty))).hasMessageContaining("assumeSame");
+    assertThatThrownBy(() -> decoded(copied("first", first))).hasMessageContaining("assumeSame");
   }
 
   @Test
@@ -574,6 +737,7 @@ class MarkChecks extends Checks {
     Dataset<Row> foreign = marked("permacode.dictionary", "0123456789abcdef");
 
     assertThat(decoded(stored("ours", List.of(old, ours)))).containsExactly("ann", "ann");
+    assertThat(decoded(copied("again", copied("copy", old)))).containsExactly("ann");
     for (Dataset<Row> codes : List.of(foreign, stored("mixed", List.of(old, foreign)))) {
       assertThatThrownBy(() -> decoded(codes)).hasMessageContaining("different dictionaries");
     }

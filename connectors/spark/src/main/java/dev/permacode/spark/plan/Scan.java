@@ -27,6 +27,7 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetScan;
 import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetTable;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** A column that is read from a table or from files, by an operator or a logical node. */
@@ -41,6 +42,10 @@ public record Scan(QueryPlan<?> node, Attribute column) {
         || leaf instanceof BatchScanExec
         || leaf instanceof LogicalRelation
         || leaf instanceof DataSourceV2Relation;
+  }
+
+  public boolean mayHoldCodes() {
+    return column.dataType() instanceof IntegralType;
   }
 
   /** Those that a running plan has chosen. A logical one has none yet. */

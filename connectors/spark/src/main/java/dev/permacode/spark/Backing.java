@@ -1,0 +1,111 @@
+package dev.permacode.spark;
+
+import dev.permacode.client.Mark;
+import dev.permacode.spark.Footers.Finding;
+import dev.permacode.spark.plan.Checkpoint;
+import dev.permacode.spark.plan.Provenance;
+import dev.permacode.spark.plan.Scan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.spark.sql.types.Metadata;
+
+/**
+ * The marks that a column's codes were given first, which Spark has not chosen for them. It holds
+ * on to no plan.
+ *
+ * @param unread files whose footers may have more
+ */
+record Backing(List<Finding> marks, List<Backing.Unread> unread) {
+  static final Backing NONE = new Backing(List.of(), List.of());
+
+  /** A column of some files. The marks in their schema count if they have none, or are gone. */
+  record Unread(String column, Scan.Files files, List<Finding> inSchema) {
+    List<Finding> read() {
+      List<Finding> found = Footers.marks(column, files);
+      return found.isEmpty() ? inSchema : found;
+    }
+
+    Unread without(List<Unread> others) {
+      Set<String> known = new HashSet<>();
+      others.stream()
+          .filter(other -> other.column.equals(column))
+          .forEach(other -> known.addAll(other.files.paths()));
+      List<String> rest = files.paths().stream().filter(path -> !known.contains(path)).toList();
+      return new Unread(
+          column, new Scan.Files(rest, files.hadoop(), files.ignoreCorrupt()), inSchema);
+    }
+  }
+
+  /** It runs no job. */
+  static Backing of(Provenance codes, Function<Scan, Optional<Scan.Files>> filesOf) {
+    String holder = "column '" + codes.columns().get(0).name() + "'";
+    Function<Metadata, List<Finding>> inMetadata =
+        metadata -> Marks.in(metadata).map(mark -> new Finding(mark, holder, 0)).toList();
+    List<Backing> parts = new ArrayList<>();
+    codes.origins().forEach(origin -> parts.add(of(inMetadata.apply(origin))));
+    for (Scan scan : codes.scans()) {
+      List<Finding> inSchema = inMetadata.apply(scan.column().metadata());
+      parts.add(
+          Optional.of(scan)
+              .filter(Scan::mayHoldCodes)
+              .flatMap(filesOf)
+              .map(files -> new Unread(scan.column().name(), files, inSchema))
+              .map(files -> new Backing(List.of(), List.of(files)))
+              .orElse(of(inSchema)));
+    }
+    for (Checkpoint checkpoint : codes.checkpoints()) {
+      Backing noted = Checkpoints.behind(checkpoint);
+      parts.add(noted.equals(NONE) ? of(inMetadata.apply(checkpoint.column().metadata())) : noted);
+    }
+    return union(parts);
+  }
+
+  private static Backing of(List<Finding> marks) {
+    return new Backing(marks, List.of());
+  }
+
+  static Backing union(List<Backing> parts) {
+    return new Backing(
+        parts.stream().flatMap(part -> part.marks.stream()).distinct().toList(),
+        parts.stream().flatMap(part -> part.unread.stream()).distinct().toList());
+  }
+
+  /** Whether a mark shows without a job. */
+  boolean showsAMark() {
+    return !marks.isEmpty() || unread.stream().anyMatch(files -> !files.inSchema.isEmpty());
+  }
+
+  /** With the marks of all of its files, for which it runs jobs. */
+  Backing read() {
+    Stream<Finding> inFiles = unread.stream().flatMap(files -> files.read().stream());
+    return of(Stream.concat(marks.stream(), inFiles).distinct().toList());
+  }
+
+  Backing withoutFilesOf(Backing other) {
+    return new Backing(
+        marks,
+        unread.stream()
+            .map(each -> each.without(other.unread))
+            .filter(each -> !each.files.paths().isEmpty())
+            .toList());
+  }
+
+  /** Less each mark that a later one stands for. */
+  Backing condensed() {
+    List<Finding> kept = new ArrayList<>();
+    Comparator<Finding> order = Comparator.comparing(Finding::mark, Mark.ORDER);
+    for (Finding next : marks.stream().sorted(order.reversed()).toList()) {
+      if (next.isBeyondItsMark()
+          || kept.stream().noneMatch(it -> it.mark().mixesWith(next.mark()))) {
+        kept.add(next);
+      }
+    }
+    return new Backing(kept, unread);
+  }
+}

@@ -89,6 +89,8 @@ final class HistoryTest extends Workbench {
       inFolderOf(cluster, "rm -r node-0; mv copy node-0");
       cluster.start().failed(1, "The nodes are running", "resume --nothing-lost");
       run("load", write("next.txt", "cat\n")).failed(1, "copies", "permacode resume");
+      run("load", "next.txt", "--out", "coded/lost").failed(1, "permacode resume");
+      cli.run("bitmap", "coded", "--out", "b").failed(1, "incomplete", "failed");
       run("resume", "--after", 1).failed(1, "seen codes of", "up to 2");
       cli.run("resume", "--nothing-lost").failed(1, "up to 2");
       run("resume", "--after", 2).succeeded();

@@ -140,7 +140,14 @@ class CodecsTest extends TextTestBase {
     byte[] member = new Peer(".txt.gz", "gzip").compress("alpha\n");
     byte[] padded = Arrays.copyOf(member, 512);
     assertThatThrownBy(() -> values(openBytes(".txt.gz", padded))).hasMessageContaining("--exact");
+    byte[] zeroed = new byte[member.length];
+    assertThatThrownBy(() -> values(openBytes(".txt.gz", member, zeroed)))
+        .hasMessageContaining("--exact");
+    assertThatThrownBy(() -> values(openBytes(".txt.gz", member, zeroed, member)))
+        .hasMessageContaining("corrupt");
     options = "--exact";
+    assertThatThrownBy(() -> values(openBytes(".txt.gz", member, zeroed, member)))
+        .hasMessageContaining("corrupt");
     assertThat(values(openBytes(".txt.gz", padded))).containsExactly("alpha");
     assertThatThrownBy(() -> values(openBytes(".txt.gz", padded, padded)))
         .hasMessageContaining("corrupt");

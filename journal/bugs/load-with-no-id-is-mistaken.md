@@ -19,6 +19,7 @@ empty-hour-is-refused-after-a-restated-empty-hour, restated-hour-behind-an-inner
 | The same command for other files stood where a failed hour did, so its `--replace-partitions` left the jobs in between (`OverlapsTest`) | A retry shares a file with the earlier run: by its bytes once those were read, and else by its path |
 | A load that added files to an earlier one stood where that did, so an older job could remove them (`SequencesTest`) | It is a new job |
 | A rerun that had lost its own manifest to others passed for their command with `--replace-partitions` gained (`SequencesTest`) | Its tombstone refuses it |
+| A load with the files that were left of an earlier one, or with those of a load that had an id, passed for its replay, and spared later jobs (`SequencesTest`, seeds 3911 and 7248) | It may be either, so it is refused if there are any |
 | The third release's tombstones have no inputs, so a late rerun undid its restatements | A load into a folder so restated is refused if all of its files are older than the tombstone, or if it repeats what is left of that load |
 
 **Test.** `LoadsWithNoIdTest`, `FailedHoursTest`, `LostPartsTest`.
@@ -27,8 +28,14 @@ empty-hour-is-refused-after-a-restated-empty-hour, restated-hour-behind-an-inner
 the late file is retry-of-finished-load-deletes-late-file. It was then loosened to take all loads with no id for one job, which hid a real fault (seed 386). It now excuses only the jobs that came after an earlier run of the same id, or
 with no id, of the same files. `SequencesTest` is held to `Expectations`, which knows only the commands that succeeded. Its loads may lack `--append`, have empty files, other PATHs, and other jobs' files.
 
-**Cost.** After an upgrade, old files with no `--id` are refused a folder that the third release restated, until they are given one. A rerun from files that were fetched again still passes there, as nothing was kept to know it by.
-A load that is run again with other options and no id replaces the first, and the first can replace it in turn.
+**Cost.** After an upgrade, old files with no `--id` are refused a folder that the third release restated, until they are given one.
+A load with no id and `--replace-partitions` is refused where a later job has files, if it repeats a load that had an id or has lost files, or has newer files than the failed run that it may be the retry of.
 
 **No fix** for a load that dies before it has listed its files, and whose folder is then restated. Its retry must be refused, and the next hour's command should not be, but the folder has the same bytes whichever files the dead run
 would have found (`TwinsTest`). Listing before the first claim would leave no word at all of a run that dies meanwhile, which is a wrong count in place of a refusal. So the command is refused, and the message names the file to delete.
+
+**No fix** either for a rerun from files that were fetched again, in a folder that the third release restated. That release kept nothing of the inputs, so the folder has the same bytes whichever rows the old load had (`TwinsTest`).
+The good run is the next export of a table that is replaced each day, with no id. The dictionary can't tell them apart, as that export may have the very same users. Give loads an `--id`, which is known exactly.
+
+**A fault of the model.** In seeds 6326 and 7843 of `SequencesTest` the folder was right. A load with an id went back with `--overwrite`, and `Expectations` left it its old place in the order. So it wanted another job's replay
+to remove that file, which would undo a later command. There, no rerun removes such a file now.

@@ -32,3 +32,6 @@ It and `SequencesTest` found five faults in the first form of the fix:
 
 **Cost.** A small file for each withdrawn load, expired days included, as nothing tells those from withdrawn ones. One more listing of `--out` at the start. New optional fields in claims and manifests.
 Writing forgotten files again needs `--overwrite`. A load with no id whose claim was forgotten before it had listed its files is a new command when it is run again, unless a restatement had followed it.
+
+**No fix** for a run that is killed before its first claim, or that can't write one. It has not yet called the cluster either, so nothing anywhere differs from a story in which it was never started. There its retry is the first
+run of a new restatement, which must be done (`TwinsTest`). The claim is the first thing that a command writes. Only the scheduler knows that there was an earlier try.

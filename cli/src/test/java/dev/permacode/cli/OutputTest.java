@@ -109,9 +109,10 @@ final class OutputTest extends Workbench {
     List<List<String>> failing =
         List.of(
             List.of("load", dictionary, "missing.txt"),
-            List.of("load", dictionary, "in", "--credential", "missing.pem"),
             List.of("export", "no-such-dictionary"),
-            List.of("bitmap", "in"));
+            List.of("bitmap", "in"),
+            // Once this one is forgotten, the folder has its tombstone and is empty no more.
+            List.of("load", dictionary, "in", "--credential", "missing.pem"));
     for (List<String> command : failing) {
       cli.run(command, "--out", "days/2").failed(1);
       String claim = "days/2/" + filesIn("days/2").getFirst();

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hours that are loaded again, fail, or expire, as the command meets them. */
 final class RestatingTest extends Workbench {
@@ -78,6 +80,23 @@ final class RestatingTest extends Workbench {
   }
 
   @Test
+  void aLoadThatIsDeniedIsMissed() throws Exception {
+    try (TestCluster own = TestCluster.of(1, "--tls")) {
+      Path credentials = own.folder().resolve("credentials");
+      cli = own.cli(folder).with("PERMACODE_CREDENTIAL", credentials.resolve("admin.pem"));
+      run("create", "--replicas", 1).succeeded();
+      load("old").succeeded();
+      for (List<String> id : List.of(List.<String>of(), List.of("--id", "hour"))) {
+        String hour = write("hour-%d.txt".formatted(id.size()), "user-%d\n".formatted(id.size()));
+        load(hour, id, "--credential", credentials.resolve("read.pem")).failed(1, "role 'load'");
+        cli.run("bitmap", "out", "--out", "b").failed(1, "incomplete");
+        load(hour, id).succeeded();
+        cli.run("bitmap", "out", "--out", "b").succeeded();
+      }
+    }
+  }
+
+  @Test
   void aRestatementWithAnUnchangedFileIsNoReplay() throws Exception {
     load("old").succeeded();
     load(write("late/c.txt", "late\n")).succeeded();
@@ -114,6 +133,63 @@ final class RestatingTest extends Workbench {
   }
 
   @Test
+  void aLateRunDoesNotUndoACorrectionOfItsOptions() throws Exception {
+    write("in/a.txt", "ann\nguest\n");
+    load("in").succeeded();
+    load("in", "--null", "guest").succeeded();
+    load("in").failed(1, "a.txt", "--overwrite");
+    load("in", "--replace-partitions").failed(1, "a.txt", "--overwrite");
+    load("in", "--null", "guest").succeeded();
+    assertThat(lines("out/a.txt")).containsExactly("1", "");
+    assertThat(run("decode", "out", "--out", "-").succeeded().out()).doesNotContain("guest");
+
+    load("in", "--overwrite").succeeded();
+    load("in").succeeded();
+    load("in", "--null", "guest").failed(1, "--overwrite");
+  }
+
+  @Test
+  void norDoesARetryByItsIdOrAfterAnOutage() throws Exception {
+    write("in/a.txt", "ann\nguest\n");
+    load("in", "--id", "hour").succeeded();
+    load("in", "--id", "hour", "--null", "guest").succeeded();
+    load("in", "--id", "hour").failed(1, "a.txt", "--overwrite");
+
+    write("next/b.txt", "bob\nguest\n");
+    loadInOutage("next").failed(1);
+    load("next", "--null", "guest").succeeded();
+    load("next").failed(1, "b.txt", "--overwrite");
+    assertThat(List.of(lines("out/a.txt"), lines("out/b.txt"))).allMatch(rows -> rows.contains(""));
+  }
+
+  @Test
+  void aCorrectionThatFailedIsNotOvertakenByAReplay() throws Exception {
+    load("old").succeeded();
+    loadInOutage("old", "--null", "withdrawn").failed(1);
+    load("old").succeeded();
+    load("old", "--null", "withdrawn").succeeded();
+  }
+
+  @Test
+  void otherRowsMayBeReadWithTheOptionsOfBefore() throws Exception {
+    load("old", "--replace-partitions").succeeded();
+    load("old", "--replace-partitions", "--exact").succeeded();
+    write("old/a.txt", "rewritten\n");
+    load("old", "--replace-partitions").succeeded();
+    load("new").succeeded();
+  }
+
+  @Test
+  void aLateRunForCodesOnlyDoesNotReplaceTheTable() throws Exception {
+    write("t.csv", "id,spend\nann,5\n");
+    List<String> codesOnly = List.of("--column", "id", "--codes-only", "--replace-partitions");
+    load("t.csv", codesOnly).succeeded();
+    load("t.csv", "--column", "id", "--replace-partitions").succeeded();
+    load("t.csv", codesOnly).failed(1, "t.csv", "--overwrite");
+    assertThat(lines("out/t.csv")).containsExactly("id,spend,id_code", "ann,5,1");
+  }
+
+  @Test
   void aFailedLoadIsMadeGoodInAnotherDictionaryOnlyFromItsOwnFiles() throws Exception {
     cli.run("load", "mistyped", "old", "--id", "hour", "--out", "out").failed(1, "mistyped");
     load("old", "--id", "hour").succeeded();
@@ -123,13 +199,14 @@ final class RestatingTest extends Workbench {
     cli.run("bitmap", "out", "--out", "b").failed(1, "load next into devices", "failed");
   }
 
-  @Test
-  void anInputHasGoneWhenThePathsLinkLeadsElsewhere() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"current", "current/.", "./current/./", "current/../current/."})
+  void anInputHasGoneWhenThePathsLinkLeadsElsewhere(String path) throws Exception {
     Files.createSymbolicLink(folder.resolve("current"), Path.of("old"));
-    load("current", "--id", "hour").succeeded();
+    load(path, "--id", "hour").succeeded();
     delete("current");
     Files.createSymbolicLink(folder.resolve("current"), Path.of("new"));
-    load("current", "--id", "again").failed(1, "old/a.txt", "--append");
+    load(path, "--id", "again").failed(1, "old/a.txt", "--append");
   }
 
   @Test
@@ -224,6 +301,21 @@ final class RestatingTest extends Workbench {
     run("load", "new", "--out", "out/day=1").succeeded();
     load("raw", "--id", "backfill").failed(1, "forget", "--overwrite");
     assertThat(dataFilesIn("out/day=1")).containsExactly("b.txt");
+  }
+
+  @Test
+  void aPartThatIsRefusedItsFolderEndsTheOthers() throws Exception {
+    write("out/a.txt", "another program's\n");
+    List<String> load = List.of("--id", "hour", "--out", "out", "--part");
+    try (Cli.Running other = start("load", "new", load, "1/2")) {
+      run("load", "old", load, "0/2").failed(1, "exists already");
+      other.await().failed(1, "exists already");
+    }
+    delete("out/a.txt");
+    try (Cli.Running other = start("load", "new", load, "1/2")) {
+      run("load", "old", load, "0/2").succeeded();
+      other.await().succeeded();
+    }
   }
 
   @Test

@@ -81,6 +81,7 @@ final class LoadCommand extends FileCommand {
 
   @Override
   Closeable claim() throws IOException {
+    output.dependOn(values.reading(), framing.framing(), format, codesOnly);
     return output.claim(
         name, givenId, Objects.requireNonNullElse(givenPart, Part.WHOLE), paths, column);
   }

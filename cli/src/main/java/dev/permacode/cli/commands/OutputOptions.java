@@ -6,6 +6,7 @@ import dev.permacode.formats.store.LocalFile;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Manner;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.Outlet;
@@ -14,8 +15,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -52,6 +56,7 @@ final class OutputOptions {
   @Nullable CommandSpec command;
 
   private @Nullable FolderOutlet folder;
+  private Optional<Manner> manner = Optional.empty();
 
   boolean isGiven() {
     return out != null;
@@ -64,6 +69,12 @@ final class OutputOptions {
   void require() {
     UsageException.check(
         out != null && !out.isEmpty(), "Say where to write, with --out DIR or --out -.");
+  }
+
+  /** Before a load's claim: the options with which the same inputs would give other files. */
+  void dependOn(@Nullable Object... options) {
+    String digest = Job.digest(Arrays.stream(options).map(String::valueOf).toList());
+    manner = Optional.of(new Manner(digest, Set.of()));
   }
 
   /**
@@ -91,7 +102,7 @@ final class OutputOptions {
     List<String> request = new ArrayList<>(List.of(name, dictionary, part.toString()));
     request.addAll(
         id == null ? Selection.of(inputs.toArray(Location[]::new)).request(options) : List.of(id));
-    folder = new FolderOutlet(new LocalFile(Path.of(out)), chosen);
+    folder = new FolderOutlet(new LocalFile(Path.of(out)), manner, chosen);
     folder.announce(
         Job.announced(name, dictionary, Objects.toString(id, ""), part),
         Job.digest(request),

@@ -37,7 +37,8 @@ public final class PendingLoad implements AutoCloseable {
   }
 
   /**
-   * Runs a step that looks at the input. If it refuses that, the load ends for all of its parts.
+   * Runs a step that may refuse the input, or its place in the output. That ends the load for all
+   * of its parts.
    */
   public <T> T takingInput(Parallel.Pending<T> step) throws IOException, InterruptedException {
     try {

@@ -5,31 +5,93 @@ import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Sought;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 
 /** Tells an input that is late from a PATH that was mistyped: only the first ever arrives. */
 public final class Arrivals {
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[]");
+
   private Arrivals() {}
 
   /** Whether there is no file at or below it that may be, or may become, data. */
   public static boolean holdsNothing(Location path) throws IOException {
-    Location.Status status = path.status();
-    if (status == null || status.kind() != Location.Kind.FOLDER) {
-      return status == null;
-    }
-    for (String name : path.names()) {
-      if (!FileNames.isLeftover(name) && !holdsNothing(path.resolve(name))) {
+    for (Location match : matchesOf(path)) {
+      if (!match.isFolder()) {
         return false;
+      }
+      for (String name : match.names()) {
+        if (!FileNames.isLeftover(name) && !holdsNothing(match.resolve(name))) {
+          return false;
+        }
       }
     }
     return true;
   }
 
+  /** The real paths of the files that any reader of this PATH would take. */
+  public static Set<Location> dataAt(Location path) throws IOException {
+    Set<Location> files = new HashSet<>();
+    for (Location match : matchesOf(path)) {
+      if (!match.isFolder()) {
+        files.add(match.real());
+        continue;
+      }
+      for (String name : match.names()) {
+        Location below = match.resolve(name);
+        if (FileNames.isPlain(name) && (FileNames.hasKnownEnding(name) || below.isFolder())) {
+          files.addAll(dataAt(below));
+        }
+      }
+    }
+    return files;
+  }
+
+  /**
+   * A shell passes on a pattern that matches nothing, so that stands for whatever matches later.
+   */
+  private static List<Location> matchesOf(Location path) throws IOException {
+    Location parent = path.parent();
+    if (path.status() != null) {
+      return List.of(path);
+    } else if (parent == null || !WILDCARD.matcher(path.toString()).find()) {
+      return List.of();
+    }
+    Predicate<String> fits = fitting(path.name());
+    List<Location> matches = new ArrayList<>();
+    for (Location folder : matchesOf(parent)) {
+      if (folder.isFolder()) {
+        folder.names().stream().filter(fits).map(folder::resolve).forEach(matches::add);
+      }
+    }
+    return matches;
+  }
+
+  private static Predicate<String> fitting(String pattern) {
+    try {
+      PathMatcher glob = FileSystems.getDefault().getPathMatcher("glob:" + pattern);
+      return name -> name.startsWith(".") == pattern.startsWith(".") && glob.matches(Path.of(name));
+    } catch (PatternSyntaxException noPattern) {
+      return pattern::equals;
+    }
+  }
+
   /** Whether readers of the folder must wait for the claim's job. */
   static boolean isAwaited(Location folder, Claim claim) throws IOException {
     Sought sought = claim.sought().filter(Sought::passedOver).orElse(null);
-    if (sought == null) {
-      return true;
-    }
+    return sought == null || haveCome(folder, sought);
+  }
+
+  /** Whether any PATH that held nothing now holds something. */
+  public static boolean haveCome(Location folder, Sought sought) throws IOException {
     for (String path : sought.absent()) {
       try {
         if (!holdsNothing(folder.resolve(path))) {

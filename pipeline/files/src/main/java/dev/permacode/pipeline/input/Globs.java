@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.input;
 
+import dev.permacode.formats.Formats;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Ledger;
@@ -31,7 +32,7 @@ public final class Globs {
   private static final Pattern ONE_OF_MANY = Pattern.compile("(?s).+=.*|[0-9][0-9T_.:-]*");
 
   /** The PATHs, and the folders above them, from the PATHs up to the one that has them all. */
-  private final List<Set<Location>> levels = new ArrayList<>();
+  private final List<Set<Location>> levels;
 
   private final Predicate<Claim> isAwaited;
   private final SortedMap<String, Unfinished> unfinished = new TreeMap<>();
@@ -39,7 +40,10 @@ public final class Globs {
   /** The folders that are like those of the PATHs, and those themselves. */
   private final List<Location> alike = new ArrayList<>();
 
-  /** Whether the PATHs are files of one folder, as a glob's are if no other has a match. */
+  /**
+   * Whether the PATHs are files below one of these folders, as a glob's are if no other has a
+   * match.
+   */
   private final boolean alone;
 
   private final TreeSet<String> named;
@@ -49,31 +53,41 @@ public final class Globs {
 
   private record Unfinished(Location folder, Claim claim) {}
 
-  private Globs(Set<Location> paths, Predicate<Claim> isAwaited) throws IOException {
-    levels.add(paths);
-    while (levels.getLast().size() > 1) {
-      levels.add(parentsOf(levels.getLast()));
-    }
-    alone = levels.size() < 3;
-    Location first = paths.iterator().next();
-    Location folder = first.parent();
-    if (alone
-        && folder != null
-        && ONE_OF_MANY.matcher(folder.name()).matches()
-        && !first.isFolder()) {
-      levels.clear();
-      levels.addAll(List.of(paths, Set.of(folder), parentsOf(Set.of(folder))));
-    }
+  private Globs(List<Set<Location>> levels, boolean alone, Predicate<Claim> isAwaited)
+      throws IOException {
+    this.levels = List.copyOf(levels);
+    this.alone = alone;
     // An hour is often read while the next is being written.
     this.isAwaited = alone ? isAwaited.and(Claim::failed) : isAwaited;
     named = new TreeSet<>();
-    if (levels.size() >= 3) {
-      levels.get(1).forEach(each -> named.add(sortKey(each)));
-      List<Location> folders = List.copyOf(levels.getLast());
-      for (int level = levels.size() - 2; level >= 0; level--) {
-        folders = visit(folders, level);
-      }
+    levels.get(1).forEach(each -> named.add(sortKey(each)));
+    List<Location> folders = List.copyOf(levels.getLast());
+    for (int level = levels.size() - 2; level >= 0; level--) {
+      folders = visit(folders, level);
     }
+  }
+
+  /**
+   * Of the folder that has all of the PATHs, and then of each above that their glob may have had.
+   */
+  private static List<Globs> widening(Set<Location> paths, Predicate<Claim> isAwaited)
+      throws IOException {
+    List<Set<Location>> levels = new ArrayList<>(List.of(paths));
+    boolean files = !paths.iterator().next().isFolder();
+    while (levels.getLast().size() > 1 || (files && levels.size() < 2)) {
+      levels.add(parentsOf(levels.getLast()));
+    }
+    List<Globs> globs = new ArrayList<>();
+    if (levels.size() >= 3) {
+      globs.add(new Globs(levels, false, isAwaited));
+    }
+    while (files
+        && (globs.isEmpty() || !globs.getLast().chosen)
+        && ONE_OF_MANY.matcher(levels.getLast().iterator().next().name()).matches()) {
+      levels.add(parentsOf(levels.getLast()));
+      globs.add(new Globs(levels, true, isAwaited));
+    }
+    return globs;
   }
 
   private static Set<Location> parentsOf(Set<Location> locations) {
@@ -95,7 +109,7 @@ public final class Globs {
     }
     List<Globs> globs = new ArrayList<>();
     for (Set<Location> some : byDepth.values()) {
-      globs.add(new Globs(some, isAwaited));
+      globs.addAll(widening(some, isAwaited));
     }
     return globs;
   }
@@ -192,9 +206,10 @@ public final class Globs {
   }
 
   /** What one pattern for all of these names would also match. */
-  private static Predicate<String> likenessTo(Set<Location> named, boolean last) {
+  private Predicate<String> likenessTo(Set<Location> named, boolean last) {
     Set<String> names = named.stream().map(Location::name).collect(Collectors.toSet());
-    if (last && names.size() == 1) {
+    // A group has the same name in each folder. A table's file may be alone in its own.
+    if (last && names.size() == 1 && !(alone && names.stream().allMatch(Formats::knows))) {
       return names::contains;
     }
     UnaryOperator<String> kindOf =

@@ -213,11 +213,16 @@ public record Claim(
    * @param withdrawersRequest must stay free to run
    */
   public Manifest withdrawn(Withdrawal how, String withdrawersRequest) {
+    return withdrawn(how, withdrawersRequest, listed());
+  }
+
+  /** The same, where only those of its {@linkplain #listed listed} files must not come back. */
+  public Manifest withdrawn(Withdrawal how, String withdrawersRequest, Set<String> unwanted) {
     boolean unread = sources.isEmpty() && !hasGivenId() && !isFor(withdrawersRequest);
     return Manifest.withNoFiles(
         job.id().isEmpty() ? job.withId(run) : job,
         standing,
-        unread ? how.ofUnread(request, listed()) : how.of(sources, Map.of()));
+        unread ? how.ofUnread(request, unwanted) : how.of(sources, Map.of()));
   }
 
   public static boolean isClaim(String name) {

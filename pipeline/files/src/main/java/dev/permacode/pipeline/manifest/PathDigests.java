@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.manifest;
 
 import dev.permacode.formats.Formats;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -40,8 +41,16 @@ public final class PathDigests {
    * have been compressed or converted since.
    */
   public static boolean mayShare(Set<String> listed, Set<String> paths) {
-    Set<String> stems = of(paths).stream().map(PathDigests::stemOf).collect(Collectors.toSet());
-    return listed.isEmpty() || listed.stream().map(PathDigests::stemOf).anyMatch(stems::contains);
+    return listed.isEmpty() || !Collections.disjoint(stemsOf(listed), stemsOf(of(paths)));
+  }
+
+  /** Whether it had listed every one of them, with the same allowance. */
+  public static boolean hasAll(Set<String> listed, Set<String> paths) {
+    return stemsOf(listed).containsAll(stemsOf(of(paths)));
+  }
+
+  private static Set<String> stemsOf(Set<String> digests) {
+    return digests.stream().map(PathDigests::stemOf).collect(Collectors.toSet());
   }
 
   private static String stemOf(String digest) {

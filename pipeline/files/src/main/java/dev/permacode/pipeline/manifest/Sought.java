@@ -10,24 +10,25 @@ import java.util.TreeSet;
  * @param absent the real paths of those that held nothing when it failed
  * @param passedOver whether a job has since finished without them. They may have been mistyped, so
  *     its rows are then missed only once one of them holds something.
+ * @param outputs a digest of the names of the files that it was to write, or else empty
  */
-public record Sought(Set<String> paths, Set<String> absent, boolean passedOver) {
+public record Sought(Set<String> paths, Set<String> absent, boolean passedOver, String outputs) {
   public Sought {
     paths = new TreeSet<>(paths);
     absent = new TreeSet<>(absent);
   }
 
-  public static Sought of(Set<String> realPaths) {
-    return new Sought(PathDigests.of(realPaths), Set.of(), false);
+  public static Sought of(Set<String> realPaths, String outputs) {
+    return new Sought(PathDigests.of(realPaths), Set.of(), false, outputs);
   }
 
   public Sought lacking(Set<String> realPaths) {
     Set<String> present = new TreeSet<>(paths);
     present.removeAll(PathDigests.of(realPaths));
-    return new Sought(present, realPaths, false);
+    return new Sought(present, realPaths, false, outputs);
   }
 
   public Sought asPassedOver() {
-    return new Sought(paths, absent, true);
+    return new Sought(paths, absent, true, outputs);
   }
 }

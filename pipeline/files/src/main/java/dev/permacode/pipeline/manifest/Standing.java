@@ -16,13 +16,15 @@ import java.util.TreeSet;
  * @param restates whether it takes the place of all earlier jobs in the folders that it writes to
  * @param version that its first run to finish had, or 0. Each replay with no id commits another.
  * @param outgrown for each load whose files it made again among more, a digest of their names
+ * @param manner a load's, which each of its runs has for itself
  */
 public record Standing(
     String name,
     Set<String> follows,
     boolean restates,
     long version,
-    Optional<Set<String>> outgrown) {
+    Optional<Set<String>> outgrown,
+    Optional<Manner> manner) {
   public Standing {
     follows = new TreeSet<>(follows);
     outgrown = Optional.of(new TreeSet<>(outgrown.orElse(Set.of())));
@@ -30,7 +32,7 @@ public record Standing(
 
   /** Of a job of which nothing more is known. */
   public static Standing of(Job job) {
-    return new Standing(job.id(), Set.of(), false, 0, Optional.empty());
+    return new Standing(job.id(), Set.of(), false, 0, Optional.empty(), Optional.empty());
   }
 
   /** Of a job that begins beside these claims. */
@@ -38,7 +40,7 @@ public record Standing(
     Set<String> follows = new TreeSet<>();
     unfinished.forEach(claim -> follows.add(claim.standing().name()));
     follows.remove("");
-    return new Standing(name, follows, restates, 0, Optional.empty());
+    return new Standing(name, follows, restates, 0, Optional.empty(), Optional.empty());
   }
 
   /** A retry stands where the first of its job's unfinished runs did. */
@@ -47,7 +49,7 @@ public record Standing(
     return all.stream()
         .filter(one -> all.stream().noneMatch(one::comesAfterAnother))
         .min(Comparator.comparingInt(one -> one.follows.size()))
-        .map(first -> first.restating(restates))
+        .map(first -> first.restating(restates).in(manner))
         .orElse(this);
   }
 
@@ -60,11 +62,15 @@ public record Standing(
   }
 
   public Standing restating(boolean now) {
-    return new Standing(name, follows, now, version, outgrown);
+    return new Standing(name, follows, now, version, outgrown, manner);
+  }
+
+  public Standing in(Optional<Manner> other) {
+    return new Standing(name, follows, restates, version, outgrown, other);
   }
 
   public Standing finishedAt(long committed) {
-    return version == 0 ? new Standing(name, follows, restates, committed, outgrown) : this;
+    return version == 0 ? new Standing(name, follows, restates, committed, outgrown, manner) : this;
   }
 
   /** For a job that makes all of that one's files again, and has these. */
@@ -74,7 +80,7 @@ public record Standing(
     if (!earlier.names().isEmpty() && earlier.names().size() < own.size()) {
       all.add(digestOf(earlier.names()));
     }
-    return new Standing(name, follows, restates, version, Optional.of(all));
+    return new Standing(name, follows, restates, version, Optional.of(all), manner);
   }
 
   public boolean hasOutgrown(Collection<String> names) {

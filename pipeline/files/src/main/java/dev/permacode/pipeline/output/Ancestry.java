@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -162,6 +163,13 @@ final class Ancestry {
     return plan.unnamed()
         && other.standing().hasOutgrown(names)
         && madeAgain(inputsOf(other), false).containsAll(names);
+  }
+
+  /** One of the load's files, with rows, which that job made from the same bytes. */
+  Optional<String> sharedWith(Account other) throws IOException, InterruptedException {
+    return madeAgain(inputsWithRows(other), other.job().isRunOf(plan.job())).stream()
+        .sorted()
+        .findFirst();
   }
 
   /** Those of the load's files whose bytes that job has or had, if only in an empty file. */

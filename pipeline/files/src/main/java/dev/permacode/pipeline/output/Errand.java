@@ -2,81 +2,105 @@ package dev.permacode.pipeline.output;
 
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.Arrivals;
-import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
+import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Sought;
-import dev.permacode.pipeline.manifest.Withdrawal;
+import dev.permacode.pipeline.manifest.Standing;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What a run was sent to read. A job with no id is known by nothing else, so this says what word
  * its failure leaves, and which earlier failures it makes good.
  *
  * @param paths real ones
+ * @param outputs a digest of the names of its files, once it has listed them
  */
-record Errand(Set<Location> paths) {
+record Errand(Set<Location> paths, String outputs) {
   Sought sought() {
-    return Sought.of(textsOf(paths));
+    return Sought.of(textsOf(paths), outputs);
+  }
+
+  Errand writing(List<String> names) {
+    return new Errand(paths, Job.digest(names.stream().sorted().toList()));
+  }
+
+  /** As a retry does that has fetched its input to another folder. No other job could join it. */
+  boolean writesSameFilesAs(Claim word) {
+    return !outputs.isEmpty() && outputs.equals(word.sought().orElseThrow().outputs());
   }
 
   /** What is left of the run's claim when it has failed. */
   Claim wordOf(Claim claim) throws IOException {
     Set<Location> absent = new HashSet<>();
+    Set<Location> found = new HashSet<>();
     for (Location path : claim.listed().isEmpty() ? paths : Set.<Location>of()) {
       try {
         if (Arrivals.holdsNothing(path)) {
           absent.add(path);
         }
+        found.addAll(Arrivals.dataAt(path));
       } catch (FileSystemException unreadable) {
         // It may well hold rows.
       }
     }
-    return claim.asFailed().seeking(sought().lacking(textsOf(absent)));
+    Claim listed =
+        absent.isEmpty() && !found.isEmpty() && claim.names().isEmpty()
+            ? claim.havingListed(textsOf(found))
+            : claim;
+    return listed.asFailed().seeking(sought().lacking(textsOf(absent)));
   }
 
   /**
    * Whether the folder has all that the failed run was to read, or other word of it. Of two runs
    * that fail together, the word of the first by name stays.
    *
-   * @param replaces whether the run was to replace what earlier ones made from the same paths
+   * @param needed whether the run is missed even if the folder has all the files that it listed
    */
-  static boolean isAccountedFor(Location folder, Claim word, boolean replaces) throws IOException {
+  static boolean isAccountedFor(Location folder, Claim word, boolean needed) throws IOException {
     Sought sought = word.sought().orElseThrow();
     boolean knowsAll = !word.listed().isEmpty() || sought.paths().isEmpty();
-    return (!replaces && knowsAll && hasHadAll(folder, word.listed(), sought.absent()))
+    return (!needed
+            && knowsAll
+            && !(word.listed().isEmpty() && sought.absent().isEmpty())
+            && lacking(folder, word.listed(), sought.absent(), _ -> true).isEmpty())
         || new Ledger(folder).claims().stream().anyMatch(other -> tells(other, word));
   }
 
-  /** Whether the manifests tell of all those files, and of some at or below each of the paths. */
-  static boolean hasHadAll(Location folder, Set<String> listed, Set<String> paths)
+  /**
+   * Those of the listed files, and of the paths, from which no such job has a file in the folder.
+   */
+  static Set<String> lacking(
+      Location folder, Set<String> listed, Set<String> paths, Predicate<Standing> counts)
       throws IOException {
     Set<String> unread = ConcurrentHashMap.newKeySet();
     unread.addAll(listed);
     unread.addAll(paths);
-    if (unread.isEmpty()) {
-      return false;
-    }
     Ledger.Interest crossingOff =
-        (_, whole) -> {
-          Set<String> read = inputsOf(whole.get());
-          PathDigests.of(read).forEach(unread::remove);
-          paths.stream().filter(path -> hasAnyBelow(read, path)).forEach(unread::remove);
+        (head, whole) -> {
+          if (counts.test(head.standing())) {
+            Set<String> read = inputsOf(whole.get());
+            PathDigests.of(read).forEach(unread::remove);
+            paths.stream().filter(path -> hasAnyBelow(read, path)).forEach(unread::remove);
+          }
           return false;
         };
-    var _ = new Ledger(folder, crossingOff).readOrFail(true);
-    return unread.isEmpty();
+    if (!unread.isEmpty()) {
+      var _ = new Ledger(folder, crossingOff).readOrFail(true);
+    }
+    return unread;
   }
 
   private static boolean tells(Claim other, Claim word) {
@@ -89,32 +113,33 @@ record Errand(Set<Location> paths) {
   }
 
   private static Set<String> inputsOf(Manifest manifest) {
-    Withdrawal gone = manifest.withdrawal();
-    Stream<Manifest.Input> withdrawn =
-        gone == null
-            ? Stream.empty()
-            : Stream.of(gone.inputs(), gone.emptyInputs()).flatMap(each -> each.values().stream());
-    return Stream.concat(withdrawn, inputsOfFiles(manifest))
+    return manifest.names().stream()
+        .flatMap(name -> manifest.inputOf(name).stream())
         .map(Manifest.Input::path)
         .collect(Collectors.toSet());
   }
 
-  private static Stream<Manifest.Input> inputsOfFiles(Account account) {
-    return account.names().stream().flatMap(name -> account.inputOf(name).stream());
-  }
-
-  /** Whether a run that reads these files leaves nothing of that failed one's to be read. */
-  boolean makesGood(Claim word, Set<Location> inputs) throws IOException {
+  /**
+   * Whether a run that reads these files leaves nothing of that failed one's to be read.
+   *
+   * @param isLater whether the run began after that one had looked at its PATHs
+   */
+  boolean makesGood(Location out, Claim word, Set<Location> inputs, boolean isLater)
+      throws IOException {
     Sought sought = word.sought().orElseThrow();
-    Set<String> read = textsOf(inputs);
-    if (!PathDigests.mayShare(word.listed(), read)) {
+    if (word.listed().isEmpty()) {
+      for (String absent : sought.absent()) {
+        if (!readsAllAt(absent, out, word, inputs)) {
+          return false;
+        }
+      }
+      return hasPathsOf(sought) && (isLater || !sought.absent().isEmpty());
+    } else if (!PathDigests.mayShare(word.listed(), textsOf(inputs))) {
       return false;
-    } else if (hasPathsOf(sought)
-        && sought.absent().stream().allMatch(path -> hasAnyBelow(read, path))) {
+    } else if (isLater && hasPathsOf(sought)) {
       return true;
     }
-    Set<String> unread = new HashSet<>(word.listed());
-    unread.removeAll(PathDigests.of(read));
+    Set<String> unread = unreadOf(word.listed(), out, word, inputs);
     // A glob gives other PATHs once the file that it failed on has been renamed or deleted.
     for (Location folder : foldersOf(inputs)) {
       Set<Location> beside = new HashSet<>();
@@ -124,7 +149,31 @@ record Errand(Set<Location> paths) {
       }
       unread.removeIf(digest -> PathDigests.isIn(folder.toString(), digest));
     }
-    return unread.isEmpty() && !word.listed().isEmpty();
+    return unread.isEmpty();
+  }
+
+  /** Whether the run reads what has come to a PATH that held nothing, or the last of that. */
+  private boolean readsAllAt(String absent, Location out, Claim word, Set<Location> inputs)
+      throws IOException {
+    Set<String> read = textsOf(inputs);
+    if (textsOf(paths).contains(absent)) {
+      return true;
+    }
+    try {
+      Set<String> come = textsOf(Arrivals.dataAt(out.resolve(absent)));
+      return (hasAnyBelow(read, absent) || !Collections.disjoint(read, come))
+          && unreadOf(PathDigests.of(come), out, word, inputs).isEmpty();
+    } catch (FileSystemException notThisUsers) {
+      return false;
+    }
+  }
+
+  /** Those that neither this run reads, nor any job has that began after the failed one. */
+  private static Set<String> unreadOf(
+      Set<String> listed, Location out, Claim word, Set<Location> inputs) throws IOException {
+    Set<String> others = new HashSet<>(listed);
+    others.removeAll(PathDigests.of(textsOf(inputs)));
+    return lacking(out, others, Set.of(), other -> other.comesAfter(word.standing()));
   }
 
   /** Whether the run may be that one again, with the PATHs that held nothing put right. */

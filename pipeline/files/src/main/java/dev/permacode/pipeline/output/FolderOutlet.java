@@ -6,6 +6,7 @@ import dev.permacode.formats.Columns;
 import dev.permacode.formats.SpareCores;
 import dev.permacode.formats.store.Audience;
 import dev.permacode.formats.store.Location;
+import dev.permacode.pipeline.input.Arrivals;
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.input.Hidden;
 import dev.permacode.pipeline.input.InputFile;
@@ -13,6 +14,7 @@ import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.pipeline.manifest.Manner;
 import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Standing;
 import java.io.Closeable;
@@ -24,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +45,13 @@ public final class FolderOutlet implements Outlet, Closeable {
   }
 
   private final Location folder;
+  private final Optional<Manner> manner;
   private final Set<Option> options;
 
   /** On the whole folder, from {@link #announce} until the run's files have names. */
   private @Nullable Stake notice;
 
-  private Errand errand = new Errand(Set.of());
+  private Errand errand = new Errand(Set.of(), "");
 
   /** The claims that {@link #announce} found. */
   private List<Claim> before = List.of();
@@ -58,7 +62,12 @@ public final class FolderOutlet implements Outlet, Closeable {
   private boolean missed;
 
   public FolderOutlet(Location folder, Option... options) {
+    this(folder, Optional.empty(), options);
+  }
+
+  public FolderOutlet(Location folder, Optional<Manner> manner, Option... options) {
     this.folder = folder;
+    this.manner = manner;
     this.options = Set.of(options);
   }
 
@@ -84,7 +93,7 @@ public final class FolderOutlet implements Outlet, Closeable {
       inputFolders.add(path.real());
     }
     checkOutside(inputFolders);
-    errand = new Errand(inputFolders);
+    errand = new Errand(inputFolders, "");
     folder.resolve(Claim.newDraftTag()).checkWritable();
     before = new Ledger(folder).claims();
     Claim claim =
@@ -96,7 +105,7 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** Only its files will tell whether a job that is known by its PATHs is a retry. */
   private Standing standingAtFirst(Job job, String request) {
     String name = job.id().isEmpty() ? UUID.randomUUID().toString() : job.id();
-    Standing own = Standing.after(before, name, has(Option.REPLACE_PARTITIONS));
+    Standing own = Standing.after(before, name, has(Option.REPLACE_PARTITIONS)).in(manner);
     return job.sumsUp() || (job.addsCodes() && job.id().isEmpty())
         ? own
         : own.asRetryOf(
@@ -116,20 +125,33 @@ public final class FolderOutlet implements Outlet, Closeable {
     return others.stream().mapToInt(Claim::madeFolders).reduce(made, Math::max);
   }
 
-  /** For a run that has found these files, at their real paths. */
+  /** For a run that has found these files, at their real paths. With more files, it is no retry. */
   Standing standingOf(Job job, Set<String> inputs, Likeness likeness)
       throws IOException, InterruptedException {
     if (notice == null) {
-      return Standing.of(job).restating(has(Option.REPLACE_PARTITIONS));
+      return Standing.of(job).restating(has(Option.REPLACE_PARTITIONS)).in(manner);
     }
     Claim own = notice.claim();
     List<Claim> earlier = new ArrayList<>();
     for (Claim other : runsOfSameCommand(own)) {
-      if (likeness.mayShareFileWith(other, inputs)) {
+      if (other.sources().isEmpty() ? mayHaveListed(other, inputs) : likeness.repeats(other)) {
         earlier.add(other);
       }
     }
     return own.standing().asRetryOf(earlier);
+  }
+
+  /** One that failed with no files has looked, and one that was killed with none may not have. */
+  private static boolean mayHaveListed(Claim other, Set<String> inputs) {
+    return other.listed().isEmpty()
+        ? other.sought().map(sought -> sought.absent().isEmpty()).orElse(true)
+        : PathDigests.hasAll(other.listed(), inputs);
+  }
+
+  /** Whether that run had looked at its PATHs, if it ever did, before this one began. */
+  boolean cameAfter(Claim other) {
+    return before.stream()
+        .anyMatch(then -> then.run().equals(other.run()) && then.listed().equals(other.listed()));
   }
 
   /** None unless the job is known by its PATHs. */
@@ -141,12 +163,17 @@ public final class FolderOutlet implements Outlet, Closeable {
 
   /** Whether the run, with these files, leaves nothing to be read of a failed job with no id. */
   boolean makesGood(Claim word, Set<Location> inputs) throws IOException {
-    return word.sought().isEmpty() || errand.makesGood(word, inputs);
+    boolean adds = !has(Option.REPLACE_PARTITIONS) && !word.standing().restates();
+    return word.sought().isEmpty()
+        || (adds && cameAfter(word) && errand.writesSameFilesAs(word))
+        || errand.makesGood(folder, word, inputs, cameAfter(word));
   }
 
   /** Whether that job had failed for want of input, and this run may be its correction. */
-  boolean mayCorrect(Claim word) {
-    return before.contains(word) && errand.mayCorrect(word);
+  boolean mayCorrect(Claim word) throws IOException {
+    return before.contains(word)
+        && errand.mayCorrect(word)
+        && !Arrivals.haveCome(folder, word.sought().orElseThrow());
   }
 
   /** What {@link #announce} was given, or else empty. */
@@ -221,7 +248,9 @@ public final class FolderOutlet implements Outlet, Closeable {
     if ((refused && !missed) || !(claim.hasGivenId() || (byPaths && !stake.isAmongStrangers()))) {
       stake.giveUp(word);
     } else {
-      stake.fail(word, has(Option.REPLACE_PARTITIONS) || has(Option.OVERWRITE));
+      // The files that it found only after its failure may not be all that it was to read.
+      boolean unsure = !word.listed().equals(claim.listed());
+      stake.fail(word, unsure || has(Option.REPLACE_PARTITIONS) || has(Option.OVERWRITE));
     }
   }
 
@@ -256,12 +285,15 @@ public final class FolderOutlet implements Outlet, Closeable {
           .map(InputFile::real)
           .filter(Objects::nonNull)
           .forEach(file -> files.add(String.valueOf(file)));
+      errand =
+          files.isEmpty()
+              ? errand
+              : errand.writing(inputs.files().stream().map(InputFile::name).toList());
       Claim own = notice.claim();
       // Those that had read their files are known by their bytes, later.
       List<Claim> earlier =
           runsOfSameCommand(own).stream()
-              .filter(
-                  other -> other.sources().isEmpty() && PathDigests.mayShare(other.listed(), files))
+              .filter(other -> other.sources().isEmpty() && mayHaveListed(other, files))
               .toList();
       try {
         notice.put(own.havingListed(files).standingAt(own.standing().asRetryOf(earlier)));

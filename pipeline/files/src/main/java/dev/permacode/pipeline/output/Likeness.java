@@ -2,7 +2,6 @@ package dev.permacode.pipeline.output;
 
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Manifest;
-import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,10 +18,12 @@ final class Likeness {
 
   private record Kind(long bytes, boolean whole) {}
 
+  private final List<String> names;
   private final Map<Kind, List<Unread>> unread = new HashMap<>();
   private final Map<String, Set<String>> namesByFingerprint = new HashMap<>();
 
   Likeness(Plan plan) {
+    names = plan.names();
     for (Plan.File file : plan.files()) {
       Plan.Fingerprint fingerprint = plan.fingerprintOf(file);
       if (fingerprint != null) {
@@ -54,17 +55,14 @@ final class Likeness {
     }
   }
 
-  /**
-   * Whether that run may have had one of these files, by all that its claim had come to say. An
-   * hourly job gives the same command for other files.
-   */
-  boolean mayShareFileWith(Claim other, Set<String> inputs)
-      throws IOException, InterruptedException {
-    if (other.sources().isEmpty()) {
-      return PathDigests.mayShare(other.listed(), inputs);
-    }
+  /** Whether that run had read one of these files, and none here is new to it by bytes and name. */
+  boolean repeats(Claim other) throws IOException, InterruptedException {
     compareWith(other.sources().values());
-    return other.sources().values().stream().anyMatch(source -> !namesOf(source).isEmpty());
+    Set<String> known = new HashSet<>();
+    other.sources().values().forEach(source -> known.addAll(namesOf(source)));
+    boolean shares = !known.isEmpty();
+    known.addAll(other.names());
+    return shares && known.containsAll(names);
   }
 
   /** Of the files that this run makes from the same bytes. */

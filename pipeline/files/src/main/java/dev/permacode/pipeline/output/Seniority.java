@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import static dev.permacode.pipeline.output.FolderOutlet.Option.OVERWRITE;
 import static dev.permacode.pipeline.output.FolderOutlet.Option.REPLACE_PARTITIONS;
+import static java.util.function.Predicate.not;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
@@ -9,15 +10,18 @@ import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.Manner;
 import dev.permacode.pipeline.manifest.Standing;
 import dev.permacode.pipeline.manifest.Withdrawal;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -87,16 +91,49 @@ final class Seniority {
     for (Account earlier : survey.plan.unnamed() ? repeated : List.<Account>of()) {
       place = place.repeating(earlier, survey.names);
     }
-    standing =
-        place.restating(
-            outlet.has(REPLACE_PARTITIONS)
-                || finished.stream().anyMatch(own -> own.standing().restates() && hasAll(own)));
     checkTombstones();
     checkWithdrawnRows(repeated);
     checkNamelessTombstones(repeated);
+    Manner manner = survey.standing.manner().orElse(null);
+    standing =
+        place
+            .restating(
+                outlet.has(REPLACE_PARTITIONS)
+                    || finished.stream().anyMatch(own -> own.standing().restates() && hasAll(own)))
+            .in(manner == null ? Optional.empty() : Optional.of(correcting(manner, repeated)));
     for (Account other : found.view().accounts()) {
       checkNotOvertakenBy(other);
     }
+    checkSureToSpare(repeated);
+  }
+
+  /** A rerun must leave the jobs since its first run, which a new restatement must remove. */
+  private void checkSureToSpare(Collection<Account> repeated) throws IOException {
+    if (survey.opening && survey.plan.unnamed() && outlet.has(REPLACE_PARTITIONS)) {
+      for (Manifest other : found.view().manifests().values()) {
+        if (!repeated.contains(other)
+            && other.names().stream().anyMatch(found::isInOwnFolders)
+            && isLater(other)
+            && mayBeNew()) {
+          throw refusals.of(
+              "",
+              "has files of %s, which came after a load that this may be a rerun of"
+                  .formatted(other.job()),
+              "To keep them, leave out --replace-partitions. To remove them, add --overwrite.");
+        }
+      }
+    }
+  }
+
+  /** Whether the run differs from the one whose place it has. Its input may be the next night's. */
+  private boolean mayBeNew() throws IOException {
+    for (Claim first : finished.isEmpty() ? found.view().claims() : List.<Claim>of()) {
+      if (first.standing().name().equals(standing.name())
+          && !survey.isNewerThanInputs(first.fileName())) {
+        return true;
+      }
+    }
+    return finished.stream().anyMatch(own -> own.withdrawal() != null || own.hasGivenId());
   }
 
   /**
@@ -106,6 +143,31 @@ final class Seniority {
     return survey.plan.unnamed()
         && outlet.has(REPLACE_PARTITIONS)
         && madeAgain.stream().filter(this::hasAll).allMatch(Seniority::onlyAdded);
+  }
+
+  /** Refuses a run whose own options a later run of the same inputs has corrected. */
+  private Manner correcting(Manner own, Collection<Account> repeated)
+      throws IOException, InterruptedException {
+    List<Manner> earlier = new ArrayList<>();
+    for (Manifest other : found.view().manifests().values()) {
+      Manner theirs = other.standing().manner().filter(not(own::equals)).orElse(null);
+      String shared = theirs == null ? null : survey.ancestry.sharedWith(other).orElse(null);
+      if (theirs != null && shared != null) {
+        if (theirs.hasCorrected(own) && (survey.plan.unnamed() || other.job().isRunOf(job))) {
+          checkMayGoBack(
+              Withdrawal.removedBy("a later run with other options"),
+              "had this command's " + shared);
+        }
+        earlier.add(theirs);
+      }
+    }
+    // A replay is older than any correction that has yet to finish.
+    if (finished.stream()
+        .flatMap(each -> each.standing().manner().stream())
+        .noneMatch(own::isLike)) {
+      repeated.forEach(other -> other.standing().manner().ifPresent(earlier::add));
+    }
+    return own.after(earlier);
   }
 
   private boolean hasAll(Manifest own) {
@@ -181,17 +243,28 @@ final class Seniority {
     }
   }
 
-  /** A tombstone of any part stops a part that has no files of its own left to mend. */
+  /**
+   * A tombstone of any part stops a part that has no files of its own left to mend or to finish.
+   * Each has claimed its files by the commit, so whoever came later and left that claim wanted
+   * them.
+   */
   private void checkTombstones() throws IOException {
     boolean stands =
         found.view().manifests().values().stream()
             .anyMatch(own -> own.job().isSamePartAs(job) && own.withdrawal() == null);
+    boolean owesRows =
+        !survey.names.isEmpty()
+            && (!survey.opening
+                || found.view().claims().stream()
+                    .anyMatch(own -> own.job().isRunOf(job) && !own.sources().isEmpty()));
     for (var entry : found.view().manifests().entrySet()) {
       Manifest manifest = entry.getValue();
       Withdrawal withdrawal = manifest.withdrawal();
       if (withdrawal != null
           && (manifest.job().isRunOf(job)
-              || (manifest.job().isNamedLike(job) && !stands)
+              || (manifest.job().isNamedLike(job)
+                  && !stands
+                  && !(owesRows && manifest.hadFinished() && !mayGoBack(withdrawal)))
               || survey.isOwnRequest(withdrawal))) {
         checkMayGoBack(
             withdrawal,
@@ -280,8 +353,12 @@ final class Seniority {
         .anyMatch(found::isInOwnFolders);
   }
 
+  private boolean mayGoBack(Withdrawal withdrawal) {
+    return outlet.has(OVERWRITE) && (outlet.has(REPLACE_PARTITIONS) || !withdrawal.restated());
+  }
+
   private void checkMayGoBack(Withdrawal withdrawal, String what) throws IOException {
-    if (outlet.has(OVERWRITE) && (outlet.has(REPLACE_PARTITIONS) || !withdrawal.restated())) {
+    if (mayGoBack(withdrawal)) {
       return;
     }
     survey.withdrawn = true;

@@ -74,11 +74,11 @@ final class Stake {
    * The same for a job that is still to come, whatever else the folder holds, unless it has been
    * here.
    *
-   * @param replaces whether it was to replace earlier jobs
+   * @param needed whether it is missed even if the folder has all the files that it listed
    */
-  void fail(Claim word, boolean replaces) throws IOException {
+  void fail(Claim word, boolean needed) throws IOException {
     put(word);
-    if (word.hasGivenId() ? isAccountedFor() : Errand.isAccountedFor(folder, word, replaces)) {
+    if (word.hasGivenId() ? isAccountedFor() : Errand.isAccountedFor(folder, word, needed)) {
       withdraw();
     }
   }

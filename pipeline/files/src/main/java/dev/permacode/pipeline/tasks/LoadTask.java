@@ -67,18 +67,16 @@ public record LoadTask(
     Inputs table;
     // This one begins only to tell the other parts of a refusal.
     try (PendingLoad unlisted = new PendingLoad(coding.target().dictionary(), options)) {
-      table =
-          unlisted.takingInput(
-              () -> Inputs.ofValues(coding.selection(), split ? Part.WHOLE : part));
-    }
-    if (outlet != null) {
-      outlet.checkApart(table);
+      table = unlisted.takingInput(this::listInputs);
     }
     options = options.withListing(split ? table.listing() : 0);
     try (PendingLoad pending = new PendingLoad(coding.target().dictionary(), options)) {
       List<Column> columns =
           pending.takingInput(() -> coding.open(split ? table.share(part) : table, pending::kind));
-      try (Output out = open(columns, table, loadId, means);
+      try (Output out =
+              outlet == null
+                  ? null
+                  : pending.takingInput(() -> open(outlet, columns, table, loadId, means));
           Spool spool = means.spoolFor(outlet)) {
         Load load = pending.get();
         phases.put("prepare", since(startNanos));
@@ -102,16 +100,21 @@ public record LoadTask(
     }
   }
 
-  private @Nullable Output open(List<Column> columns, Inputs table, String loadId, Means means)
-      throws IOException, InterruptedException {
-    if (outlet == null) {
-      return null;
+  private Inputs listInputs() throws IOException, InterruptedException {
+    Inputs table = Inputs.ofValues(coding.selection(), split ? Part.WHOLE : part);
+    if (outlet != null) {
+      outlet.checkApart(table);
     }
+    return table;
+  }
+
+  private Output open(Outlet to, List<Column> columns, Inputs table, String loadId, Means means)
+      throws IOException, InterruptedException {
     Dictionary dictionary = coding.target().dictionary().get();
     Job job = Job.load(dictionary, coding.target().column(), loadId, part);
     List<Plan.File> files = coding.outputsOf(columns, dictionary, "");
     Plan plan = new Plan(job, coding.selection().paths(), id == null, split ? table : null, files);
-    return outlet.open(plan, means.cores());
+    return to.open(plan, means.cores());
   }
 
   private static Duration since(long startNanos) {

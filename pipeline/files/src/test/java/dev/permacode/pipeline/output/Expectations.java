@@ -66,6 +66,12 @@ final class Expectations {
     return earlierRunsOf(work).map(Done::job).findFirst().orElse(done.size());
   }
 
+  /** To go back is a later command too, which no rerun may undo. */
+  private boolean isEarlier(int other, int job) {
+    return other < job
+        && done.stream().skip(job).noneMatch(since -> since.job == other && since.wentBack);
+  }
+
   private boolean isNew(String rows) {
     return done.stream().noneMatch(earlier -> earlier.work.files().containsValue(rows));
   }
@@ -94,7 +100,8 @@ final class Expectations {
                       ? Collections.frequency(work.files().values(), file.getValue())
                           < Collections.frequency(
                               namesOf(job).map(files()::get).toList(), file.getValue())
-                      : work.files().containsKey(file.getKey()) && !(restates && owner < job);
+                      : work.files().containsKey(file.getKey())
+                          && !(restates && isEarlier(owner, job));
                 });
     boolean changesHands =
         namesOf(job).anyMatch(name -> !Objects.equals(writers.get(name).work.id(), work.id()));
@@ -167,10 +174,12 @@ final class Expectations {
 
   private boolean goes(String name, Work work, int job, Map<String, String> found) {
     int owner = writers.get(name).job;
-    if (owner == job && (work.id() == null || writers.get(name).work.id() != null)) {
+    Work writer = writers.get(name).work;
+    if (owner == job
+        && (work.id() == null ? writer.files().equals(work.files()) : writer.id() != null)) {
       return true;
     } else if (work.has(REPLACE_PARTITIONS) && work.days().contains(Account.folderOf(name))) {
-      return owner < job || work.has(OVERWRITE);
+      return isEarlier(owner, job) || work.has(OVERWRITE);
     } else if (!work.has(OVERWRITE)) {
       return false;
     } else if (!work.has(REPLACE_PARTITIONS)

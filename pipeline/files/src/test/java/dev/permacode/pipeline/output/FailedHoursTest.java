@@ -10,7 +10,9 @@ import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet.Option;
 import java.io.IOException;
@@ -57,9 +59,15 @@ final class FailedHoursTest {
   }
 
   private void load(String... paths) throws Exception {
+    whileLoading(() -> {}, paths);
+  }
+
+  /** Takes that step once the load has listed its files. */
+  private void whileLoading(Stake.Step step, String... paths) throws Exception {
     try (FolderOutlet outlet = announce(paths)) {
       Inputs inputs = Inputs.ofValues(select(paths), Part.WHOLE);
       outlet.checkApart(inputs);
+      step.run();
       Plan plan = Work.planOf(UUID.randomUUID().toString(), true, Part.WHOLE, inputs);
       try (Output output = outlet.open(plan, Work.CORES)) {
         for (InputFile file : inputs.files()) {
@@ -158,6 +166,195 @@ final class FailedHoursTest {
     assertMissed();
     load("late/2.txt");
     assertThat(read("out")).hasSize(3);
+  }
+
+  @Test
+  void aPatternThatMatchedNothingIsMissedOnceItDoes() throws Exception {
+    fail("in/2-*.txt");
+    fail("late/h?/*.txt");
+    load(write("in/3.txt", "cat"));
+    assertThat(read("out")).hasSize(2);
+    for (String late : List.of("in/2-a.txt", "late/h4/4.txt")) {
+      write(late, "rows of " + late);
+      assertMissed();
+      load(late);
+      assertThat(read("out")).contains(Path.of(late).getFileName().toString());
+    }
+  }
+
+  @Test
+  void aLateFolderIsMissedUntilAllOfItsFilesAreLoaded() throws Exception {
+    fail("late");
+    write("late/3.txt", "cat");
+    load(write("late/2.txt", "bob"));
+    assertMissed();
+    load("late/3.txt");
+    assertThat(read("out")).hasSize(3);
+  }
+
+  @Test
+  void aLateInputMayComeAsALink() throws Exception {
+    column = BAD;
+    fail("in/2.txt");
+    column = "user";
+    Files.createSymbolicLink(folder.resolve("in/2.txt"), folder.resolve(write("x/y.txt", "bob")));
+    load("in/2.txt");
+    assertThat(read("out")).hasSize(2);
+  }
+
+  @Test
+  void aFailureIsMadeGoodFileByFile() throws Exception {
+    column = BAD;
+    fail(write("in/2.txt", "bob"), write("in/3.txt", "cat"));
+    column = "user";
+    load("in/2.txt");
+    assertMissed();
+    load("in/3.txt");
+    assertThat(read("out")).hasSize(3);
+  }
+
+  @Test
+  void aRetryMayFetchItsInputToAnotherFolder() throws Exception {
+    write("first/2.txt", BAD);
+    fail("first");
+    write("second/2.txt", "bob");
+    load("second");
+    assertThat(read("out")).hasSize(2);
+  }
+
+  @Test
+  void theNextHourDoesNotClearAFailureThatCameBeforeTheListing() throws Exception {
+    write("landing/2.txt", "bob");
+    write("landing/2b.txt.part", "b");
+    fail("landing");
+    Files.move(folder.resolve("landing"), folder.resolve("archive"));
+    write("landing/3.txt", "cat");
+    load("landing");
+    assertMissed();
+  }
+
+  @Test
+  void aFileThatIsStillArrivingIsMissedBesideLoadedOnes() throws Exception {
+    write("in/2.txt.part", "b");
+    fail("in");
+    assertMissed();
+    Files.move(folder.resolve("in/2.txt.part"), folder.resolve("in/2.txt"));
+    load("in");
+    assertThat(read("out")).hasSize(2);
+  }
+
+  @Test
+  void anEarlierRunDoesNotClearAFailureWithMoreFiles() throws Exception {
+    write("late/2.txt", "bob");
+    whileLoading(
+        () -> {
+          write("late/3.txt", BAD);
+          fail("late");
+        },
+        "late");
+    assertMissed();
+    write("late/3.txt", "cat");
+    load("late");
+    assertThat(read("out")).hasSize(3);
+  }
+
+  @Test
+  void anotherLoadDoesNotReviveAFailureThatWasMadeGoodMeanwhile() throws Exception {
+    fail("in/2.txt");
+    write("in/2.txt", "bob");
+    try (FolderOutlet outlet = announce(write("in/3.txt", "cat"))) {
+      Claim word =
+          new Ledger(outlet.folder())
+              .claims().stream().filter(Claim::failed).findAny().orElseThrow();
+      assertThat(outlet.mayCorrect(word)).isFalse();
+    }
+  }
+
+  @Test
+  void aFailureAtThePathOfAForgottenFileIsMissed() throws Exception {
+    load(write("in/2.txt", "bob"));
+    Files.delete(folder.resolve("out/2.txt"));
+    assertThat(Forgetting.forgetMissing(new LocalFile(folder.resolve("out")))).isOne();
+    fail(write("in/2.txt", BAD));
+    assertMissed();
+  }
+
+  @Test
+  void aForgottenFailureOfAGrowingFolderStopsOnlyItsOwnFiles() throws Exception {
+    write("in/2.txt", BAD);
+    fail("in");
+    Location output = new LocalFile(folder.resolve("out"));
+    for (Claim word : new Ledger(output).claims()) {
+      assertThat(Forgetting.dropClaim(output.resolve(word.fileName()))).isTrue();
+    }
+    write("in/2.txt", "bob");
+    assertThatThrownBy(() -> load("in")).hasMessageContaining("forget");
+    Files.delete(folder.resolve("in/2.txt"));
+    write("in/3.txt", "cat");
+    load("in");
+    assertThat(read("out")).containsExactly("1.txt", "3.txt");
+  }
+
+  @Test
+  void aNightThatFoundNoInputIsNoFirstRunOfTheNext() throws Exception {
+    write("hourly/day=1/a.txt", "bob");
+    load("hourly");
+    options = new Option[] {REPLACE_PARTITIONS};
+    fail("final");
+    options = new Option[0];
+    write("next/day=2/a.txt", "withdrawn");
+    load("next");
+    options = new Option[] {REPLACE_PARTITIONS};
+    write("final/day=2/all.txt", "right");
+    load("final");
+    assertThat(read("out/day=2")).containsExactly("all.txt");
+  }
+
+  @Test
+  void aRetryLeavesLaterJobsOnlyIfItsInputIsOlderThanTheFailure() throws Exception {
+    options = new Option[] {REPLACE_PARTITIONS};
+    write("final/all.txt", BAD);
+    fail("final");
+    options = new Option[] {Option.APPEND};
+    load(write("in/2.txt", "bob"));
+    options = new Option[] {REPLACE_PARTITIONS};
+    Path input = folder.resolve(write("final/all.txt", "right"));
+    Files.setLastModifiedTime(
+        input, FileTime.from(Files.getLastModifiedTime(input).toInstant().plusSeconds(60)));
+    assertThatThrownBy(() -> load("final"))
+        .hasMessageContainingAll("may be a rerun", "--overwrite");
+    assertMissed();
+    Files.setLastModifiedTime(input, FileTime.fromMillis(1000));
+    load("final");
+    assertThat(read("out")).containsExactly("2.txt", "all.txt");
+  }
+
+  @Test
+  void aGlobOverDaysDoesNotPassOverAFailedDay() throws Exception {
+    for (int hour : List.of(2, 3)) {
+      out = "t/day=1/hour=" + hour;
+      load(write("in/%d.txt".formatted(hour), "user " + hour));
+    }
+    String[] glob = {"t/day=1/hour=2/2.txt", "t/day=1/hour=3/3.txt"};
+    out = "t/day=2/hour=0";
+    try (FolderOutlet _ = announce(write("in/4.txt", "dog"))) {
+      assertThat(read(glob)).hasSize(2);
+    }
+    assertThatThrownBy(() -> read(glob)).hasMessageContainingAll("day=2", "failed");
+    out = "t/day=3/hour=0";
+    load(write("in/5.txt", "eve"));
+    assertThat(read(glob)).hasSize(2);
+  }
+
+  @Test
+  void aFailedHourDoesNotStopTheReadingOfAnothersOnlyFile() throws Exception {
+    for (int hour : List.of(2, 4)) {
+      out = "day/hour=" + hour;
+      load(write("in/%d.txt".formatted(hour), "user " + hour));
+    }
+    out = "day/hour=3";
+    fail(write("in/3.txt", BAD));
+    assertThat(read("day/hour=4/4.txt")).hasSize(1);
   }
 
   @Test

@@ -82,6 +82,26 @@ final class LoadsWithNoIdTest {
   }
 
   @Test
+  void norDoesTheNextNightWithMoreFiles() throws Exception {
+    finish(adding("first", "d1/hour"));
+    restating(null, "d1/all").failEarly(store);
+    finish(adding("second", "d2/hour"), restating(null, "d1/all", "d2/all"));
+    assertThat(read()).containsOnlyKeys("d1/all.txt", "d2/all.txt");
+  }
+
+  @Test
+  void aLoadWithWhatIsLeftOfAnEarlierOneNeitherSparesNorRemovesLaterJobs() throws Exception {
+    finish(restating(null, "d1/a", "d2/b"), restating("again", "d2/c"), adding("late", "d1/d"));
+    assertThat(run(restating(null, "d1/a"))).contains("may be a rerun", "--overwrite");
+  }
+
+  @Test
+  void norDoesOneWithTheFilesOfALoadThatHadAnId() throws Exception {
+    finish(restating("hour", "a"), adding("late", "b"));
+    assertThat(run(restating(null, "a"))).contains("may be a rerun", "--overwrite");
+  }
+
+  @Test
   void aForgottenOutageCannotUndoItsRestatement() throws Exception {
     finish(adding("other", "d1/a"));
     restating(null, "d2/b").failEarly(store);

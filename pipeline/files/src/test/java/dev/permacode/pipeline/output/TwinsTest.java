@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.pipeline.manifest.Part;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,6 +55,42 @@ final class TwinsTest {
     assertThat(store.objects.remove(tombstone)).isNotNull();
     assertThat(run(now, store)).isNull();
     assertThat(Work.read(store, "", UNDISTURBED)).containsOnlyKeys("a.txt", "b.txt");
+  }
+
+  /** The first is a late retry, to be refused. The second restates the folder once more. */
+  @Test
+  void aRunThatDiedBeforeItsClaimMayNeverHaveBeen() throws Exception {
+    Work hour = load("hour", "a.txt", "ann", REPLACE_PARTITIONS);
+    List<ObjectStore> stores = List.of(new ObjectStore(), new ObjectStore());
+    ObjectStore.Hook killing =
+        () -> {
+          if (!stores.getFirst().uploads.isEmpty()) {
+            throw new IOException("The process is dead.");
+          }
+        };
+    assertThat(hour.run(stores.getFirst(), killing, () -> 1)).contains("dead");
+    for (ObjectStore store : stores) {
+      assertThat(run(load("again", "b.txt", "bob", REPLACE_PARTITIONS), store)).isNull();
+    }
+    assertThat(bytesOf(stores.getFirst())).isEqualTo(bytesOf(stores.getLast()));
+
+    assertThat(run(hour, stores.getLast())).isNull();
+    assertThat(Work.read(stores.getLast(), "", UNDISTURBED)).containsOnlyKeys("a.txt");
+  }
+
+  /** The first is a late rerun. The second is the next export of a table that is replaced daily. */
+  @Test
+  void aLoadThatTheThirdReleaseRestatedMayHaveHadAnyFiles() {
+    List<ObjectStore> stores = new ArrayList<>();
+    for (String rows : List.of("ann", "eve")) {
+      ObjectStore store = new ObjectStore();
+      assertThat(run(load(null, "a.txt", rows, REPLACE_PARTITIONS), store)).isNull();
+      assertThat(run(load(null, "a.txt", "bob", REPLACE_PARTITIONS), store)).isNull();
+      store.objects.replaceAll(
+          (_, bytes) -> Work.asTheThirdRelease(new String(bytes, UTF_8)).getBytes(UTF_8));
+      stores.add(store);
+    }
+    assertThat(bytesOf(stores.getFirst())).isEqualTo(bytesOf(stores.getLast()));
   }
 
   /** A mount that keeps its listing shows each load what a load that is alone would see. */

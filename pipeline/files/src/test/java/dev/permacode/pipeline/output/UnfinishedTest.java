@@ -8,6 +8,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.SpareCores;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs that are killed or stall at one chosen moment, and what others make of them. */
 final class UnfinishedTest {
@@ -122,6 +125,29 @@ final class UnfinishedTest {
     assertThat(read()).isEqualTo(RESTATEMENT.files());
     assertThat(List.of(busy, idle))
         .allSatisfy(part -> assertThat(run(part)).contains("has replaced"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartStillWritesItsDayWhenAnothersIsRestated(boolean killed) throws Exception {
+    Work slow = load("days", new Part(0, 2), Map.of("d1/a.txt", "ann"));
+    Work quick = load("days", new Part(1, 2), Map.of("d2/b.txt", "bob"));
+    Work restatement = load("again", Part.WHOLE, Map.of("d2/c.txt", "cat"));
+    Parallel.Pending<?> meanwhile =
+        () -> {
+          assertThat(run(quick)).isNull();
+          return assertThat(run(restatement) == null).isTrue();
+        };
+    if (killed) {
+      killWhen(slow, this::hasDraftOfFile);
+      var _ = meanwhile.get();
+      assertThat(read()).isNull();
+      assertThat(run(slow)).isNull();
+    } else {
+      assertThat(slow.run(store, UNDISTURBED, meanwhile)).isNull();
+    }
+    assertThat(run(quick)).contains("has replaced");
+    assertThat(read()).containsOnlyKeys("d1/a.txt", "d2/c.txt");
   }
 
   @Test

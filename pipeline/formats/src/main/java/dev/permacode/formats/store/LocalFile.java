@@ -64,10 +64,11 @@ public record LocalFile(Path path) implements Location {
   @Override
   public List<Location> aliases() throws IOException {
     Set<Path> aliases = new LinkedHashSet<>();
-    Path entry = inRealFolder(path);
     Path given = path.toAbsolutePath().normalize();
     // After a link, .. is not the folder that its spelling suggests.
-    if (!given.equals(entry) && inRealFolder(given).equals(entry)) {
+    boolean leadsThere = real(given).equals(real(path));
+    Path entry = inRealFolder(leadsThere ? given : path);
+    if (leadsThere && !given.equals(entry)) {
       aliases.add(given);
     }
     while (aliases.add(entry) && Files.isSymbolicLink(entry)) {

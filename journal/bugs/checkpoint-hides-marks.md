@@ -9,11 +9,12 @@ later part of another history passed under the first part's mark.
 
 **Fix.** A function's marked column is followed into its input's columns that have the same metadata. For a checkpoint or `foreachBatch`, an optimizer rule notes the marks
 behind each column of integers (`Checkpoints`), and the RDD takes the last note from before it was made. Footers are read at once if a mark shows in the plan, and
-otherwise when they are asked for. A second tester (a model) broke the first fix in three ways:
+otherwise when they are asked for. A second tester (a model) broke the first fix in these ways:
 
 | Case | Cause | Fix |
 |---|---|---|
-| persisted-batch-keeps-first-mark | The optimized plan has other ids than the frame, so a query of the first batch outranked the stream's later notes. | Notes go by the ids of the user's frame. |
+| persisted-batch-keeps-first-mark, two-streams-swap-marks | The optimized plan has other ids than the frame, so a query of the first batch outranked the stream's later notes, and streams matched by name. | Notes go by the ids of the user's frame, and by the stream. |
+| threads-swap-checkpoint-marks | Another thread's note came between a plan and its RDD. | A note has the marks of all checkpoints of its column that are being made. A sound one is refused if another history's was made beside it. |
 | checkpoint-drops-unlisted-marks | Only a column whose own metadata had a mark got a note: none after a cast, `max` or `dropDuplicates`, or for the command's files. | Every column of integers gets one. |
 | stream-state-takes-last-batchs-mark | A batch's plan doesn't show what an aggregate has kept. | A stream with state adds each batch's marks to the last one's. |
 
@@ -27,7 +28,7 @@ of every earlier query of its column.
 - if the footers were left for later and the files have gone by then, or a mark is only in footers and the frame was run before, is joined to itself or goes through `mapInPandas`;
 - from the state that a stream kept before it was started again, which has no marks.
 
-**Test.** `MarkChecks`: the four whose names begin with `aCheckpoint`, `aFrameThatHasBeenRunIsNotTakenForALaterQuery`, `eachBatchHasItsOwnMarksWhateverWasDoneWithTheOneBefore` and
+**Test.** `MarkChecks`: those whose names begin with `aCheckpoint`, `aFrameThatHasBeenRunIsNotTakenForALaterQuery`, `eachBatchHasItsOwnMarksWhateverWasDoneWithTheOneBefore` and
 `aStreamsStateKeepsTheMarksOfEarlierBatches`; and `test_a_function_keeps_the_marks_of_all_of_a_union`. `aFrameThatHasBeenRunIsNotTakenForALaterCheckpoint` is expected to fail.
 
 **Cost.** A walk over each query's plan, and a second listing of the files behind a marked column. A job over the footers for a checkpoint of one, and for each column of integers

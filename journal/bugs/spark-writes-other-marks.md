@@ -1,6 +1,7 @@
 # Spark wrote no mark, or the wrong one
 
-Cases: dedupe-then-write-drops-the-mark, copy-of-distant-hours-is-refused, stream-writes-the-first-mark, unread-partition-spoils-a-copy.
+Cases: dedupe-then-write-drops-the-mark, copy-of-distant-hours-is-refused, stream-writes-the-first-mark, unread-partition-spoils-a-copy, copy-of-declared-table-drops-marks,
+file-sink-launders-mixed-codes.
 
 **Found by** an independent tester (a model), reading the code.
 
@@ -16,11 +17,15 @@ writes pass no rule as a write, and the frame of `foreachBatch` has no plan.
 so a batch whose marks don't mix with the schema's stops the stream. Sound codes of later versions are written, and readers then ask for `assumeSame`.
 Partitions are pruned by all that a condition implies of them. What a join or a subquery leaves out shows only as the query runs, when the mark has been chosen.
 
-**What is left.** Sound codes are refused in those two cases, until `assumeSame` is set. No wrong code passes. To know a join's partitions the query would have to run twice, and
-might then choose others. A stream's files could get another mark only if their footers were rewritten after Spark had committed them.
-`aPartitionThatAJoinLeavesOutSpoilsNoCopy` and `aStreamWritesFilesWithTheMarkOfTheirCodes` are expected to fail.
+A second tester (a model) found that a copy of a table with a declared schema had no mark, and that the sink for files gave its good mark to codes that were beyond their own.
+A write now reads the footers of any column named `…_code`, and the sink refuses such codes.
 
-**Test.** `MarkChecks`: `codesKeepTheirMarkWhereTheOptimizerDropsIt` and `abridgedMarksAreJoinedByThatOfAnOpenedDictionary`. In Python,
+**What is left.** Under a declared schema, a copy of a column with another name loses its mark: to find it would cost every write in the session a job for each column of integers.
+After a join or a stream's sink for files, sound codes may be refused until `assumeSame` is set. To know a join's partitions the query would have to run twice, and
+might then choose others. A stream's files could get another mark only if their footers were rewritten after Spark had committed them.
+`aCopyKeepsTheMarkOfAColumnOfAnyName`, `aPartitionThatAJoinLeavesOutSpoilsNoCopy` and `aStreamWritesFilesWithTheMarkOfTheirCodes` are expected to fail.
+
+**Test.** `MarkChecks`: `codesKeepTheirMarkWhereTheOptimizerDropsIt`, `aCopyKeepsTheMarksThatADeclaredSchemaLacks`, `aStreamGivesNoGoodMarkToCodesThatTheirOwnRefuses` and `abridgedMarksAreJoinedByThatOfAnOpenedDictionary`. In Python,
 `test_a_batch_is_written_with_the_mark_of_its_files` and `test_a_stream_gives_no_file_the_mark_of_another_dictionary`.
 
 **Cost.** A job over the footers for each batch of a stream that passes on a marked column from files. Not measured.

@@ -29,11 +29,16 @@ final class Checkpoints {
   private record Note(
       String name, Metadata metadata, int nextRdd, Use use, String stream, Backing backing) {}
 
+  private record Making(long action, ExprId column, Backing backing) {}
+
   /** A stream's column gets one for each batch. */
   private static final int MOST_FOR_A_COLUMN = 256;
 
   /** Oldest first. They last as long as a frame has the column. */
   private static final Map<ExprId, List<Note>> NOTES = new WeakHashMap<>();
+
+  /** Checkpoints that have been planned, and may have yet to make their RDDs. */
+  private static final List<Making> MAKING = new ArrayList<>();
 
   private Checkpoints() {}
 
@@ -63,10 +68,24 @@ final class Checkpoints {
       }
       if (use == Use.STREAM_TO_FILES) {
         Marks.checkForSink(column, backing.marks());
+      } else if (use == Use.CHECKPOINT) {
+        addWithOtherThreads(column, backing);
       } else if (makesAnRdd || backing.showsAMark()) {
         add(column, use, keepsState ? withEarlierBatches(column, backing) : backing);
       }
     }
+  }
+
+  /** Any that are being made at once may take this note, so it must hold for them all. */
+  private static synchronized void addWithOtherThreads(Attribute column, Backing backing) {
+    MAKING.removeIf(each -> !Result.isRunning(each.action));
+    MAKING.add(new Making(Result.actionOfThisThread(), column.exprId(), backing));
+    List<Backing> all =
+        MAKING.stream()
+            .filter(each -> each.column.equals(column.exprId()))
+            .map(Making::backing)
+            .toList();
+    add(column, Use.CHECKPOINT, Backing.union(all));
   }
 
   private static synchronized Backing withEarlierBatches(Attribute column, Backing batch) {

@@ -10,11 +10,13 @@ import dev.permacode.spark.plan.Scan;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
@@ -57,11 +59,15 @@ final class Marks {
             found -> {
               marks.putIfAbsent(found.mark(), found.file());
               if (mustVouch) {
-                Codes highest = new Codes(new long[] {found.highestCode()});
-                found.mark().checkVouchesFor(highest, found.file(), TO_VOUCH);
+                checkVouches(found);
               }
             });
     return marks;
+  }
+
+  private static void checkVouches(Finding found) {
+    Codes highest = new Codes(new long[] {found.highestCode()});
+    found.mark().checkVouchesFor(highest, found.file(), TO_VOUCH);
   }
 
   private static Stream<Finding> inChosenFiles(Scan scan) {
@@ -82,6 +88,9 @@ final class Marks {
     Map<Mark, String> holders = new LinkedHashMap<>();
     in(column.metadata()).forEach(mark -> holders.put(mark, "the stream's schema"));
     batch.forEach(found -> holders.putIfAbsent(found.mark(), found.file()));
+    if (!Target.isOn(SparkSession.active(), "assumeSame")) {
+      batch.forEach(Marks::checkVouches);
+    }
     try {
       Mark.mergeAll(holders, tooFarToTell -> {});
     } catch (PermacodeException doNotMix) {
@@ -93,10 +102,7 @@ final class Marks {
 
   /** With a mark that vouches for no more than the codes' own marks did, if they have any. */
   static Metadata toWrite(Metadata chosen, Provenance codes) {
-    Stream<Metadata> had =
-        Stream.concat(codes.columns().stream().map(Attribute::metadata), codes.origins().stream());
-    if (had.noneMatch(Marks::isIn)
-        && codes.checkpoints().stream().map(Checkpoints::behind).noneMatch(Backing::showsAMark)) {
+    if (!looksLikeCodes(codes)) {
       return chosen;
     }
     List<Finding> findings = Backing.of(codes, Scan::possibleFiles).read().marks();
@@ -115,6 +121,14 @@ final class Marks {
         .remove(MarkKeys.OF_FIRST_RELEASE)
         .putString(Mark.KEY, sharedBy(marks, maxSize).toString())
         .build();
+  }
+
+  /** Other columns are worth no job. A declared schema has no mark, so the name counts too. */
+  private static boolean looksLikeCodes(Provenance cells) {
+    return cells.columns().stream()
+            .anyMatch(each -> isOn(each) || each.name().toLowerCase(Locale.ROOT).endsWith("_code"))
+        || cells.origins().stream().anyMatch(Marks::isIn)
+        || cells.checkpoints().stream().map(Checkpoints::behind).anyMatch(Backing::showsAMark);
   }
 
   /**

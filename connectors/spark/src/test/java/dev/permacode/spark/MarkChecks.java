@@ -27,6 +27,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,6 +49,7 @@ import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.spark.api.java.function.FilterFunction;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -514,7 +516,6 @@ class MarkChecks extends Checks {
     List<String> outcomes = new CopyOnWriteArrayList<>();
     VoidFunction2<Dataset<Row>, Long> each =
         (batch, number) -> {
-          batch.collect();
           try {
             outcomes.add(use.apply(batch).toString());
           } catch (PermacodeException refusal) {
@@ -536,7 +537,12 @@ class MarkChecks extends Checks {
     for (StructType schema : List.of(ours.schema(), StructType.fromDDL("id_code long"))) {
       String name = "landing" + schema.equals(ours.schema());
       List<String> outcomes =
-          eachBatch(streamOf(name, schema, List.of(ours, theirs, ours)), this::decoded);
+          eachBatch(
+              streamOf(name, schema, List.of(ours, theirs, ours)),
+              batch -> {
+                batch.collect();
+                return decoded(batch);
+              });
 
       assertThat(outcomes).hasSize(3).startsWith("[ann]").endsWith("[ann]");
       assertThat(outcomes.get(1)).contains(FORKED);
@@ -557,6 +563,64 @@ class MarkChecks extends Checks {
     assertThat(eachBatch(mixed.groupBy("id_code").count(), this::decoded))
         .hasSize(2)
         .allMatch(outcome -> outcome.contains(FORKED));
+  }
+
+  @Test
+  void aCheckpointIsNotTakenForThatOfAnotherThread() throws Exception {
+    Dataset<Row> days = stored("days", List.of(ours, theirs));
+    Path begun = folder.resolve("begun");
+    Path mayEnd = folder.resolve("may-end");
+    String[] signs = {begun.toString(), mayEnd.toString()};
+    FilterFunction<Row> waiting =
+        row -> {
+          Files.writeString(Path.of(signs[0]), "");
+          waitUntil(() -> Files.exists(Path.of(signs[1])));
+          return true;
+        };
+    // Its shuffle runs after it is planned, and before its RDD is made.
+    CompletableFuture<Dataset<Row>> slow =
+        CompletableFuture.supplyAsync(
+            () -> days.where("hour = 1").filter(waiting).distinct().localCheckpoint());
+    waitUntil(() -> Files.exists(begun) || slow.isDone());
+    days.where("hour = 0").localCheckpoint(false);
+    Files.createFile(mayEnd);
+
+    assertThatThrownBy(() -> decoded(slow.join())).hasMessageContaining(FORKED);
+    assertThat(decoded(days.where("hour = 0").localCheckpoint())).containsExactly("ann");
+  }
+
+  @Test
+  void aCopyKeepsTheMarksThatADeclaredSchemaLacks() {
+    assertThat(markOf(copied("copy", unmarked("declared", theirs)))).isEqualTo(markOf(theirs));
+  }
+
+  @Test
+  void aCopyKeepsTheMarkOfAColumnOfAnyName() throws Exception {
+    unmarked("declared", theirs.withColumnRenamed("id_code", "who"));
+    Dataset<Row> table = spark.read().schema("who long").parquet(folder + "/declared");
+    Dataset<Row> copy = stored("copy", List.of(table));
+
+    assertThatThrownBy(() -> snapshot.decode(table, "who").collect()).hasMessageContaining(FORKED);
+    KnownIssue.expectFailure(
+        "spark-writes-other-marks",
+        () ->
+            assertThatThrownBy(() -> snapshot.decode(copy, "who").collect())
+                .hasMessageContaining(FORKED));
+  }
+
+  @Test
+  void aStreamGivesNoGoodMarkToCodesThatTheirOwnRefuses() throws Exception {
+    Dataset<Row> rows = streamOf("mixed", ours.schema(), List.of(ours.union(theirs)));
+
+    assertThatThrownBy(() -> writeToFiles(rows, "refused")).hasMessageContaining("assumeSame");
+    spark.conf().set("spark.permacode.assumeSame", true);
+    assertThat(writeToFiles(rows, "taken").count()).isEqualTo(2);
+  }
+
+  private Dataset<Row> writeToFiles(Dataset<Row> stream, String name) throws Exception {
+    String path = folder.resolve(name).toString();
+    stream.writeStream().trigger(Trigger.AvailableNow()).start(path).awaitTermination();
+    return spark.read().parquet(path);
   }
 
   @Test
@@ -594,19 +658,8 @@ class MarkChecks extends Checks {
 
   @Test
   void aStreamWritesFilesWithTheMarkOfTheirCodes() throws Exception {
-    Dataset<Row> bob = loaded("bob");
-    stored("days", List.of(ours, bob));
-    String copy = folder.resolve("copy").toString();
-    spark.conf().set("spark.sql.streaming.checkpointLocation", folder + "/progress");
-    spark
-        .readStream()
-        .schema(ours.schema())
-        .parquet(folder.resolve("days").toString())
-        .writeStream()
-        .trigger(Trigger.AvailableNow())
-        .start(copy)
-        .awaitTermination();
-    Dataset<Row> written = spark.read().parquet(copy);
+    Dataset<Row> rows = streamOf("days", ours.schema(), List.of(ours, loaded("bob")));
+    Dataset<Row> written = writeToFiles(rows, "copy");
 
     assertThat(written.count()).isEqualTo(2);
     KnownIssue.expectFailure(

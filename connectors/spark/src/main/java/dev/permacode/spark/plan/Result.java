@@ -82,9 +82,18 @@ public final class Result {
   }
 
   private LogicalPlan runningFrame() {
-    String id = SparkContext.getOrCreate().getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
-    QueryExecution running = id == null ? null : SQLExecution.getQueryExecution(Long.parseLong(id));
+    QueryExecution running = SQLExecution.getQueryExecution(actionOfThisThread());
     return running == null ? plan : running.analyzed();
+  }
+
+  /** The id of the action that this thread runs, or -1. */
+  public static long actionOfThisThread() {
+    String id = SparkContext.getOrCreate().getLocalProperty(SQLExecution.EXECUTION_ID_KEY());
+    return id == null ? -1 : Long.parseLong(id);
+  }
+
+  public static boolean isRunning(long action) {
+    return SQLExecution.getQueryExecution(action) != null;
   }
 
   private static List<String> namesOf(List<Attribute> columns) {

@@ -113,7 +113,6 @@ its partial fences, `drain` without a leader, founding by default, trust in any 
 - A clone answers at the address of a running voter. Closing that means binding each id to one run.
 
 A voter that moves gives up its log a moment before it is a voter again. If the leader is lost for good just then, the catalog needs `resume`, though
-the third voter has every commit. And a voter that moves in a full stop, with an entry that no other has, needs `give-up`. Both could go if a log were
-copied from a voter that has no vote. Neither was built.
+the third voter has every commit.
 
 A voter's folder from before two moves of its cluster works out another identity than the rest, and waits until it is emptied.

@@ -6,13 +6,15 @@
 
 **Cause.** They founded before the real leader's next call, which came every 3 s.
 
-**Fix.** The leader calls twice a second, and the first seed listens for 1.2 s after its start. **Still open** while the real voters are down or cut off (`FORM=down`): the seeds then see just what new ones do.
+**Fix.** The leader calls twice a second, and the first seed listens for 1.2 s after its start. While the voters are down, any other running member of their cluster asks the seeds to join, and
+the first seed founds nothing while that member answers. A member asks once it has missed its leader for 10 s, and then every few seconds, so an `init` at the seeds' very start can come before it.
+**Still open** while no node of the real cluster is heard (`FORM=down`): the seeds then see just what new ones do.
 
 **Why no fix is possible.** Take a new cluster whose seeds have just started on empty folders, and an old one whose seeds were drained and emptied while its voters are down.
 The seeds have the same files (none) and options, and get the same messages (none from any voter), so whatever founds the first founds the second. The other nodes of the old cluster may
 be down too. Only the client could know more, and a remembered cluster at an address is also what it sees when someone deletes a cluster on purpose and starts anew; nor does a start-up script
 on an emptied machine remember anything. A token that `init` must be given once would be in that script too.
 
-**Test.** `StrangersTest.initOnEmptiedSeedsFindsTheClusterThatRuns`; `norDoesItFoundOneWhileThatIsDown` is expected to fail.
+**Test.** `StrangersTest.initOnEmptiedSeedsFindsTheClusterThatRuns` and `WholeNodesTest.emptiedSeedsFoundNoClusterWhileAMemberLooksForItsOwn`; `norDoesItFoundOneWhileThatIsDown` is expected to fail.
 
-**Cost.** `init` ends no sooner than 1.2 s after the first seed's start, except with one seed or under `cluster start`.
+**Cost.** `init` ends no sooner than 1.2 s after the first seed's start, except with one seed or under `cluster start`. A new cluster at an old one's seeds waits until that one's nodes are stopped.

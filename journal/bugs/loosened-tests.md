@@ -19,8 +19,8 @@ Judged by a model that wrote none of them. The simulator's runs were at 0938f8c,
 | `cut.csv` left out for short ids and text (9b14beb) | Counters and real ids, cut by 2, 4, 5 and 9 bytes, by hand | The cut of a whole row [leaves no trace](no-fix-is-possible.md), but leaving tables out was less strict. Each now has a cut, of half its last id if that is short. `user` and `4808` are refused; `user_99` for `user_999` loads. The matrix was not run again. |
 | `one-column.txt` and `tabs-csv` got another true option (aa91413) | Read only | As strict on codes: the matrix also tries them without each option. |
 
-**Seen on the way, and open.** In seed 22377 of the old drill, a load was open as attempt 31 when every folder was restored. `Begin` then answered with attempt 30, but the writer went on
-reporting 31, was told `Stopped`, and began again, about 300 times a second for 2 s, until it got a higher attempt. No code was wrong. It has no test, and was not tried on real processes.
+**Seen on the way.** In seed 22377 of the old drill, a load was open as attempt 31 when every folder was restored. `Begin` then answered with attempt 30, but the writer went on
+reporting 31, was told `Stopped`, and began again, about 300 times a second for 2 s, until it got a higher attempt. No code was wrong. It has been [fixed](open-load-spins-after-a-restore.md).
 
 **Skips.** The test of SIGHUP was skipped under `nohup`, and those on Java 17 where that JDK was missing. The first now resets the signal, and `.ci/run` installs the JDK.
 Tests that need `strace`, a mount namespace, root, or files' birth times are still skipped on a machine that denies those.

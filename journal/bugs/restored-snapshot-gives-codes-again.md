@@ -13,6 +13,17 @@ Their gate asks every other voter of their roster. One that has the resumed log 
 or given up, and no running node has its milestone or a later version. The returning voters then get just the answers that they would get had those disks been lost and no `resume` been run, and in that case they hold every
 version and must go on. An old copy of the survivor's log does show as a copy, but so it would after a harmless restore of one voter in a full stop.
 
-**Test.** `LimitsTest`, expected to fail.
+**Test.** `LimitsTest`, expected to fail. Each of its stories has a twin in which nothing is lost, the running nodes read and hear the same, and they must go on:
+
+| Story | Its twin |
+|---|---|
+| Every folder is restored | A power cut at the time of the snapshot |
+| Most of an earlier roster is restored | A power cut before the drains, after which a spare node is slow to start |
+| The only other holder is given up while a disk is old | That holder died at the time of the snapshot, and is given up |
+| A former only voter is restored with its one seed, and cut off | It restarted before the cluster grew |
+| The same, while its seeds are empty | It restarted with more seeds, in order to grow |
+| Voters return beside an old or an empty disk | That one voter was restored or emptied in a full stop, and no `resume` was run |
+
+The test runs the log alone. A whole cluster also asks every node, and hears each writer, so these lose a version only if none that has seen it is heard before the next load.
 
 **Cost.** None.

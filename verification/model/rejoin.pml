@@ -13,6 +13,7 @@ mtype = {
   vote_floor,     /* and counts its vote in that term as cast */
   log_floor,      /* no vote for a log shorter than the longest heard of */
   fence,          /* to do without a voter that is said to be gone, all the rest skip some terms */
+  only_better,    /* a voter copies a log that no leader sends only if that is better than its own */
   minority_lost   /* the limit, not a rule: only a minority has lost data and not caught up */
 }
 #define RULE(name) (WITHOUT != name)
@@ -38,6 +39,11 @@ mtype = {
 /* Who is said to be gone, and still runs. Term 2 then stands for the fence, and has no leader. */
 #ifndef GONE
 #define GONE 0
+#endif
+
+/* With 1, a voter may copy any log that there has been, as from one that has moved (MovedLog). */
+#ifndef FETCHES
+#define FETCHES 0
 #endif
 
 /* With 0, answers come from the last voter first, and from the first leader last. */
@@ -198,6 +204,19 @@ proctype Run(byte self) {
   APPEND(1) APPEND(2)
 #if TERMS > 2
   APPEND(3)
+#endif
+#define FETCH(itsTerm) \
+  :: d_step { \
+       logOf[itsTerm] && ME.refilling && (itsTerm > ME.last || !RULE(only_better)) -> \
+       enterTerm(itsTerm); \
+       ME.last = itsTerm; \
+       noteProgress() \
+     }
+#if FETCHES
+  FETCH(1) FETCH(2)
+#if TERMS > 2
+  FETCH(3)
+#endif
 #endif
   :: d_step { MAY_RESTART -> restart() }
   /* Restarts on an old or empty disk. */

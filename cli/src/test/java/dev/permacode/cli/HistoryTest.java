@@ -98,4 +98,23 @@ final class HistoryTest extends Workbench {
       assertThat(lines("coded/next/next.txt")).containsExactly("3");
     }
   }
+
+  @Test
+  void norDoesItVouchForARestoreThatLacksAWholeDictionary() throws Exception {
+    try (TestCluster cluster = TestCluster.of(1)) {
+      create(cluster, new Model(), "--replicas", 1);
+      cluster.stop().succeeded();
+      inFolderOf(cluster, "cp -a node-0 copy");
+      cluster.start().succeeded();
+      cli.run("create", "later", "--replicas", 1).succeeded();
+      cli.run("load", "later", write("later.txt", "ann\nbob\n"), "--out", "coded").succeeded();
+      cluster.stop().succeeded();
+      inFolderOf(cluster, "rm -r node-0; mv copy node-0");
+      cluster.start().failed(1, "resume --nothing-lost");
+
+      cli.run("resume", "--nothing-lost").failed(1, "this client has seen a dictionary");
+      run("resume", "--after", 0).succeeded();
+      load("next", "cat");
+    }
+  }
 }

@@ -9,7 +9,10 @@ import java.util.Map;
  * monitor guards it.
  */
 final class Runs {
-  private record Run(long boot, long term) {}
+  /** Well above any election's step, and below the leap of any release that may be a voter. */
+  private static final long SHORTEST_LEAP = 1L << 31;
+
+  private record Run(long boot, boolean isBeforeALeap) {}
 
   private final Voter voter;
   private final Map<Peer, Run> latest = new HashMap<>();
@@ -28,7 +31,7 @@ final class Runs {
       // It runs a release that doesn't tell its runs.
       latest.remove(asker);
     } else if (ask.replaces() == runOf(asker)) {
-      latest.put(asker, new Run(letter.boot(), voter.log.term()));
+      latest.put(asker, new Run(letter.boot(), false));
     }
     return runOf(asker);
   }
@@ -41,7 +44,18 @@ final class Runs {
   /** After a leap of the term, a run may have passed its gate without this voter. */
   boolean isSuperseded(Peer peer, long boot, long term) {
     Run run = latest.get(peer);
-    return run != null && boot != 0 && boot != run.boot() && term - run.term() < Recovery.LEAP;
+    return run != null && boot != 0 && boot != run.boot() && !run.isBeforeALeap() && !isLeap(term);
+  }
+
+  /** Before the voter enters it. */
+  void noteTerm(long term) {
+    if (isLeap(term)) {
+      latest.replaceAll((_, run) -> new Run(run.boot(), true));
+    }
+  }
+
+  private boolean isLeap(long term) {
+    return term - voter.log.term() >= SHORTEST_LEAP;
   }
 
   void clear() {

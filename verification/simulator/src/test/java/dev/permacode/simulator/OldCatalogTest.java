@@ -3,11 +3,15 @@ package dev.permacode.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Wiretap;
 import dev.permacode.simulator.world.Drive;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +20,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +105,75 @@ class OldCatalogTest {
     hosts.forEach(Host::losePower);
     hosts.forEach(Host::startIfDown);
     load();
+  }
+
+  @Test
+  void anAlterThatIsRetriedIntoAStoppedCatalogMayHaveTakenEffect() {
+    List<Runnable> answers = new ArrayList<>();
+    scene.cluster.network.setDetainer(
+        (request, isReply, delivery) ->
+            isReply && Wiretap.kindOf(request).equals("Alter") && answers.add(delivery));
+    CompletableFuture<?> alter =
+        scene.new Client().start(it -> open(it).alter(rule -> rule.withMaxNew(1000)));
+    scene.world.runFor(Duration.ofSeconds(2));
+    assertThat(answers).isNotEmpty();
+    List<Drive.Image> copies = scene.copyDisks().stream().map(Drive.Image::copied).toList();
+    restartWith(copies, copies);
+    scene.cluster.network.setDetainer((_, _, _) -> false);
+
+    PermacodeException failure = (PermacodeException) scene.finish(alter).exceptionNow();
+    scene.new Client().call(Permacode::resumeWithNothingLost);
+    assertThat(scene.new Client().<Long>call(it -> open(it).rule().maxNew())).isEqualTo(1000);
+    assertThat(failure.kind()).isEqualTo(Kind.OUTCOME_UNKNOWN);
+    assertThat(failure).hasMessageContaining("are stopped");
+  }
+
+  @Test
+  void soMayACreateThatIsRetriedAfterMostVotersLostTheirDisks() {
+    scene.cluster.network.setDetainer(
+        (request, isReply, _) -> isReply && Wiretap.kindOf(request).equals("Create"));
+    CompletableFuture<?> create = scene.new Client().start(it -> it.create("another"));
+    scene.world.runFor(Duration.ofSeconds(2));
+    hosts.forEach(Host::losePower);
+    hosts.subList(1, 3).forEach(host -> host.stopWith(Drive.Image.EMPTY));
+    hosts.forEach(Host::startIfDown);
+    scene.cluster.network.setDetainer((_, _, _) -> false);
+
+    PermacodeException failure = (PermacodeException) scene.finish(create).exceptionNow();
+    scene.new Client().call(it -> it.resume("another", 0));
+    assertThat(failure.kind()).isEqualTo(Kind.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aLoadThatBeganAfterTheSnapshotEndsAtOnce() {
+    List<Drive.Image> old = scene.copyDisks();
+    Scene.Client writer = scene.new Client();
+    Dictionary dictionary = writer.open();
+    for (int abandoned = 0; abandoned < 3; abandoned++) {
+      Load earlier = writer.call(_ -> dictionary.begin(new LoadOptions("earlier", 0, 1, true)));
+      writer.call(
+          _ -> {
+            earlier.close();
+            return true;
+          });
+    }
+    Load load = writer.call(_ -> dictionary.begin(new LoadOptions("open", 0, 1, true)));
+    restartWith(old, old);
+    scene.world.runFor(A_WHILE);
+    AtomicLong begins = new AtomicLong();
+    scene.cluster.network.setDetainer(
+        (request, isReply, _) -> {
+          begins.addAndGet(!isReply && Wiretap.kindOf(request).equals("Begin") ? 1 : 0);
+          return false;
+        });
+
+    CompletableFuture<?> commit = scene.finish(writer.start(_ -> load.commit()));
+    assertThat(begins).hasValueLessThan(5);
+    assertThat(commit.exceptionNow()).hasMessageContaining("gone back");
+    assertThat(
+            writer.<Long>call(
+                _ -> dictionary.load("open", Strings.of(List.of("a"))).result().version()))
+        .isEqualTo(2);
   }
 
   @Test

@@ -25,32 +25,56 @@ public final class SeenHistory {
   private final AtomicReference<Head> newest;
   private final Optional<StateFile> file;
 
-  /** Each has its own sighting, since a copy of a cluster elsewhere may go its own way. */
-  private final List<String> addresses;
+  /**
+   * Each address has its own sighting, since a copy of a cluster elsewhere may go its own way. So
+   * has the cluster, for {@link #dictionariesOf}.
+   */
+  private final List<String> places;
 
   private volatile Map<String, Sighting> lastRead = Map.of();
 
-  SeenHistory(ClientContext context, Head empty, String dictionary) {
+  SeenHistory(ClientContext context, Head empty, String dictionary, String cluster) {
     this.context = context;
     this.newest = new AtomicReference<>(empty);
     this.file = context.state().map(disk -> new StateFile(context.scheduler(), disk, dictionary));
-    this.addresses = context.addresses().stream().map(Object::toString).toList();
+    Stream<String> addresses = context.addresses().stream().map(Object::toString);
+    this.places = Stream.concat(addresses, Stream.of(placeOf(cluster))).toList();
+  }
+
+  /** No address has a space. */
+  private static String placeOf(String cluster) {
+    return "cluster " + cluster;
+  }
+
+  /** The identities of the dictionaries of which the state folder has a version in that cluster. */
+  public static List<String> dictionariesOf(ClientContext context, String cluster) {
+    return context.state().stream()
+        .flatMap(disk -> StateFile.dictionariesSeenAt(context.scheduler(), disk, placeOf(cluster)))
+        .toList();
   }
 
   /** The version with the highest code that the state folder tells of, and this history lacks. */
   public static Optional<Head> highestLost(
       ClientContext context, DictionarySpec spec, Lineage history) {
-    return history.highestLostOf(
-        new SeenHistory(context, spec.emptyHead(), spec.identity()).heads());
+    Map<String, Sighting> stored =
+        context
+            .state()
+            .map(disk -> new StateFile(context.scheduler(), disk, spec.identity()).read())
+            .orElse(Map.of());
+    return history.highestLostOf(headsAt(context, stored).filter(it -> it.version() > 0).toList());
+  }
+
+  private static Stream<Head> headsAt(ClientContext context, Map<String, Sighting> stored) {
+    return context.addresses().stream()
+        .flatMap(at -> Stream.ofNullable(stored.get(at.toString())))
+        .map(Sighting::head);
   }
 
   /** The versions that the cluster must account for. Take them before asking it. */
   public List<Head> heads() {
     Map<String, Sighting> stored = file.map(StateFile::read).orElse(Map.of());
     lastRead = stored;
-    Stream<Head> remembered =
-        addresses.stream().flatMap(at -> Stream.ofNullable(stored.get(at))).map(Sighting::head);
-    return Stream.concat(Stream.of(newest.get()), remembered)
+    return Stream.concat(Stream.of(newest.get()), headsAt(context, stored))
         .filter(head -> head.version() > 0)
         .distinct()
         .toList();
@@ -69,13 +93,13 @@ public final class SeenHistory {
     Sighting fresh = new Sighting(lineage.head(), context.scheduler().now());
     Instant due = fresh.at().minus(RENEW_AFTER);
     Map<String, Sighting> next = new TreeMap<>(stored);
-    for (String address : addresses) {
-      Sighting old = stored.get(address);
+    for (String place : places) {
+      Sighting old = stored.get(place);
       if (old == null
           || (old.head().equals(fresh.head())
               ? old.at().isBefore(due)
               : lineage.accountsFor(old.head()))) {
-        next.put(address, fresh);
+        next.put(place, fresh);
       }
     }
     return next;

@@ -37,7 +37,9 @@ public final class ShardMap {
     this.topology = topology;
     this.spec = topology.layouts().get(0).spec();
     this.hash = spec.hash();
-    this.seen = new SeenHistory(context, spec.emptyHead(), spec.identity());
+    this.seen =
+        new SeenHistory(
+            context, spec.emptyHead(), spec.identity(), "%016x".formatted(topology.cluster()));
     this.relayed = new RelayedCatalog(context.scheduler(), context.transport(), context.catalog());
   }
 

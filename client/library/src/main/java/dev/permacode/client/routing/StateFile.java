@@ -19,13 +19,15 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * One dictionary's file in the state folder. It has a line for each address: the newest version
- * seen there, as its number, size, digest and era, then the second at which it was seen, and the
- * address. Many programs share the folder without locks, so the file is only ever replaced whole. A
- * writer makes its draft, deletes the others' drafts, and only then reads the file: if its own is
- * still there to be renamed, nobody has replaced the file in between.
+ * One dictionary's file in the state folder. It has a line for each address, and for each cluster
+ * as if that were one: the newest version seen there, as its number, size, digest and era, then the
+ * second at which it was seen, and the address. Many programs share the folder without locks, so
+ * the file is only ever replaced whole. A writer makes its draft, deletes the others' drafts, and
+ * only then reads the file: if its own is still there to be renamed, nobody has replaced the file
+ * in between.
  */
 final class StateFile {
   private static final Duration KEPT_FOR = Duration.ofDays(400);
@@ -48,6 +50,14 @@ final class StateFile {
     this.folder = folder;
     this.dictionary = dictionary;
     this.writing = new Permits(scheduler, 1);
+  }
+
+  static Stream<String> dictionariesSeenAt(Scheduler scheduler, Disk folder, String place) {
+    return names(folder).stream()
+        .filter(name -> OURS.matcher(name).matches() && name.endsWith(SUFFIX))
+        .map(name -> name.substring(0, name.length() - SUFFIX.length()))
+        .filter(
+            dictionary -> new StateFile(scheduler, folder, dictionary).read().containsKey(place));
   }
 
   /** By address. What can't be read counts as never seen. */
@@ -113,7 +123,7 @@ final class StateFile {
   /** Format 2 had a file DICTIONARY@ADDRESS for each address, with no time. */
   private Map<String, Sighting> readFormat2() {
     StringBuilder lines = new StringBuilder();
-    for (String name : names()) {
+    for (String name : names(folder)) {
       if (name.startsWith(dictionary + "@")) {
         String rest = " " + scheduler.now().getEpochSecond() + " " + name.split("@", 2)[1] + "\n";
         text(name).ifPresent(head -> lines.append(head.strip()).append(rest));
@@ -122,7 +132,7 @@ final class StateFile {
     return parse(lines.toString());
   }
 
-  private List<String> names() {
+  private static List<String> names(Disk folder) {
     try {
       return folder.list();
     } catch (PermacodeException nothingRemembered) {

@@ -64,7 +64,7 @@ class SeenHistoryTest {
             catalog,
             ClientOptions.defaults(),
             32);
-    return new SeenHistory(context, new Head(0, 0, 0), dictionary);
+    return new SeenHistory(context, new Head(0, 0, 0), dictionary, "c1");
   }
 
   private static Head head(long version) {
@@ -131,8 +131,8 @@ class SeenHistoryTest {
     open(USERS, "a:1").note(through(1));
     StateFile file = new StateFile(new SystemScheduler(), new LocalDisk(folder), USERS);
     assertThat(file.read().values())
-        .singleElement()
-        .satisfies(seen -> assertThat(seen.at()).isAfter(Instant.now().minus(Duration.ofDays(1))));
+        .hasSize(2)
+        .allSatisfy(seen -> assertThat(seen.at()).isAfter(Instant.now().minus(Duration.ofDays(1))));
   }
 
   @Test

@@ -117,6 +117,16 @@ class StatusReportTest {
   }
 
   @Test
+  void itSaysThatPort0IsNoAddress() {
+    createOn(",,");
+    office.propose(new Command.Admit(0, members().get(2).address(), ""));
+    members().subList(0, 2).forEach(member -> pulses.answered(member.id(), sound()));
+
+    assertThat(new StatusReport(office, pulses, mover).build(loads, FIRST, List.of()).problems())
+        .anyMatch(problem -> problem.contains("node:0") && problem.contains("has no address"));
+  }
+
+  @Test
   void nodesThatWereLeftBehindOnOneHostAreDrainedInTurn() {
     createOn(",,,,");
     Address nowhere = new Address("node", 0);

@@ -37,4 +37,11 @@ class LogStormTest {
   void noWordDoesHarmWhileNoDiskIsOld() {
     assertThat(Storms.play(100, world -> UpkeepStorm.play(world, true))).containsKey("commits");
   }
+
+  @Test
+  void aMoveInAFullStopLosesNothingAndNeedsNoOperator() {
+    assertThat(Storms.play(150, MoveStorm::play))
+        .containsKey("moved: commits")
+        .doesNotContainKey("moved: waits");
+  }
 }

@@ -26,6 +26,28 @@ class StrangersTest {
   }
 
   @Test
+  void aCopyThatWasCutOffRaisesNoDoubtThatHasBeenRaised() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          cluster.withhold(0);
+          cluster.nodes.forEach(it -> it.stopWith(it.drive.imageAfterPowerLoss().copied()));
+          Stories.detain(cluster, "Vote");
+          cluster.nodes.forEach(LogNode::start);
+          cluster.world.runFor(Stories.A_WHILE);
+          cluster.cutOff(cluster.nodes.getFirst());
+          cluster.network.setDetainer((_, _, _) -> false);
+          cluster.commit(3);
+          cluster.world.runFor(Stories.A_WHILE);
+          cluster.leader().losePower();
+          cluster.network.mendAll();
+          cluster.commit(1);
+          assertThat(cluster.history()).containsOnlyOnce(LogCluster.DOUBT);
+        });
+  }
+
+  @Test
   void aFormerOnlyVoterFollowsTheLeaderThatCallsIt() {
     Stories.tell(
         1,

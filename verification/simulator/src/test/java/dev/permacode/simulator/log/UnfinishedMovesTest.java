@@ -3,6 +3,7 @@ package dev.permacode.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.env.Address;
+import dev.permacode.simulator.world.Drive;
 import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,8 +60,7 @@ class UnfinishedMovesTest {
   }
 
   @Test
-  void threeGoOnWhenTheOneWithTheLongestLogMovesInAFullStop() throws Exception {
-    List<Boolean> wentOn = new ArrayList<>();
+  void threeGoOnWhenTheOneWithTheLongestLogMovesInAFullStop() {
     Stories.tell(
         3,
         0,
@@ -74,9 +74,29 @@ class UnfinishedMovesTest {
           cluster.network.mendAll();
           leader.moveTo(ELSEWHERE, leader.seeds());
           cluster.nodes.forEach(LogNode::start);
-          wentOn.add(cluster.tryToCommit(LONG_ENOUGH));
+          assertThat(cluster.tryToCommit(LONG_ENOUGH)).isTrue();
+          cluster.settle(3);
         });
-    KnownIssue.expectFailure(
-        "move-in-a-full-stop-needs-give-up", () -> assertThat(wentOn).containsOnly(true));
+  }
+
+  /** To the two at home it looks like the last test, so they can't just drop what they lack. */
+  @Test
+  void whatOnlyTheMovedLogStillHoldsIsKept() {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          LogNode leader = cluster.leader();
+          List<LogNode> rest = Stories.followers(cluster);
+          Drive.Image old = rest.getFirst().drive.imageAfterPowerLoss();
+          rest.getLast().losePower();
+          cluster.commit(3);
+          cluster.nodes.forEach(LogNode::losePower);
+          rest.getFirst().stopWith(old);
+          cluster.harmed.add(rest.getFirst());
+          leader.moveTo(ELSEWHERE, leader.seeds());
+          cluster.nodes.forEach(LogNode::start);
+          cluster.settle(3);
+        });
   }
 }

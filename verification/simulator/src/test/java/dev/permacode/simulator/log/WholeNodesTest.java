@@ -1,6 +1,7 @@
 package dev.permacode.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
@@ -97,6 +98,17 @@ class WholeNodesTest {
     Host scratch = cluster.addHost(drained.address(), Drive.Image.EMPTY, others);
     world.runFor(MINUTE);
     assertThat(scratch.drive().names()).doesNotContain("identity");
+  }
+
+  @Test
+  void emptiedSeedsFoundNoClusterWhileAMemberLooksForItsOwn() {
+    hosts.subList(0, 3).forEach(Host::losePower);
+    world.runFor(MINUTE);
+    hosts.subList(0, 3).forEach(seed -> seed.stopWith(Drive.Image.EMPTY));
+    hosts.forEach(Host::startIfDown);
+    world.runFor(Stories.A_WHILE);
+    assertThatThrownBy(() -> tell(Permacode::init)).hasMessageContaining("is part of one");
+    assertThat(cluster.leader()).isEmpty();
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
@@ -307,6 +308,68 @@ class OldCatalogTest {
     load();
   }
 
+  /** The node that is no voter runs on, with all that it has learnt from the lost history. */
+  private void putBackCatalogs(List<Drive.Image> old) {
+    List<Drive.Image> data = durableDisks();
+    IntStream.range(0, 3)
+        .forEach(node -> hosts.get(node).stopWith(mix(old.get(node), data.get(node))));
+    hosts.forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+  }
+
+  @Test
+  void aRunningNodeDropsThePlacementOfALostHistoryThatWasResumedToo() {
+    List<Drive.Image> old = scene.copyDisks();
+    resumeAfter(100);
+    scene.new Client()
+        .call(
+            it -> {
+              it.drain(hosts.getLast().address());
+              return true;
+            });
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+    load();
+    putBackCatalogs(old);
+    resumeAfter(1000);
+    scene.world.runFor(A_WHILE);
+    hosts.getFirst().losePower();
+    assertThat(load()).isEqualTo(3);
+  }
+
+  @Test
+  void andThatOfOneWhichOnlyHadMoreMembers() {
+    List<Drive.Image> old = scene.copyDisks();
+    Host visitor =
+        scene.cluster.addHost(
+            new Address("visitor", 7000),
+            Drive.Image.EMPTY,
+            hosts.subList(0, 3).stream().map(Host::address).toList());
+    scene.awaitStatus(status -> status.nodes().size() == 5);
+    visitor.retire();
+    scene.world.runFor(Duration.ofSeconds(1));
+    putBackCatalogs(old);
+    scene.new Client().call(it -> it.create("another"));
+    hosts.getFirst().losePower();
+    assertThat(scene.new Client().<Long>call(it -> scene.load(it.dictionary("another")))).isOne();
+  }
+
+  @Test
+  void aLostDictionaryWhoseFilesAreDeletedTroublesNoRunningNode() {
+    List<Drive.Image> old = scene.copyDisks();
+    List<List<String>> packs = hosts.stream().map(host -> host.drive().packs()).toList();
+    scene.new Client().call(it -> scene.load(it.create("another")));
+    scene.world.runFor(A_WHILE);
+    putBackCatalogs(old);
+    for (int node = 0; node < hosts.size(); node++) {
+      Drive drive = hosts.get(node).drive();
+      List<String> kept = packs.get(node);
+      drive.packs().stream().filter(name -> !kept.contains(name)).forEach(drive::loseFile);
+    }
+    scene.world.runFor(A_WHILE);
+    resumeAfter(0);
+    assertThat(scene.new Client().call(Permacode::status).problems()).isEmpty();
+  }
+
   private void resumeAfter(long code) {
     scene.new Client().call(it -> it.resume(Cluster.DICTIONARY, code));
     scene.world.runFor(A_WHILE);
@@ -341,6 +404,18 @@ class OldCatalogTest {
     scene.new Client().call(it -> it.resume("another", 0));
     scene.new Client().call(it -> scene.load(it.dictionary("another")));
     refused(Kind.HALTED, it -> open(it).latest());
+  }
+
+  @Test
+  void theCommandThatTellsWhatGoingBackWouldLoseWorksWhileLoadsAreStopped() {
+    List<Drive.Image> copies = scene.copyDisks().stream().map(Drive.Image::copied).toList();
+    restartWith(copies, copies);
+    scene.world.runFor(A_WHILE);
+    assertThat(refused(Kind.HALTED, it -> open(it).versions()))
+        .hasMessageContaining("permacode status")
+        .hasMessageNotContaining("permacode versions");
+    assertThat(scene.new Client().call(Permacode::status).dictionaries().getFirst().version())
+        .isOne();
   }
 
   @Test

@@ -8,7 +8,7 @@ import dev.permacode.core.protocol.Head;
 public final class LostHistory {
   /** Writers may have gone on before the loss came to light. */
   public static final String PRICE_OF_GOING_BACK =
-      "That loses whatever any dictionary has committed since they were last in use, so first stop all loads, and check 'permacode versions' for such. After a 'resume' it is too late.";
+      "That loses whatever any dictionary has committed since they were last in use, so first stop all loads, and see in 'permacode status' whether any has a later version than was restored. After a 'resume' it is too late.";
 
   /** The evidence for a dictionary that is created while no other can be resumed. */
   public static final String BORN_STOPPED =

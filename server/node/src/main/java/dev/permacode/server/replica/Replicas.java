@@ -57,6 +57,22 @@ final class Replicas implements AutoCloseable {
     }
   }
 
+  /** Closes the replicas of dictionaries that the catalog has lost. Their files stay. */
+  void closeTheLost() {
+    if (allOpen().stream().anyMatch(this::isLost)) {
+      opening.run(() -> allOpen().stream().filter(this::isLost).forEach(this::close));
+    }
+  }
+
+  private boolean isLost(Replica replica) {
+    return !isListed(replica.shards.spec.id());
+  }
+
+  private boolean isListed(long dictionary) {
+    return machine.membership().topology().layouts().stream()
+        .anyMatch(l -> l.spec().id() == dictionary);
+  }
+
   /** What this node has seen, less the lost dictionaries whose files an operator has deleted. */
   List<Witnessed> evidence(List<Progress> dictionaries) {
     Set<Long> listed = dictionaries.stream().map(Progress::dictionary).collect(Collectors.toSet());
@@ -76,9 +92,7 @@ final class Replicas implements AutoCloseable {
   }
 
   private Replica open(long dictionary) {
-    Membership membership = machine.membership();
-    if (!membership.hasJoined()
-        && membership.topology().layouts().stream().noneMatch(l -> l.spec().id() == dictionary)) {
+    if (!machine.membership().hasJoined() && !isListed(dictionary)) {
       // The placement that it has borrowed may be older than the dictionary.
       throw PermacodeException.unavailable("It is starting, and waits for the catalog's leader.");
     }

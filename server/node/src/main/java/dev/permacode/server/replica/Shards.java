@@ -62,7 +62,7 @@ final class Shards {
   /** Whether the last staging failed for want of room. */
   volatile boolean outOfRoom;
 
-  private long revision;
+  private Topology placedBy;
   private volatile Layout layout;
   private volatile long movesChangedNanos;
 
@@ -75,7 +75,7 @@ final class Shards {
   Shards(Machine machine, long dictionary) {
     Topology topology = machine.membership().topology();
     this.machine = machine;
-    this.revision = topology.revision();
+    this.placedBy = topology;
     this.layout = topology.layout(dictionary);
     this.movesChangedNanos = machine.scheduler().nanoTime();
     this.spec = layout.spec();
@@ -153,14 +153,15 @@ final class Shards {
   }
 
   /** The layout in the newest topology that this node has. */
+  @SuppressWarnings("ReferenceEquality") // After a restore, another may have the same revision.
   synchronized Layout layout() {
     Topology topology = machine.membership().topology();
-    if (topology.revision() > revision) {
+    if (topology != placedBy) {
       if (!topology.layout(spec.id()).moves().equals(layout.moves())) {
         movesChangedNanos = machine.scheduler().nanoTime();
       }
-      revision = topology.revision();
       layout = topology.layout(spec.id());
+      placedBy = topology;
       holdings.place(placed(layout, machine.membership().id()));
     }
     return layout;

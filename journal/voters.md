@@ -113,6 +113,6 @@ its partial fences, `drain` without a leader, founding by default, trust in any 
 - A clone answers at the address of a running voter. Closing that means binding each id to one run.
 
 A voter that moves gives up its log a moment before it is a voter again. If the leader is lost for good just then, the catalog needs `resume`, though
-the third voter has every commit.
+the third voter has every commit. [Two designs](bugs/move-and-restart-need-give-up.md) that avoid this fork the log.
 
 A voter's folder from before two moves of its cluster works out another identity than the rest, and waits until it is emptied.

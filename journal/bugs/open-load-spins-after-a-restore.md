@@ -6,8 +6,8 @@
 
 **Cause.** The restored catalog gave the load a lower attempt than it had. A writer never takes a lower one, since a replaced leader may name it.
 
-**Fix.** The leader makes sure that it is current, and then refuses a writer whose attempt is above the open one. The load fails, says why, and can be run again.
+**Fix.** The leader makes sure that it is current, and then tells a writer whose attempt is above the open one that it is lost. The writer takes the lower one, and sends its strings again.
 
-**Test.** `OldCatalogTest.aLoadThatBeganAfterTheSnapshotEndsAtOnce`. It was not tried on real processes.
+**Test.** `OldCatalogTest.aLoadThatBeganAfterTheSnapshotGoesOn`. It was not tried on real processes.
 
-**Cost.** Such a load used to commit in the end, if enough attempts were abandoned in time.
+**Cost.** A field in the answer, which writers of earlier releases ignore.

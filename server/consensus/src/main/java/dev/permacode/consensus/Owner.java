@@ -38,7 +38,9 @@ record Owner(
    */
   long clusterAt(Setup now, Roster roster) {
     List<Address> oldPlace = new ArrayList<>(seeds);
-    roster.everyone().forEach(peer -> oldPlace.add(peer.address()));
+    if (roster.cluster() == cluster) {
+      roster.everyone().forEach(peer -> oldPlace.add(peer.address()));
+    }
     if (cluster == 0
         || address.equals(now.self())
         || !Collections.disjoint(oldPlace, now.seeds())) {

@@ -6,6 +6,7 @@ import dev.permacode.client.Dictionary;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.RowStream;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
@@ -146,7 +147,7 @@ class OldCatalogTest {
   }
 
   @Test
-  void aLoadThatBeganAfterTheSnapshotEndsAtOnce() {
+  void aLoadThatBeganAfterTheSnapshotGoesOn() {
     List<Drive.Image> old = scene.copyDisks();
     Scene.Client writer = scene.new Client();
     Dictionary dictionary = writer.open();
@@ -159,6 +160,13 @@ class OldCatalogTest {
           });
     }
     Load load = writer.call(_ -> dictionary.begin(new LoadOptions("open", 0, 1, true)));
+    writer.call(
+        _ -> {
+          RowStream rows = load.newStream();
+          rows.add(Strings.of(List.of("sent before the restore")));
+          rows.end();
+          return true;
+        });
     restartWith(old, old);
     scene.world.runFor(A_WHILE);
     AtomicLong begins = new AtomicLong();
@@ -170,11 +178,8 @@ class OldCatalogTest {
 
     CompletableFuture<?> commit = scene.finish(writer.start(_ -> load.commit()));
     assertThat(begins).hasValueLessThan(5);
-    assertThat(commit.exceptionNow()).hasMessageContaining("gone back");
-    assertThat(
-            writer.<Long>call(
-                _ -> dictionary.load("open", Strings.of(List.of("a"))).result().version()))
-        .isEqualTo(2);
+    assertThat(commit).isCompleted();
+    assertThat(writer.<Long>call(_ -> dictionary.latest().size())).isEqualTo(41);
   }
 
   @Test

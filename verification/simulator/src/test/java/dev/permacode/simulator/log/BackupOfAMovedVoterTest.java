@@ -9,6 +9,8 @@ import dev.permacode.simulator.world.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The voters move one at a time and get new seeds. Then one is restored while the others run. */
 class BackupOfAMovedVoterTest {
@@ -78,5 +80,29 @@ class BackupOfAMovedVoterTest {
     assertThat(healsFrom(backup)).isFalse();
 
     assertThat(restored.drive.names()).noneMatch(name -> name.startsWith("set-aside-"));
+  }
+
+  private void moveWholeClusterTo(String place) {
+    List<Address> addresses = LogCluster.addresses(place, cluster.nodes.size());
+    for (int node = 0; node < addresses.size(); node++) {
+      cluster.nodes.get(node).moveTo(addresses.get(node), addresses.subList(0, 3));
+    }
+    cluster.nodes.forEach(LogNode::start);
+    cluster.settle(3);
+    cluster.world.runFor(Stories.A_WHILE);
+  }
+
+  /** The second move is to new addresses, or back to the first. */
+  @ParameterizedTest
+  @ValueSource(strings = {"third", "n"})
+  void aFormerVoterThatRanAfterEachMoveCanVoteAgain(String lastPlace) {
+    LogNode successor = cluster.add(new Address("n3", 7000));
+    successor.start();
+    cluster.replace(restored, successor);
+    cluster.settle(3);
+    moveWholeClusterTo("second");
+    moveWholeClusterTo(lastPlace);
+    cluster.replace(successor, restored);
+    cluster.settle(3);
   }
 }

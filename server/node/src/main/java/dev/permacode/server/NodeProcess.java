@@ -18,6 +18,7 @@ import dev.permacode.core.security.PortSecurity;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.net.Service;
 import dev.permacode.server.replica.Membership;
+import dev.permacode.storage.Headroom;
 import dev.permacode.storage.MappedDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -63,7 +64,9 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private void open(Path folder, NodeOptions options, PortSecurity security) throws IOException {
-    Disk disk = new MappedDisk(createDurably(folder.resolve("data")), options.memoryBytes());
+    Path data = createDurably(folder.resolve("data"));
+    Disk disk =
+        new MappedDisk(data, options.memoryBytes(), new Headroom(data, folder.resolve("catalog")));
     FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
     started.push(lock);
     if (lock.tryLock() == null) {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 
 /**
  * A folder whose finished files are read through memory maps, so a cached page costs no call. The
@@ -37,6 +38,7 @@ public final class MappedDisk extends LocalDisk {
 
   private final PageCache cache;
 
+  private final LongSupplier keptFree;
   private final long memoryBytes;
   private final long fileSystemBlockBytes;
   private final BlockPool blocks;
@@ -46,8 +48,18 @@ public final class MappedDisk extends LocalDisk {
     this(folder, memoryBytes, new SystemScheduler());
   }
 
+  /** Bulk files leave {@code keptFree} bytes of the disk, which don't count as free. */
+  public MappedDisk(Path folder, long memoryBytes, LongSupplier keptFree) {
+    this(folder, memoryBytes, new SystemScheduler(), keptFree);
+  }
+
   MappedDisk(Path folder, long memoryBytes, Scheduler threads) {
+    this(folder, memoryBytes, threads, () -> 0);
+  }
+
+  private MappedDisk(Path folder, long memoryBytes, Scheduler threads, LongSupplier keptFree) {
     super(folder);
+    this.keptFree = keptFree;
     this.threads = threads;
     this.cache = new PageCache(memoryBytes);
     this.memoryBytes = memoryBytes;
@@ -58,7 +70,25 @@ public final class MappedDisk extends LocalDisk {
 
   @Override
   public File createBulk(String name) {
-    return new DirectFile(this, name, create(name), blocks);
+    return new BoundedFile(
+        new DirectFile(this, name, create(name), blocks), this::room, this::full);
+  }
+
+  @Override
+  public long freeBytes() {
+    return Math.max(0, room());
+  }
+
+  private long room() {
+    return super.freeBytes() - keptFree.getAsLong();
+  }
+
+  private PermacodeException full() {
+    return new PermacodeException(
+        Kind.DISK_FULL,
+        "The disk that holds "
+            + folder
+            + " is full, but for what the catalog needs. Free some space.");
   }
 
   @Override

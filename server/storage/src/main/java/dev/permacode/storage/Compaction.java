@@ -115,7 +115,10 @@ public final class Compaction {
           .filter(wastefulWhenFull(holdings).and(MergePolicy::hasRoomToGive))
           .min(Comparator.comparingLong(MergePolicy.Candidate::liveBytes))
           .filter(file -> holdings.merging.isEmpty())
-          .filter(file -> beyondAGap.contains(file.file()) || !canShrink(file, freeBytes));
+          .filter(
+              file ->
+                  (beyondAGap.contains(file.file()) && freeBytes < holdings.bytes())
+                      || !canShrink(file, freeBytes));
     }
   }
 

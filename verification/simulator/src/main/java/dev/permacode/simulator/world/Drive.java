@@ -211,6 +211,10 @@ public final class Drive {
     errorPercent = percent;
   }
 
+  public long freeBytes() {
+    return freeBytes;
+  }
+
   public void leaveRoomFor(long bytes) {
     freeBytes = bytes;
   }

@@ -24,6 +24,7 @@ class ArchitectureTest {
           "BusyThreads",
           "LocalDisk",
           "MappedDisk",
+          "Headroom",
           "DirectFile",
           "UncachedFile",
           "PageCache",

@@ -162,7 +162,9 @@ final class Replicas implements AutoCloseable {
   }
 
   boolean needsRoom() {
-    return diskFull || allOpen().stream().anyMatch(replica -> replica.shards.outOfRoom);
+    return diskFull
+        || allOpen().stream()
+            .anyMatch(replica -> replica.shards.outOfRoom || replica.ofHeld.lacksRoom());
   }
 
   boolean isServingALoad() {

@@ -160,6 +160,33 @@ class MovedShardsTest {
     assertThat(readAll()).isCompleted();
   }
 
+  @Test
+  void resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup() {
+    scene.world.allowLoggedErrors(true);
+    create(1);
+    load(100);
+    List<Drive.Image> old = scene.copyDisks();
+    scene.new Client()
+        .call(
+            it -> {
+              it.drain(odd.address());
+              return true;
+            });
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+    odd.retire();
+    restartVotersWith(old);
+    CompletableFuture<?> refused =
+        scene.finish(scene.new Client().start(it -> it.resume(NAME, strings)));
+    assertThat(refused.exceptionNow())
+        .hasMessageContaining("Start its nodes: " + odd.address())
+        .hasMessageContaining("an empty node");
+
+    scene.cluster.addHost(odd.address(), Drive.Image.EMPTY, List.of(scene.host(0).address()));
+    scene.world.runFor(A_WHILE.multipliedBy(2));
+    scene.new Client().call(it -> it.resume(NAME, strings));
+    assertThat(readAll()).isCompleted();
+  }
+
   /** The share of its bytes that a node keeps when added nodes have taken some of its shards. */
   private double shareKept(int replicas, double freeShare, int nodesAdded) {
     create(replicas);

@@ -73,9 +73,14 @@ final class Resumptions {
   private void requireEveryShard(Layout layout, Head head) {
     int lacked = firstShardLacked(layout, head);
     if (lacked < layout.spec().shards()) {
+      String holders =
+          StatusReport.names(
+              Arrays.stream(layout.holdersOf(lacked))
+                  .mapToObj(node -> catalog.topology().member(node).address().toString())
+                  .toList());
       throw PermacodeException.unavailable(
-          "No running holder of shard %d of '%s' has version %d whole. Start its nodes. If they were restored, their data/ must be whole, and no older than the voters' catalog/. If no copy has its strings, create another dictionary."
-              .formatted(lacked, layout.spec().name(), head.version()));
+          "No running holder of shard %d of '%s' has version %d whole. Start its nodes: %s. If one is gone for good, start an empty node at its address, which fetches the shard from any node that has it. If they were restored, their data/ must be whole, and no older than the voters' catalog/. If no copy has its strings, create another dictionary."
+              .formatted(lacked, layout.spec().name(), head.version(), holders));
     }
   }
 

@@ -8,5 +8,5 @@
 - **Cost:** A node with no room to rewrite a file keeps up to 256 KiB of waste in it.
 
 **The check changed too.** Seed 700911 at c492aebc then failed it on a file of 790 KB: a full node dropped that after both other holders had read it back, just as R8 allows. The check now allows a deletion
-only if the file was larger than the node's free space, and the durable images of a majority of the shard's holders read all of it without that node. With a node that drops files though it has room, it fails
+only if the file had over 256 KiB and no room to be rewritten, and the durable images of a majority of the shard's holders read its strings without that node. With a node that drops files though it has room, it fails
 at seed 6. With the first condition waived and a node that asks nobody, it fails at seed 60.

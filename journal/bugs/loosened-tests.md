@@ -24,3 +24,26 @@ reporting 31, was told `Stopped`, and began again, about 300 times a second for 
 
 **Skips.** The test of SIGHUP was skipped under `nohup`, and those on Java 17 where that JDK was missing. The first now resets the signal, and `.ci/run` installs the JDK.
 Tests that need `strace`, a mount namespace, root, or files' birth times are still skipped on a machine that denies those.
+
+## Later changes
+
+A second reader judged the changes after caac43a, through c663bcda.
+
+| Change | What was run | Verdict |
+|---|---|---|
+| [Only large files are given up](copy-given-up-for-a-few-bytes.md) (5ef96ea1) | The new `FullNodesTest`, with 100 seeds of loads and power losses, and four new plants | No bug seen, but no check was left on that deletion, and `DeletesOnlyTheNeedless` failed on one that R8 allows. It now states the rule. `DurableOnAMajority` counts only whole replicas, so that test excuses the one node that is fetching its file again. |
+| `DeletesOnlyTheNeedless` allows that deletion (0d19ad5f) | Read only | Right, but too wide: it would have let the file of 30 strings go, and it took any harmed disk for a copy. It now allows neither. |
+| `UnfitNodesTest` lets a full node's shards be degraded (5ef96ea1) | Read only | As strict: the lost node must hold nothing, and no other shard may be short. |
+| `Truth.request` takes only a writer's own report (6061b614) | Read only | As strict. A run that no writer reported still fails `WholeLoads`. |
+| `Wiretap.kindOf` has one name for all that is passed to the leader (6061b614) | Read only | The path is new, and the other kinds are as before. Only some such request must arrive late, not one of each kind. |
+| `Nemesis.echoMinutesLater` (d9566a9d) | Read only | Stricter: more seeds get the fault. |
+| [A replica that keeps pace](slow-node-stays-behind.md) counts as whole (06031af5) | 24 simulated runs with one slow disk. The two other nodes were wiped or cut from power in turn, 96 times in all, as soon as `status` allowed. | Safe for one node at a time, which is the promise. No load failed or was lost. The longest took 14 s. No degraded shard no longer means that the last seconds' loads have three copies. |
+| The slow node's test got paced loads (884d1567, eca3bcff) | The old form, and plants that make a replica always or never keep pace | As strict. The old form passes, and the new one catches both. |
+| `CommitRecordTest` for the simulator's test (06031af5) | One bit flipped in the simulator, before and after the record is encoded | The old test was wrong, and loads go on in both cases. Narrower: no test shows that the leader commits through `RebaseRound.encode`. |
+| The plant "R4 pages are read unchecked" (e1ec0e81) | The plant | Stricter: it is caught by a wrong string. |
+| The plant of R6 also disables the second search (e1ec0e81) | Each edit alone, and both | Less strict: the second edit alone is caught at seed 219, so the plant could not miss. It now has 20 seeds. The first alone is caught at seed 4, after minutes. |
+| `SequencesTest` judges by `Expectations` (89f97036) | The old form, which still passed, and 7 plants | It caught 6. It missed `--overwrite` alone undoing a restatement, which the old form caught. It now catches that too. |
+| `OverlapsTest` tells loads with no id apart (89f97036) | The old form, which still passed | Stricter: fewer runs count as retries. |
+| `OutputTest` reads one file at its end (a8388e5f) | The test | Less strict: nothing showed that the word of the failure had gone. It now checks that. |
+| `StandInsTest` commits past a snapshot (f0406953), `OldCatalogTest`'s open load goes on (7feccdb9), `Expectations` (3cd70d58) | Read only | Each follows a fix. The first's old story is in `UnfinishedMovesTest`, which requires that the commits are kept. |
+| `ChangedMemoryTest`, `MemoryTest`, `LogStorm`, `SimulationTest`, the crews of both fault checks | Read only | Stricter: more cases, or an excuse removed. |

@@ -101,6 +101,7 @@ final class OutputTest extends Workbench {
     run("decode", "days", "--out", "values").failed(1, "days/2", "failed");
     run("load", write("b.csv", "id\nc\n"), "--out", "days/2").succeeded();
     run("decode", "days/2/b.csv", "--column", "id_code", "--out", "values").succeeded();
+    assertThat(filesIn("days/2")).noneMatch(name -> name.endsWith(".claim"));
   }
 
   @Test

@@ -10,6 +10,8 @@ record Plant(String name, String command, Edit... edits) {
   private static final String STORMS = "run 1 5000 1";
   private static final String OPERATIONS = "operations 1";
   private static final String BYTES = "bytes 1";
+  private static final String ONE_HAS_ROTTED =
+      "test FullNodesTest noCopyGoesWhileAnotherHasRottedUnseen";
 
   Plant(String name, Edit... edits) {
     this(name, STORMS, edits);
@@ -65,6 +67,8 @@ record Plant(String name, String command, Edit... edits) {
               new Edit("client.load.Run", "!withMisses(pieces).isEmpty()", "false")),
           new Plant(
               "R6 the rebase starts from the highest base",
+              // Few, since the second edit alone is caught too, but only after hundreds.
+              "run 1 20 1",
               new Edit(
                   "server.replica.Candidates",
                   "held.checkedSize).min()",
@@ -84,6 +88,30 @@ record Plant(String name, String command, Edit... edits) {
           new Plant(
               "R8 staged files go before their outcome is recorded",
               new Edit("storage.ShardHolding", "progress.isClosed(id.attempt())", "true")),
+          new Plant(
+              "R8 a full node gives up its copy on the others' word",
+              ONE_HAS_ROTTED,
+              new Edit("server.replica.Room", "&& othersPass(wanted, others::verifies)", "")),
+          new Plant(
+              "R8 a full node gives up its copy for one other",
+              ONE_HAS_ROTTED,
+              new Edit("server.replica.Room", "shards.spec.replicas() - 1", "1")),
+          new Plant(
+              "R8 full nodes count on each other's copies",
+              "test FullNodesTest holdersThatAreAllFullTakeTurns",
+              new Edit(
+                  "storage.Ballast", "slabs.forEach(slab -> slab.markDamaged(\"makes way\"));", ""),
+              new Edit(
+                  "storage.Ballast",
+                  "holdings.shards().forEach(shard -> shard.forget(wasteful.file()));",
+                  "slabs.forEach(slab -> slab.markDamaged(\"too late\"));"
+                      + " holdings.shards().forEach(shard -> shard.forget(wasteful.file()));")),
+          new Plant(
+              "R8 a node with room to spare gives up a copy that others have",
+              new Edit("server.replica.Upkeep", "replicas.needsRoom() &&", ""),
+              new Edit("storage.Compaction", ".and(MergePolicy::hasRoomToGive)", ""),
+              new Edit(
+                  "storage.Compaction", "file.liveBytes() <= roomToShrink(freeBytes)", "false")),
           new Plant(
               "R9 a move doesn't wait for its copy",
               new Edit("server.leader.Mover", "!health.isBehind(dictionary, move.shard())", "true"),

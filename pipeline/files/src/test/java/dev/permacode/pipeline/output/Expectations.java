@@ -37,6 +37,9 @@ final class Expectations {
   /** Jobs that have lost a file to another, or to a deletion. */
   private final Set<Integer> hurt = new HashSet<>();
 
+  /** Those that lost one to a restatement with an id, which only another restatement may undo. */
+  private final Set<Integer> restated = new HashSet<>();
+
   Map<String, String> files() {
     Map<String, String> files = new TreeMap<>();
     writers.forEach((name, writer) -> files.put(name, writer.work.files().get(name)));
@@ -144,6 +147,9 @@ final class Expectations {
     int job = jobOf(work);
     boolean goesBack = work.has(OVERWRITE) && hurt.contains(job);
     Done run = new Done(work, goesBack && work.id() == null ? done.size() : job, goesBack);
+    if (work.id() != null && !work.has(REPLACE_PARTITIONS)) {
+      assertThat(restated).as("%s undid a restatement", story).doesNotContain(job);
+    }
     Map<String, String> wanted = new TreeMap<>(before);
     wanted.keySet().removeIf(name -> goes(name, work, job, found));
     for (var file : work.files().entrySet()) {
@@ -160,6 +166,9 @@ final class Expectations {
       if (writers.get(name).job != run.job
           && (!found.containsKey(name) || work.files().containsKey(name))) {
         hurt.add(writers.get(name).job);
+        if (work.id() != null && work.has(REPLACE_PARTITIONS) && work.writesBeside(name)) {
+          restated.add(writers.get(name).job);
+        }
       }
     }
     boolean addsRows = !before.values().containsAll(work.files().values());
@@ -168,6 +177,7 @@ final class Expectations {
     assertThat(addsRows && leavesOrphans(work, run.job)).as("%s needs --append", story).isFalse();
     if (goesBack) {
       hurt.remove(run.job);
+      restated.remove(run.job);
     }
     done.add(run);
   }

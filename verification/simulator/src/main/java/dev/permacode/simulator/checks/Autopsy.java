@@ -136,6 +136,20 @@ final class Autopsy {
     }
   }
 
+  /** Of a shard that is not whole. Each later version that added to it is here as it was staged. */
+  int newestLacking(int shard) {
+    int version = truth.changes().size();
+    while (version > 0 && !lacks(shard, truth.changes().get(version - 1))) {
+      version--;
+    }
+    return version > 0 ? version : truth.changes().size();
+  }
+
+  private boolean lacks(int shard, Change change) {
+    return change.segments().stream().anyMatch(segment -> segment.shard() == shard)
+        && holdings.shard(shard).staged(change.staging()).isEmpty();
+  }
+
   boolean hasMerged() {
     return hasMerged;
   }

@@ -9,23 +9,23 @@ import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.PackWriter;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * R8. No node deletes its only copy of strings that are committed, and placed on it. One whose disk
- * was harmed is excused, since it may not know that yet. So is one that has no room for a second
- * copy of the file, if a majority of the holders can read the shard without it.
+ * R8. No node deletes its only copy of strings that are committed, and placed on it, unless it has
+ * no room to rewrite a large file and a majority of the holders can do without it. One whose disk
+ * was harmed is excused, since it may not know that yet.
  */
 final class DeletesOnlyTheNeedless extends Check {
   private record Deletion(SimProcess process, String file) {}
 
+  private static final int WORTH_A_COPY_BYTES = 256 << 10;
+
   private final Set<Deletion> deletions = new HashSet<>();
 
-  /** The files that were larger than the free space when their node heard of another's copy. */
+  /** The files that had no room to be rewritten when their node heard of another's copy. */
   private final Set<Deletion> tooLarge = new HashSet<>();
 
   DeletesOnlyTheNeedless(Cluster cluster) {
@@ -41,9 +41,14 @@ final class DeletesOnlyTheNeedless extends Check {
           .ifPresent(
               drive ->
                   drive.packs().stream()
-                      .filter(file -> drive.size(file) > drive.freeBytes())
+                      .filter(file -> isTooLarge(drive.size(file), drive.freeBytes()))
                       .forEach(file -> tooLarge.add(new Deletion(to, file))));
     }
+  }
+
+  /** A rewrite leaves an eighth of the free space alone. */
+  private static boolean isTooLarge(int bytes, long freeBytes) {
+    return bytes > WORTH_A_COPY_BYTES && bytes > freeBytes / 8 * 7;
   }
 
   @Override
@@ -67,32 +72,27 @@ final class DeletesOnlyTheNeedless extends Check {
       return;
     }
     for (int shard : cluster.truth.layout().shardsOf(after.member())) {
+      if (after.holdsAllOf(shard)
+          || !new Autopsy(cluster.truth, with).readsAllOf(shard, ledger.latest())) {
+        continue;
+      }
+      String deed = process.name() + " deletes " + file + ", which its shard " + shard + " needs";
+      require(tooLarge.contains(new Deletion(process, file)), () -> deed);
+      long others = otherHoldersThatRead(shard, after.newestLacking(shard), after.member());
       require(
-          after.holdsAllOf(shard)
-              || !new Autopsy(cluster.truth, with).readsAllOf(shard, ledger.latest())
-              || (tooLarge.contains(new Deletion(process, file))
-                  && isOnAMajorityWithout(after.member(), shard)),
-          () -> process.name() + " deletes " + file + ", which its shard " + shard + " needs");
+          others >= cluster.settings.majority(),
+          () -> deed + ", while " + others + " other holders can read those strings");
     }
   }
 
-  /** As in {@link DurableOnAMajority}, a harmed disk counts: the harm may have come since. */
-  private boolean isOnAMajorityWithout(int member, int shard) {
-    List<Autopsy> disks =
-        cluster.hosts().stream()
-            .map(host -> new Autopsy(cluster.truth, host.drive().durableImage()))
-            .toList();
-    return Arrays.stream(cluster.truth.layout().holdersOf(shard))
-            .filter(holder -> holder != member)
-            .filter(
-                holder ->
-                    cluster.harmed.contains(holder)
-                        || disks.stream()
-                            .anyMatch(
-                                disk ->
-                                    disk.member() == holder
-                                        && disk.readsAllOf(shard, ledger.latest())))
-            .count()
-        >= cluster.settings.majority();
+  private long otherHoldersThatRead(int shard, int version, int deleter) {
+    return cluster.hosts().stream()
+        .map(host -> new Autopsy(cluster.truth, host.drive().durableImage()))
+        .filter(disk -> disk.member() != deleter)
+        .filter(disk -> cluster.truth.layout().holds(disk.member(), shard))
+        .filter(disk -> disk.readsAllOf(shard, version))
+        .map(Autopsy::member)
+        .distinct()
+        .count();
   }
 }

@@ -7,8 +7,9 @@
 **Cause.** They founded before the real leader's next call, which came every 3 s.
 
 **Fix.** The leader calls twice a second, and the first seed listens for 1.2 s after its start. While the voters are down, any other running member of their cluster asks the seeds to join, and
-the first seed founds nothing while that member answers. A member asks once it has missed its leader for 10 s, and then every few seconds, so an `init` at the seeds' very start can come before it.
-**Still open** while no node of the real cluster is heard (`FORM=down`): the seeds then see just what new ones do.
+the first seed founds nothing while that member answers. A member that has missed its leader asks only about every 10 s, so an `init` sooner than that after the seeds' start can come first: on real processes, one within 8 s did three times, and a later one was refused.
+Members could call every second instead. That was not built.
+**Still open** until some node of the real cluster is heard (`FORM=down`): the seeds then see just what new ones do.
 
 **Why no fix is possible.** Take a new cluster whose seeds have just started on empty folders, and an old one whose seeds were drained and emptied while its voters are down.
 The seeds have the same files (none) and options, and get the same messages (none from any voter), so whatever founds the first founds the second. The other nodes of the old cluster may

@@ -29,7 +29,8 @@ of every earlier query of its column.
 - from the state that a stream kept before it was started again, which has no marks.
 
 **Test.** `MarkChecks`: those whose names begin with `aCheckpoint`, `aFrameThatHasBeenRunIsNotTakenForALaterQuery`, `eachBatchHasItsOwnMarksWhateverWasDoneWithTheOneBefore` and
-`aStreamsStateKeepsTheMarksOfEarlierBatches`; and `test_a_function_keeps_the_marks_of_all_of_a_union`. `aFrameThatHasBeenRunIsNotTakenForALaterCheckpoint` is expected to fail.
+`aStreamsStateKeepsTheMarksOfEarlierBatches`; and `test_a_function_keeps_the_marks_of_all_of_a_union`. `aFrameThatHasBeenRunIsNotTakenForALaterCheckpoint` and
+`aCheckpointIsNotRefusedForThatOfAnotherThread` are expected to fail.
 
 **Cost.** A walk over each query's plan, and a second listing of the files behind a marked column. A job over the footers for a checkpoint of one, and for each column of integers
 that a stream with state passes to `foreachBatch` from Parquet. Not measured. A frame that was run before is refused if an earlier query of its column had other codes.

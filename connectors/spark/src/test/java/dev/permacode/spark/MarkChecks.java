@@ -565,9 +565,8 @@ class MarkChecks extends Checks {
         .allMatch(outcome -> outcome.contains(FORKED));
   }
 
-  @Test
-  void aCheckpointIsNotTakenForThatOfAnotherThread() throws Exception {
-    Dataset<Row> days = stored("days", List.of(ours, theirs));
+  /** Checkpoints of hours 0 and 1. The first is made while another thread makes the second. */
+  private List<Dataset<Row>> checkpointedAtOnce(Dataset<Row> days) throws Exception {
     Path begun = folder.resolve("begun");
     Path mayEnd = folder.resolve("may-end");
     String[] signs = {begun.toString(), mayEnd.toString()};
@@ -582,11 +581,27 @@ class MarkChecks extends Checks {
         CompletableFuture.supplyAsync(
             () -> days.where("hour = 1").filter(waiting).distinct().localCheckpoint());
     waitUntil(() -> Files.exists(begun) || slow.isDone());
-    days.where("hour = 0").localCheckpoint(false);
+    Dataset<Row> quick = days.where("hour = 0").localCheckpoint(false);
     Files.createFile(mayEnd);
+    return List.of(quick, slow.join());
+  }
 
-    assertThatThrownBy(() -> decoded(slow.join())).hasMessageContaining(FORKED);
+  @Test
+  void aCheckpointIsNotTakenForThatOfAnotherThread() throws Exception {
+    Dataset<Row> days = stored("days", List.of(ours, theirs));
+    Dataset<Row> forked = checkpointedAtOnce(days).get(1);
+
+    assertThatThrownBy(() -> decoded(forked)).hasMessageContaining(FORKED);
     assertThat(decoded(days.where("hour = 0").localCheckpoint())).containsExactly("ann");
+  }
+
+  @Test
+  void aCheckpointIsNotRefusedForThatOfAnotherThread() throws Exception {
+    Dataset<Row> sound = checkpointedAtOnce(stored("days", List.of(ours, theirs))).get(0);
+
+    KnownIssue.expectFailure(
+        "checkpoint-hides-marks",
+        () -> assertThatCode(() -> decoded(sound)).doesNotThrowAnyException());
   }
 
   @Test

@@ -19,3 +19,7 @@ To refuse every such rerun would have left a part that had lost its answer with 
 `aPartWithACrewMayExceedTheShareAgainAsItDidBefore`. `RestatingTest`.
 
 **Cost.** For each such part, one more request to each node and eight bytes in the version's record. One that an earlier release committed can't be run again, and must use `encode`.
+
+**No fix** for that (rerun-of-old-part-is-refused). Take two loads of an earlier release whose other part has the ids 1 to 100. In one, this part was `1 2 x`, and in the other
+`1 2 3`. Their versions have the same strings and nothing else of the parts' rows. A rerun with `1 2 x` is right for the first and has lost a user in the second, so
+whatever lets it pass brings this bug back.

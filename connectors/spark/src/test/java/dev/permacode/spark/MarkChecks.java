@@ -516,6 +516,8 @@ class MarkChecks extends Checks {
     List<String> outcomes = new CopyOnWriteArrayList<>();
     VoidFunction2<Dataset<Row>, Long> each =
         (batch, number) -> {
+          // Spark 4 fails a batch whose state was never read.
+          batch.count();
           try {
             outcomes.add(use.apply(batch).toString());
           } catch (PermacodeException refusal) {

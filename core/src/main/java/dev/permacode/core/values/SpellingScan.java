@@ -155,7 +155,12 @@ public final class SpellingScan {
     // About one raw UUID in a million is also text, and many a name would pass for one.
     if (end - start == Uuids.BYTES && !Cells.isUtf8(bytes, start, end)) {
       note(Family.UUID, Style.RAW, 0);
-      noteVariety(Variety.BINARY, Uuids.BYTES);
+      // Most raw ids have a control byte inside. A name in Latin-1 has none.
+      if (has(classOf(from, to), CONTROL)) {
+        noteVariety(Variety.BINARY, Uuids.BYTES);
+      } else {
+        count(Variety.BINARY);
+      }
       return;
     } else if (end - start == Uuids.BYTES && has(classOf(start, end), CONTROL)) {
       note(Family.UUID, Style.RAW, 0);

@@ -450,6 +450,13 @@ final class RulingTest {
   }
 
   @Test
+  void namesOfSixteenBytesInLatin1AreNoRawIds() {
+    hold(ids(0, 500, n -> "jos\u00e9 " + atRandom(n, "guest", 10 + n % 3)));
+    assertThat(judge(List.of(Cells.ofText("jos\u00e9 guest")))).contains("other than UTF-8");
+    assertThat(judge(List.of("jos\u00e9 guest "))).contains("padding");
+  }
+
+  @Test
   void aFewRawIdsOfMixedLengthsPass() {
     for (int first = 0; first < 4_000; first += 40) {
       assertThat(judge(ids(first, first + 40, n -> digest(n, 8 + n % 40)))).isEmpty();

@@ -8,14 +8,16 @@ later part of another history passed under the first part's mark.
 **Cause.** A checkpoint is a leaf that keeps no plan, and `mapInPandas` takes its schema from the user. Both have the metadata that Spark gave the union.
 
 **Fix.** A function's marked column is followed into its input's columns that have the same metadata. For a checkpoint or `foreachBatch`, an optimizer rule notes the marks
-behind each column of integers (`Checkpoints`), and the RDD takes the last note from before it was made. Footers are read at once if a mark shows in the plan, and
-otherwise when they are asked for. A second tester (a model) broke the first fix in these ways:
+behind each column that has had a mark or is named `…_code` (`Checkpoints`), and the RDD takes the last note from before it was made. Its footers are read then.
+A second tester (a model) broke the first fix in these ways:
 
 | Case | Cause | Fix |
 |---|---|---|
 | persisted-batch-keeps-first-mark, two-streams-swap-marks | The optimized plan has other ids than the frame, so a query of the first batch outranked the stream's later notes, and streams matched by name. | Notes go by the ids of the user's frame, and by the stream. |
 | threads-swap-checkpoint-marks | Another thread's note came between a plan and its RDD. | A note has the marks of all checkpoints of its column that are being made. A sound one is refused if another history's was made beside it. |
-| checkpoint-drops-unlisted-marks | Only a column whose own metadata had a mark got a note: none after a cast, `max` or `dropDuplicates`, or for the command's files. | Every column of integers gets one. |
+| checkpoint-drops-unlisted-marks | Only a column whose own metadata had a mark got a note: none after a cast, `max` or `dropDuplicates`, or for the command's files. | The column's whole past counts, and its name. |
+| notes-run-the-driver-out-of-memory, running-totals-turn-quadratic | That fix at first kept the lists of files behind every column of integers, to read them later. | A checkpoint keeps marks alone. |
+| loop-evicts-a-checkpoints-marks | A column's oldest note of 256 was dropped, though its checkpoint was in use. | It is joined with the next. |
 | stream-state-takes-last-batchs-mark | A batch's plan doesn't show what an aggregate has kept. | A stream with state adds each batch's marks to the last one's. |
 
 Spark plans each `Dataset` object once. If the last note is not from a checkpoint's own call, the frame was run before (by `collect`, say), and it gets the marks and files
@@ -25,12 +27,13 @@ of every earlier query of its column.
 
 - if such a frame's column was checkpointed in another frame in between. Nothing ties a checkpoint to its plan: its RDD drops its parents, a listener hears of it later and without
   the RDD, and the analyzer is built before a dictionary is opened. To give every checkpoint all earlier marks would refuse the one that filters a lost hour out;
-- if the footers were left for later and the files have gone by then, or a mark is only in footers and the frame was run before, is joined to itself or goes through `mapInPandas`;
+- if the frame was run before and its files have gone by the time that they are asked for;
+- if a mark is only in footers, and the column has another name, or the frame was run before, is joined to itself or goes through `mapInPandas`;
 - from the state that a stream kept before it was started again, which has no marks.
 
 **Test.** `MarkChecks`: those whose names begin with `aCheckpoint`, `aFrameThatHasBeenRunIsNotTakenForALaterQuery`, `eachBatchHasItsOwnMarksWhateverWasDoneWithTheOneBefore` and
 `aStreamsStateKeepsTheMarksOfEarlierBatches`; and `test_a_function_keeps_the_marks_of_all_of_a_union`. `aFrameThatHasBeenRunIsNotTakenForALaterCheckpoint` and
 `aCheckpointIsNotRefusedForThatOfAnotherThread` are expected to fail.
 
-**Cost.** A walk over each query's plan, and a second listing of the files behind a marked column. A job over the footers for a checkpoint of one, and for each column of integers
-that a stream with state passes to `foreachBatch` from Parquet. Not measured. A frame that was run before is refused if an earlier query of its column had other codes.
+**Cost.** A walk over each query's plan, and a second listing of the files behind a marked column. A job over the footers for each checkpoint or batch of such a column, even
+if it is `zip_code`. Not measured. A frame that was run before is refused if an earlier query of its column had other codes.

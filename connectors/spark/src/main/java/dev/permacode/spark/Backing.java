@@ -43,7 +43,7 @@ record Backing(List<Finding> marks, List<Backing.Unread> unread) {
   }
 
   /** It runs no job. */
-  static Backing of(Provenance codes, Function<Scan, Optional<Scan.Files>> filesOf) {
+  static Backing of(Provenance codes) {
     String holder = "column '" + codes.columns().get(0).name() + "'";
     Function<Metadata, List<Finding>> inMetadata =
         metadata -> Marks.in(metadata).map(mark -> new Finding(mark, holder, 0)).toList();
@@ -54,7 +54,7 @@ record Backing(List<Finding> marks, List<Backing.Unread> unread) {
       parts.add(
           Optional.of(scan)
               .filter(Scan::mayHoldCodes)
-              .flatMap(filesOf)
+              .flatMap(Scan::possibleFiles)
               .map(files -> new Unread(scan.column().name(), files, inSchema))
               .map(files -> new Backing(List.of(), List.of(files)))
               .orElse(of(inSchema)));

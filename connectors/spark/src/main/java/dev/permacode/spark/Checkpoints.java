@@ -2,17 +2,14 @@ package dev.permacode.spark;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.plan.Checkpoint;
+import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Result;
 import dev.permacode.spark.plan.Result.Use;
-import dev.permacode.spark.plan.Scan;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.WeakHashMap;
-import java.util.function.Function;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
@@ -31,7 +28,7 @@ final class Checkpoints {
 
   private record Making(long action, ExprId column, Backing backing) {}
 
-  /** A stream's column gets one for each batch. */
+  /** A stream's column gets one for each batch. The oldest are joined, since they may be in use. */
   private static final int MOST_FOR_A_COLUMN = 256;
 
   /** Oldest first. They last as long as a frame has the column. */
@@ -47,21 +44,21 @@ final class Checkpoints {
     boolean makesAnRdd = use == Use.CHECKPOINT || use == Use.FOREACH_BATCH;
     boolean mayHideAMark = makesAnRdd || (use == Use.OTHER && result.hasAnywhere(Marks::isOn));
     boolean keepsState = use == Use.FOREACH_BATCH && result.keepsState();
-    IdentityHashMap<Object, Optional<Scan.Files>> listed = new IdentityHashMap<>();
-    Function<Scan, Optional<Scan.Files>> filesOf =
-        scan -> listed.computeIfAbsent(scan.node(), absent -> scan.possibleFiles());
     List<Attribute> columns = use == Use.OTHER_STREAM ? List.of() : result.columns();
     for (int position = 0; position < columns.size(); position++) {
       Attribute column = columns.get(position);
       if (!Marks.isOn(column) && !(mayHideAMark && column.dataType() instanceof IntegralType)) {
         continue;
       }
+      Provenance cells = result.cellsAt(position);
+      if (!Marks.looksLikeCodes(cells) && !isNoted(column)) {
+        continue;
+      }
       Backing backing;
       try {
-        backing = Backing.of(result.cellsAt(position), filesOf);
-        // Other columns and queries are worth no job until their marks are asked for.
-        backing =
-            keepsState || (use != Use.OTHER && backing.showsAMark()) ? backing.read() : backing;
+        backing = Backing.of(cells);
+        // Other queries are worth no job, unless a checkpoint may be of one.
+        backing = use == Use.OTHER ? backing : backing.read();
       } catch (PermacodeException damagedMark) {
         // That is for those who use the codes to refuse, and not for any query.
         continue;
@@ -74,6 +71,10 @@ final class Checkpoints {
         add(column, use, keepsState ? withEarlierBatches(column, backing) : backing);
       }
     }
+  }
+
+  private static synchronized boolean isNoted(Attribute column) {
+    return NOTES.containsKey(column.exprId());
   }
 
   /** Any that are being made at once may take this note, so it must hold for them all. */
@@ -114,7 +115,9 @@ final class Checkpoints {
     int nextRdd = SparkContext.getOrCreate().newRddId();
     own.add(new Note(column.name(), column.metadata(), nextRdd, use, stream, news));
     if (own.size() > MOST_FOR_A_COLUMN) {
-      own.remove(0);
+      Note oldest = own.get(0);
+      Backing both = behindAll(List.of(oldest, own.remove(1))).condensed();
+      own.set(0, new Note(oldest.name, oldest.metadata, oldest.nextRdd, Use.OTHER, "", both));
     }
   }
 

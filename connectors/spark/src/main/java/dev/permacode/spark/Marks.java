@@ -105,7 +105,7 @@ final class Marks {
     if (!looksLikeCodes(codes)) {
       return chosen;
     }
-    List<Finding> findings = Backing.of(codes, Scan::possibleFiles).read().marks();
+    List<Finding> findings = Backing.of(codes).read().marks();
     List<Mark> marks = findings.stream().map(Finding::mark).toList();
     long maxSize =
         findings.stream()
@@ -124,7 +124,7 @@ final class Marks {
   }
 
   /** Other columns are worth no job. A declared schema has no mark, so the name counts too. */
-  private static boolean looksLikeCodes(Provenance cells) {
+  static boolean looksLikeCodes(Provenance cells) {
     return cells.columns().stream()
             .anyMatch(each -> isOn(each) || each.name().toLowerCase(Locale.ROOT).endsWith("_code"))
         || cells.origins().stream().anyMatch(Marks::isIn)

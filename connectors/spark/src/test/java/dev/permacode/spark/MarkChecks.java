@@ -13,6 +13,7 @@ import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.spark.plan.Checkpoint;
 import dev.permacode.testkit.KnownIssue;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -53,6 +54,8 @@ import org.apache.spark.api.java.function.FilterFunction;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
@@ -604,6 +607,30 @@ class MarkChecks extends Checks {
     KnownIssue.expectFailure(
         "checkpoint-hides-marks",
         () -> assertThatCode(() -> decoded(sound)).doesNotThrowAnyException());
+  }
+
+  @Test
+  void aCheckpointKeepsItsMarksHoweverManyFollowIt() {
+    Dataset<Row> both = ours.union(theirs).localCheckpoint();
+    for (int round = 0; round < 130; round++) {
+      both.select("*").localCheckpoint(false).queryExecution().optimizedPlan();
+    }
+
+    assertThatThrownBy(() -> decoded(both)).hasMessageContaining(FORKED);
+  }
+
+  @Test
+  void aCheckpointHoldsOnToNoFiles() {
+    stored("sales", List.of(spark.range(1).selectExpr("id AS zip_code", "id AS cents")));
+    Dataset<Row> kept = spark.read().parquet(folder + "/sales").localCheckpoint();
+    LogicalRDD leaf = (LogicalRDD) kept.queryExecution().analyzed();
+
+    assertThat(leaf.outputSet().size()).isEqualTo(3);
+    for (var columns = leaf.outputSet().iterator(); columns.hasNext(); ) {
+      Attribute next = columns.next();
+      Checkpoint column = new Checkpoint(leaf.rdd().id(), next);
+      assertThat(Checkpoints.behind(column).unread()).isEmpty();
+    }
   }
 
   @Test

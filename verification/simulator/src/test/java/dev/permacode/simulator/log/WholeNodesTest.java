@@ -106,7 +106,6 @@ class WholeNodesTest {
     world.runFor(MINUTE);
     hosts.subList(0, 3).forEach(seed -> seed.stopWith(Drive.Image.EMPTY));
     hosts.forEach(Host::startIfDown);
-    world.runFor(Stories.A_WHILE);
     assertThatThrownBy(() -> tell(Permacode::init)).hasMessageContaining("is part of one");
     assertThat(cluster.leader()).isEmpty();
   }

@@ -18,7 +18,8 @@ so a batch whose marks don't mix with the schema's stops the stream. Sound codes
 Partitions are pruned by all that a condition implies of them. What a join or a subquery leaves out shows only as the query runs, when the mark has been chosen.
 
 A second tester (a model) found that a copy of a table with a declared schema had no mark, and that the sink for files gave its good mark to codes that were beyond their own.
-A write now reads the footers of any column named `…_code`, and the sink refuses such codes.
+A write now reads the footers of any column named `…_code`, and the sink refuses such codes. Where the schema has no mark it passes over a file that it can't read,
+which at first failed plain writes (unread-file-fails-a-plain-write; `aTornFileThatIsNeverReadStopsNoPlainWrite`).
 
 **What is left.** Under a declared schema, a copy of a column with another name loses its mark: to find it would cost every write in the session a job for each column of integers.
 After a join or a stream's sink for files, sound codes may be refused until `assumeSame` is set. To know a join's partitions the query would have to run twice, and

@@ -27,7 +27,10 @@ record Backing(List<Finding> marks, List<Backing.Unread> unread) {
   /** A column of some files. The marks in their schema count if they have none, or are gone. */
   record Unread(String column, Scan.Files files, List<Finding> inSchema) {
     List<Finding> read() {
-      List<Finding> found = Footers.marks(column, files);
+      // The column may hold no codes, and the query may never come to the file.
+      boolean skipsTorn = files.ignoreCorrupt() || inSchema.isEmpty();
+      List<Finding> found =
+          Footers.marks(column, new Scan.Files(files.paths(), files.hadoop(), skipsTorn));
       return found.isEmpty() ? inSchema : found;
     }
 

@@ -620,6 +620,19 @@ class MarkChecks extends Checks {
   }
 
   @Test
+  void aTornFileThatIsNeverReadStopsNoPlainWrite() throws Exception {
+    Dataset<Row> zips = spark.range(1).toDF("id_code");
+    stored("sales", List.of(zips, zips));
+    Files.writeString(folder.resolve("sales/hour=1/torn.parquet"), "Not a Parquet file at all.");
+    Dataset<Row> sales = spark.read().parquet(folder + "/sales");
+    sales.createOrReplaceTempView("sales");
+    Dataset<Row> first =
+        spark.sql("SELECT * FROM sales WHERE hour = (SELECT int(min(id)) FROM range(3))");
+
+    assertThat(copied("copy", first).count()).isOne();
+  }
+
+  @Test
   void aCheckpointHoldsOnToNoFiles() {
     stored("sales", List.of(spark.range(1).selectExpr("id AS zip_code", "id AS cents")));
     Dataset<Row> kept = spark.read().parquet(folder + "/sales").localCheckpoint();

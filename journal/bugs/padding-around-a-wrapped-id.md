@@ -1,6 +1,6 @@
 # Padding around quotes, braces or a prefix gave a second code
 
-Also padded-prefixed-hex-gets-second-codes.
+Also padded-prefixed-hex-gets-second-codes and prefixed-hex-misses-other-padding.
 
 **Found by** one who wrote the checks and an independent tester (both models), reading the code.
 
@@ -8,7 +8,7 @@ Also padded-prefixed-hex-gets-second-codes.
 
 **Cause.** The scan noted one wrapping for each value: the innermost.
 
-**Fix.** That wrapping's detail also tells what is around it, and two details are rivals. Noting both wrappings would have made a column's one spelling its own rival.
+**Fix.** That wrapping's detail also tells what is around it, with the width for hex and UUIDs, and two details are rivals. Noting both wrappings would have made a column's one spelling its own rival.
 
 **Test.** `RulingTest.oneRowInASecondSpellingIsRefusedWhicheverCameFirst`, and the ordinary column "in quotes, before a CR".
 

@@ -464,16 +464,18 @@ public final class SpellingScan {
       noteWithText(family, wrapping, to - from, (to - from) + " characters to " + width + side);
     } else if (wrapping == Style.QUOTED || wrapping == Style.BRACED || wrapping == Style.PREFIXED) {
       String opening = Cells.unpadded(cell(cellStart, from));
+      // Integers have many lengths for one size.
+      String padding =
+          family == Family.INTEGER ? " and padding" : " and padding to " + Math.min(width, LONGEST);
       noteWithText(
-          family,
-          wrapping,
-          Math.min(size, LONGEST),
-          isPadded() ? opening + " and padding" : opening);
+          family, wrapping, Math.min(size, LONGEST), isPadded() ? opening + padding : opening);
     }
   }
 
   private boolean isPadded() {
-    return (bytes[cellStart] & 0xFF) <= ' ' || (bytes[cellEnd - 1] & 0xFF) <= ' ';
+    return (bytes[cellStart] & 0xFF) <= ' '
+        || (bytes[cellEnd - 1] & 0xFF) <= ' '
+        || unseenBefore(cellStart, cellEnd) > 0;
   }
 
   /** Returns the hash of the value in hand. */

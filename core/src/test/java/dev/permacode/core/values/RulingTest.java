@@ -147,6 +147,8 @@ final class RulingTest {
         respelled("padding", n -> '"' + number(n) + '"', id -> id + "\r", "--as integer"),
         respelled("padding", n -> '{' + uuid(n) + '}', id -> id + "\r", "--as uuid"),
         respelled("padding", n -> "0xa1" + hex(n).substring(18), id -> id + "  ", "Correct"),
+        respelled("padding", n -> "0x" + hex(n), id -> id + Cells.ofText("\u00a0"), "--as uuid"),
+        respelled("padding", n -> "0x" + hex(n) + " ", id -> id + " ", "--as uuid"),
         respelled("padding", n -> "0x" + hex(n), id -> id + "\r", "--as uuid"),
         respelled("padding", n -> "\"ann" + n + '"', id -> id + "\r", "Correct"),
         respelled("braces", n -> '{' + uuid(n) + '}', id -> '"' + id + '"', "--as uuid"),

@@ -147,6 +147,21 @@ class OldCatalogTest {
   }
 
   @Test
+  void aWriterThatMissedItsCommitIsNotToldByAnOldCatalogThatThereWasNone() {
+    List<Drive.Image> old = scene.copyDisks().stream().map(Drive.Image::copied).toList();
+    scene.cluster.network.setDetainer(
+        (request, isReply, _) -> isReply && Wiretap.kindOf(request).equals("Report"));
+    CompletableFuture<?> load = scene.new Client().start(it -> scene.load(open(it)));
+    scene.awaitStatus(status -> status.dictionaries().getFirst().version() == 2);
+    restartWith(old, durableDisks());
+    scene.world.runFor(A_WHILE);
+    scene.cluster.network.setDetainer((_, _, _) -> false);
+
+    assertThat(((PermacodeException) scene.finish(load).exceptionNow()).kind())
+        .isEqualTo(Kind.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void aLoadThatBeganAfterTheSnapshotGoesOn() {
     List<Drive.Image> old = scene.copyDisks();
     Scene.Client writer = scene.new Client();

@@ -6,8 +6,9 @@
 
 **Cause.** A tombstone of any part refused every part that had no manifest yet, and a refused run drops its claim. The retry of a killed part was refused too.
 
-**Fix.** A part that has claimed its files goes on beside the tombstone of a part that had finished. Every part has its claim by the commit, so a later job that wanted those files gone has left a tombstone for that very part.
+**Fix.** A part that has claimed its files goes on beside the tombstone of a part that had finished in other folders. Every part has its claim by the commit, so a later job that wanted those files gone has left a tombstone for that very part.
+The first form of this didn't look at the folders, and a second tester (a model) had a killed part bring back half of a forgotten day.
 
-**Test.** `UnfinishedTest.aPartStillWritesItsDayWhenAnothersIsRestated`.
+**Test.** `UnfinishedTest.aPartStillWritesItsDayWhenAnothersIsRestated`, and `aKilledPartDoesNotBringBackHalfOfAForgottenDay`.
 
 **Cost.** None.

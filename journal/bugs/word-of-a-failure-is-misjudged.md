@@ -23,7 +23,19 @@
 | parallel-catch-up-revives-a-failure | A word was passed over, and so written again, after its input had come and been loaded | Not once the input is there |
 | anothers-typo-stops-loads-in-a-sticky-folder | Failing to pass over another user's word failed the load | The word stays as it is |
 
-**Test.** `FailedHoursTest`, `LoadsWithNoIdTest`. The last row needs two users, and was checked only by the tester's script.
+A second tester (a model) then read these fixes.
+
+| Case | Cause | Fix |
+|---|---|---|
+| retry-with-one-more-file-undoes-restatement | As a new job, it was not held to what had followed the failure | It is refused a folder that has been restated since |
+| second-failed-night-spares-the-hours | A second failure took the standing of the first, and kept it once that was forgotten | Only a run that names its files takes it |
+| forgotten-outage-stops-the-hourly-job | A run that a tombstone refused left no word, though it had new hours too | It leaves word of those |
+| early-glob-is-never-made-good, hour-of-only-a-part-file-is-cleared | A look at the PATHs took `_SUCCESS` for data, and missed `a.csv.part` and Hive's files | It takes data under the names that it will have |
+
+**No fix** for a Spark job that fails with some files written, and whose retry names them anew. A load that met the first attempt stays missed until it is forgotten. The folder has the same bytes as after a landing folder's hour that was cleared
+away unread, and followed by the next (`FailedHoursTest.theNextHourDoesNotClearAFailureThatCameBeforeTheListing`). The other way round, a load that found nothing but `_temporary` is made good by any later files at that PATH.
+
+**Test.** `FailedHoursTest`, `LoadsWithNoIdTest`. The sticky folder needs two users, and was checked only by the tester's script.
 
 **Cost.** A retry with more files is a new job, and its `--replace-partitions` removes the jobs since the failure. A late rerun of a withdrawn load that meets an outage leaves word, which takes `forget`. A glob in one day
 is refused if another day has a failed hour and no other has such files. In a sticky folder, readers are refused until the user who mistyped a PATH has put it right or forgotten it.

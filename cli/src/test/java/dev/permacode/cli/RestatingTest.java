@@ -171,6 +171,14 @@ final class RestatingTest extends Workbench {
   }
 
   @Test
+  void oneRunByHandDoesNotStopTheHourlyJob() throws Exception {
+    load("old").succeeded();
+    load("old", "--exact").succeeded();
+    write("old/c.txt", "more\n");
+    load("old").succeeded();
+  }
+
+  @Test
   void otherRowsMayBeReadWithTheOptionsOfBefore() throws Exception {
     load("old", "--replace-partitions").succeeded();
     load("old", "--replace-partitions", "--exact").succeeded();

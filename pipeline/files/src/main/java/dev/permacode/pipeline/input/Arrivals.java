@@ -11,6 +11,7 @@ import java.nio.file.PathMatcher;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -37,22 +38,30 @@ public final class Arrivals {
     return true;
   }
 
-  /** The real paths of the files that any reader of this PATH would take. */
+  /** The real paths of the files that a reader of this PATH would take, once all have arrived. */
   public static Set<Location> dataAt(Location path) throws IOException {
     Set<Location> files = new HashSet<>();
     for (Location match : matchesOf(path)) {
-      if (!match.isFolder()) {
-        files.add(match.real());
-        continue;
-      }
-      for (String name : match.names()) {
-        Location below = match.resolve(name);
-        if (FileNames.isPlain(name) && (FileNames.hasKnownEnding(name) || below.isFolder())) {
-          files.addAll(dataAt(below));
+      String name = FileNames.onceWhole(match.name());
+      boolean counts = FileNames.isPlain(name);
+      if (counts && match.isFolder()) {
+        for (String below : match.names()) {
+          files.addAll(dataAt(match.resolve(below)));
         }
+      } else if (counts) {
+        files.add(Objects.requireNonNull(match.parent()).resolve(name).real());
       }
     }
+    // Hive's files have no ending, but nor have the notes that lie beside other programs'.
+    if (files.stream().anyMatch(file -> FileNames.hasKnownEnding(file.name()))) {
+      files.removeIf(file -> !FileNames.hasKnownEnding(file.name()));
+    }
     return files;
+  }
+
+  /** Whether it is where a program keeps data that will have another name, which it doesn't say. */
+  public static boolean isStaging(Location path) {
+    return FileNames.isUnfinished(FileNames.onceWhole(path.name()));
   }
 
   /**

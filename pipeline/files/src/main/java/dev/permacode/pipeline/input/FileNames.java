@@ -60,6 +60,12 @@ public final class FileNames {
             || (copy.matches() && hasKnownEnding(copy.group(1))));
   }
 
+  /** The name that {@code a.csv.part} and its like will have. Any other stays as it is. */
+  static String onceWhole(String name) {
+    String shorter = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+    return isUnfinished(name) && hasKnownEnding(shorter) ? shorter : name;
+  }
+
   /** Whether Spark and pyarrow pass over it. {@code _day=1} is a partition. */
   static boolean isHidden(String name) {
     return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));

@@ -48,7 +48,7 @@ record Errand(Set<Location> paths, String outputs) {
     Set<Location> found = new HashSet<>();
     for (Location path : claim.listed().isEmpty() ? paths : Set.<Location>of()) {
       try {
-        if (Arrivals.holdsNothing(path)) {
+        if (Arrivals.holdsNothing(path) || Arrivals.isStaging(path)) {
           absent.add(path);
         }
         found.addAll(Arrivals.dataAt(path));

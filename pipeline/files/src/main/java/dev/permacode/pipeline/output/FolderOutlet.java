@@ -289,14 +289,8 @@ public final class FolderOutlet implements Outlet, Closeable {
           files.isEmpty()
               ? errand
               : errand.writing(inputs.files().stream().map(InputFile::name).toList());
-      Claim own = notice.claim();
-      // Those that had read their files are known by their bytes, later.
-      List<Claim> earlier =
-          runsOfSameCommand(own).stream()
-              .filter(other -> other.sources().isEmpty() && mayHaveListed(other, files))
-              .toList();
       try {
-        notice.put(own.havingListed(files).standingAt(own.standing().asRetryOf(earlier)));
+        notice.put(notice.claim().havingListed(files));
       } catch (IOException e) {
         throw unwritable(e);
       }

@@ -11,6 +11,7 @@ import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Manner;
+import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Standing;
 import dev.permacode.pipeline.manifest.Withdrawal;
 import java.io.IOException;
@@ -104,7 +105,26 @@ final class Seniority {
     for (Account other : found.view().accounts()) {
       checkNotOvertakenBy(other);
     }
+    checkFailureNotRestated(repeated);
     checkSureToSpare(repeated);
+  }
+
+  /** With more files a run is a new job, but it still has those that the failed one was after. */
+  private void checkFailureNotRestated(Collection<Account> repeated) {
+    for (Account earlier : finished.isEmpty() ? repeated : List.<Account>of()) {
+      if (earlier instanceof Claim first && first.isKnownByPaths() && survey.isOwnCommand(first)) {
+        for (Manifest other : found.view().manifests().values()) {
+          Withdrawal how = Withdrawal.restatedBy(other.job());
+          if (other.standing().restates()
+              && other.standing().comesAfter(first.standing())
+              && !repeated.contains(other)
+              && other.names().stream().anyMatch(found::isInOwnFolders)
+              && !mayGoBack(how)) {
+            throw late("was to get files of this command", how);
+          }
+        }
+      }
+    }
   }
 
   /** A rerun must leave the jobs since its first run, which a new restatement must remove. */
@@ -153,7 +173,8 @@ final class Seniority {
       Manner theirs = other.standing().manner().filter(not(own::equals)).orElse(null);
       String shared = theirs == null ? null : survey.ancestry.sharedWith(other).orElse(null);
       if (theirs != null && shared != null) {
-        if (theirs.hasCorrected(own) && (survey.plan.unnamed() || other.job().isRunOf(job))) {
+        if (theirs.hasCorrected(own)
+            && (survey.plan.unnamed() ? !hasNewRows(Set.of()) : other.job().isRunOf(job))) {
           checkMayGoBack(
               Withdrawal.removedBy("a later run with other options"),
               "had this command's " + shared);
@@ -245,8 +266,7 @@ final class Seniority {
 
   /**
    * A tombstone of any part stops a part that has no files of its own left to mend or to finish.
-   * Each has claimed its files by the commit, so whoever came later and left that claim wanted
-   * them.
+   * Each has claimed its files by the commit, so they are still wanted if only other folders went.
    */
   private void checkTombstones() throws IOException {
     boolean stands =
@@ -264,8 +284,11 @@ final class Seniority {
           && (manifest.job().isRunOf(job)
               || (manifest.job().isNamedLike(job)
                   && !stands
-                  && !(owesRows && manifest.hadFinished() && !mayGoBack(withdrawal)))
+                  && !(owesRows && lostOnlyOtherFolders(manifest) && !mayGoBack(withdrawal)))
               || survey.isOwnRequest(withdrawal))) {
+        if (survey.isOwnRequest(withdrawal) && hasFilesBeyond(withdrawal)) {
+          outlet.stayMissed();
+        }
         checkMayGoBack(
             withdrawal,
             survey.isOwnRequest(withdrawal)
@@ -277,6 +300,24 @@ final class Seniority {
         }
       }
     }
+  }
+
+  /** An hourly job over a growing folder brings new hours along with the withdrawn one. */
+  private boolean hasFilesBeyond(Withdrawal withdrawal) throws IOException {
+    Set<String> others = new HashSet<>(PathDigests.of(survey.inputs));
+    others.removeAll(withdrawal.listed());
+    return !withdrawal.listed().isEmpty()
+        && !Errand.lacking(outlet.folder(), others, Set.of(), _ -> true).isEmpty();
+  }
+
+  private boolean lostOnlyOtherFolders(Manifest part) {
+    Withdrawal lost = Objects.requireNonNull(part.withdrawal());
+    Set<String> folders = new HashSet<>();
+    lost.inputs().keySet().forEach(name -> folders.add(Account.folderOf(name)));
+    lost.emptyInputs().keySet().forEach(name -> folders.add(Account.folderOf(name)));
+    return part.hadFinished()
+        && !folders.isEmpty()
+        && survey.names.stream().map(Account::folderOf).noneMatch(folders::contains);
   }
 
   /** A restatement may well have some unchanged files among its new ones. */

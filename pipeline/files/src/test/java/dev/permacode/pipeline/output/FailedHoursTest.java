@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loads with no id that fail beside other output, on a real disk. */
 final class FailedHoursTest {
@@ -231,6 +233,31 @@ final class FailedHoursTest {
     write("landing/3.txt", "cat");
     load("landing");
     assertMissed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2.txt.part", "000002_0"})
+  void norOneOfAnHourThatHadNoFileWithAnEnding(String name) throws Exception {
+    write("landing/" + name, "bob");
+    write("landing/_temporary/0/part.txt", "b");
+    fail("landing");
+    Files.move(folder.resolve("landing"), folder.resolve("archive"));
+    write("landing/3.txt", "cat");
+    load("landing");
+    assertMissed();
+  }
+
+  @Test
+  void aGlobThatCameTooEarlyIsMadeGoodByItsFiles() throws Exception {
+    fail("a/*");
+    write("a/_SUCCESS", "");
+    load(write("a/2.txt", "bob"));
+    assertThat(read("out")).hasSize(2);
+
+    fail(write("b/3.txt.part", "cat"));
+    Files.move(folder.resolve("b/3.txt.part"), folder.resolve("b/3.txt"));
+    load("b/3.txt");
+    assertThat(read("out")).hasSize(3);
   }
 
   @Test

@@ -102,6 +102,37 @@ final class LoadsWithNoIdTest {
   }
 
   @Test
+  void oneMoreFileDoesNotLetAFailedLoadUndoItsRestatement() throws Exception {
+    adding(null, "d1/a").failEarly(store);
+    finish(restating("again", "d1/b"));
+    assertThat(run(adding(null, "d1/a", "d2/c"))).contains("has replaced");
+    assertThat(run(restating(null, "d1/a", "d2/c"))).contains("has replaced");
+  }
+
+  @Test
+  void theHoursThatComeWithAForgottenOneAreMissed() throws Exception {
+    finish(adding(null, "a"));
+    adding(null, "a", "b").failEarly(store);
+    forgetClaims();
+    assertThat(run(adding(null, "a", "b"))).contains("forget");
+    assertThat(read()).containsOnlyKeys("a.txt");
+    assertThat(run(adding(null, "a", "b", "c"))).contains("forget");
+    assertThat(read()).isNull();
+  }
+
+  @Test
+  void aSecondFailureDoesNotStandWhereTheFirstDid() throws Exception {
+    Work night = restating(null, "d1/all");
+    var _ = night.begun(store, UNDISTURBED);
+    String first = claims().getFirst();
+    finish(adding("hour", "d1/hour"));
+    night.failEarly(store);
+    assertThat(Forgetting.dropClaim(store.at(first, UNDISTURBED))).isTrue();
+    assertThat(run(night)).contains("forget");
+    assertThat(read()).isNull();
+  }
+
+  @Test
   void aForgottenOutageCannotUndoItsRestatement() throws Exception {
     finish(adding("other", "d1/a"));
     restating(null, "d2/b").failEarly(store);

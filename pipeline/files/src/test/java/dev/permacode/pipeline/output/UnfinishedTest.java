@@ -151,6 +151,27 @@ final class UnfinishedTest {
   }
 
   @Test
+  void theSlowerPartOfARestatementStillReplacesItsFile() throws Exception {
+    assertThat(run(HOUR)).isNull();
+    Work quick = load("again", new Part(0, 2), Map.of("a.txt", "amy"));
+    Work slow = load("again", new Part(1, 2), Map.of("b.txt", "ben"));
+    assertThat(slow.run(store, UNDISTURBED, () -> assertThat(run(quick) == null).isTrue()))
+        .isNull();
+    assertThat(read()).isEqualTo(Map.of("a.txt", "amy", "b.txt", "ben"));
+  }
+
+  @Test
+  void aKilledPartDoesNotBringBackHalfOfAForgottenDay() throws Exception {
+    Work killed = load("day", new Part(0, 2), Map.of("d1/a.txt", "ann"));
+    killWhen(killed, this::hasDraftOfFile);
+    assertThat(run(load("day", new Part(1, 2), Map.of("d1/b.txt", "bob")))).isNull();
+    store.objects.remove("/out/d1/b.txt");
+    assertThat(Forgetting.forgetMissing(store.at("/out/d1", UNDISTURBED))).isOne();
+    assertThat(run(killed)).contains("has removed");
+    assertThat(read()).isNull();
+  }
+
+  @Test
   void aStalledIdlePartRemovesNoRestatedFile() throws Exception {
     Work idle = load("hour", new Part(1, 2), Map.of());
     assertThat(run(load("hour", new Part(0, 2), HOUR.files()))).isNull();

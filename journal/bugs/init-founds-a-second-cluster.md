@@ -6,8 +6,8 @@
 
 **Cause.** They founded before the real leader's next call, which came every 3 s.
 
-**Fix.** The leader calls twice a second, and the first seed listens for 1.2 s after its start. Any other member that has missed its leader for 10 s calls the first seed once a second,
-which founds nothing while that member answers.
+**Fix.** The leader calls twice a second, and the first seed listens for 1.2 s after its start. Any other member that has missed its leader for 10 s calls the seeds once a second,
+and they found nothing while that member answers.
 **Still open** until some node of the real cluster is heard (`FORM=down`): the seeds then see just what new ones do.
 
 **Why no fix is possible.** Take a new cluster whose seeds have just started on empty folders, and an old one whose seeds were drained and emptied while its voters are down.
@@ -17,4 +17,4 @@ on an emptied machine remember anything. A token that `init` must be given once 
 
 **Test.** `StrangersTest.initOnEmptiedSeedsFindsTheClusterThatRuns` and `WholeNodesTest.emptiedSeedsFoundNoClusterWhileAMemberLooksForItsOwn`; `norDoesItFoundOneWhileThatIsDown` is expected to fail.
 
-**Cost.** `init` ends no sooner than 1.2 s after the first seed's start, except with one seed or under `cluster start`. In a long outage, every node calls one seed each second. A new cluster at an old one's seeds waits until that one's nodes are stopped.
+**Cost.** `init` ends no sooner than 1.2 s after the first seed's start, except with one seed or under `cluster start`. In a long outage, every node calls the seeds each second. A new cluster at an old one's seeds waits until that one's nodes are stopped.

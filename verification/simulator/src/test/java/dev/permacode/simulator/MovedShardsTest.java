@@ -179,6 +179,7 @@ class MovedShardsTest {
         scene.finish(scene.new Client().start(it -> it.resume(NAME, strings)));
     assertThat(refused.exceptionNow())
         .hasMessageContaining("Start its nodes: " + odd.address())
+        .hasMessageContaining("Restart those")
         .hasMessageContaining("an empty node");
 
     scene.cluster.addHost(odd.address(), Drive.Image.EMPTY, List.of(scene.host(0).address()));

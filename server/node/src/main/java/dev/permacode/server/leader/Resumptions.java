@@ -79,7 +79,7 @@ final class Resumptions {
                   .mapToObj(node -> catalog.topology().member(node).address().toString())
                   .toList());
       throw PermacodeException.unavailable(
-          "No running holder of shard %d of '%s' has version %d whole. Start its nodes: %s. If one is gone for good, start an empty node at its address, which fetches the shard from any node that has it. If they were restored, their data/ must be whole, and no older than the voters' catalog/. If no copy has its strings, create another dictionary."
+          "No running holder of shard %d of '%s' has version %d whole. Start its nodes: %s. Restart those that ran through a restore. If one is gone for good, start an empty node at its address, which fetches the shard from any node that has it. If they were restored, their data/ must be whole, and no older than the voters' catalog/. If no copy has its strings, create another dictionary."
               .formatted(lacked, layout.spec().name(), head.version(), holders));
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.TestCluster;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -168,6 +169,16 @@ final class RestatingTest extends Workbench {
     loadInOutage("old", "--null", "withdrawn").failed(1);
     load("old").succeeded();
     load("old", "--null", "withdrawn").succeeded();
+  }
+
+  @Test
+  void overwriteAloneDoesNotUndoTheRestatementOfFilesThatChangedHands() throws Exception {
+    load("old", "--id", "hour").succeeded();
+    load("old").succeeded();
+    load("new", "--id", "again", "--replace-partitions").succeeded();
+    KnownIssue.expectFailure(
+        "overwrite-alone-undoes-a-restatement",
+        () -> load("old", "--id", "hour", "--overwrite").failed(1, "--replace-partitions"));
   }
 
   @Test

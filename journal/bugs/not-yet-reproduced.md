@@ -2,8 +2,11 @@
 
 From independent testers and from those who wrote the fixes (all models). Each was read from the code, or seen once by hand. None has a test.
 
-## Wrong answers
+## Losses and wrong answers
 
+- Two restores from one backup use the same ids for attempts. A paused writer that meets its old id might commit without the strings that it found in the lost history.
+- A first load into a dictionary with one replica may commit between `bringsTheOnlyCopies` and the `Admit`.
+- A replay may clear the claim of a failed `--overwrite`, and a live part whose day is forgotten drops its claim.
 - In Spark, recursive CTEs and `inline(array(struct(…)))` keep only a union's first mark (seen once).
 - With no kind, hex of 8 digits whose leading zeros were dropped gets second codes (seen once).
 - A new export with an old time of change, under the names of a failed load's files, passes for that load's retry.
@@ -16,4 +19,10 @@ From independent testers and from those who wrote the fixes (all models). Each w
 - A `chown` of an overlay's lower layer halted a cluster for no reason (seen once).
 - A reader that may not share its survey could read a whole upgraded dictionary at each `encode` that misses.
 - Voters keep about 80 bytes a version.
+- A move of the whole cluster in which one voter keeps its address, and is not among the new seeds, gave it another identity than the rest (seen once).
+- A first-release cluster with a moved voter waited for `give-up` after the upgrade (seen once, before [a fix](move-in-a-full-stop-needs-give-up.md) that may cover it).
+- A relay's cache might hand a lost placement back to a node that has dropped it.
+- A merge may fail if all of its shards leave meanwhile. `OtherCopies.has` can hold up repairs for 30 s on a paused holder.
+- `Headroom` counts logs that were set aside, and a `catalog/` on another disk, against the data's disk.
+- If a load and its correction of options both fail, and are retried in order, the correction can need `--overwrite` (seen once).
 - Two loads that retry a failed batch file by file, at the same time, each leave its word. One more run clears it.

@@ -11,6 +11,6 @@
 A second tester found that a holder which runs through the restore keeps the lost placement until `resume`, and so can block it (case: `running-holder-blocks-resume`). A restart cures that, and the
 refusal now says so. Healing it unaided was not tried.
 
-**Test.** `MovedShardsTest.resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup`.
+**Test.** `MovedShardsTest.resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup`. `aDrainedHolderThatRunsThroughARestoreLetsResumeGoOn` is expected to fail.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -186,6 +187,28 @@ class MovedShardsTest {
     scene.world.runFor(A_WHILE.multipliedBy(2));
     scene.new Client().call(it -> it.resume(NAME, strings));
     assertThat(readAll()).isCompleted();
+  }
+
+  @Test
+  void aDrainedHolderThatRunsThroughARestoreLetsResumeGoOn() throws Exception {
+    scene.world.allowLoggedErrors(true);
+    create(1);
+    load(100);
+    List<Drive.Image> old = scene.copyDisks();
+    addNodes(1);
+    scene.new Client()
+        .call(
+            it -> {
+              it.drain(odd.address());
+              return true;
+            });
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+    load(1);
+    restartVotersWith(old);
+    CompletableFuture<?> resumed =
+        scene.finish(scene.new Client().start(it -> it.resume(NAME, strings)));
+    KnownIssue.expectFailure(
+        "resume-needs-nodes-that-are-gone", () -> assertThat(resumed).isCompleted());
   }
 
   /** The share of its bytes that a node keeps when added nodes have taken some of its shards. */

@@ -209,8 +209,21 @@ class FullNodesTest {
                 .drive()
                 .damage(file, new Damage(Damage.Shape.BIT_FLIPS_ON_THE_DEVICE, at, at + 1));
           }
-          // So that it can't mend its copy.
-          rotten.drive().leaveRoomFor(0);
+          // So that it can't mend its copy. Were it full sooner, it might give that up itself.
+          stage.cluster.observe(
+              new Observer() {
+                private boolean isFilled;
+
+                @Override
+                public void request(SimProcess from, SimProcess to, Request<?> request) {
+                  if (request instanceof NodeRequest.Verify
+                      && to.equals(rotten.process())
+                      && !isFilled) {
+                    isFilled = true;
+                    rotten.drive().leaveRoomFor(0);
+                  }
+                }
+              });
           Host full = stage.old.getFirst();
           stage.fill(full);
           stage.cluster.world.runFor(A_WHILE);

@@ -235,7 +235,7 @@ class MovedShardsTest {
             if (process.equals(odd.process())
                 && operation.equals("delete")
                 && odd.drive().packs().contains(file)) {
-              odd.drive().leaveRoomFor(odd.drive().size(file));
+              odd.drive().leaveRoomFor(odd.drive().freeBytes() + odd.drive().size(file));
             }
           }
         });

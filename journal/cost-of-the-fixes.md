@@ -8,5 +8,11 @@
 | Core-seconds | 81.6, 65.4, 69.2 | 65.1, 64.4, 68.6 |
 | Seconds writing the output | 0.49, 0.23, 0.26 | 0.57, 0.94, 0.51 |
 
+| A later series | 80d4565d | 0ca9fbd3 |
+|---|---|---|
+| Seconds | 4.65, 3.20, 3.04 | 4.48, 3.30, 3.34 |
+| Core-seconds | 97.3, 67.0, 67.8 | 82.7, 66.6, 69.0 |
+| Seconds writing the output | 0.54, 0.23, 0.22 | 0.66, 0.33, 0.33 |
+
 Only the flushing of outputs stands out of the noise. Small loads, which now take one more round and two syncs, and text files, were not timed.
 In an earlier series 80d4565d took 3.08 s and 67 core-seconds, and the second release 2.92 s and 64 (six runs each).

@@ -47,3 +47,13 @@ A second reader judged the changes after caac43a, through c663bcda.
 | `OutputTest` reads one file at its end (a8388e5f) | The test | Less strict: nothing showed that the word of the failure had gone. It now checks that. |
 | `StandInsTest` commits past a snapshot (f0406953), `OldCatalogTest`'s open load goes on (7feccdb9), `Expectations` (3cd70d58) | Read only | Each follows a fix. The first's old story is in `UnfinishedMovesTest`, which requires that the commits are kept. |
 | `ChangedMemoryTest`, `MemoryTest`, `LogStorm`, `SimulationTest`, the crews of both fault checks | Read only | Stricter: more cases, or an excuse removed. |
+
+Another judged those through c5854090, by reading only.
+
+| Change | Verdict |
+|---|---|
+| `MovedShardsTest`'s disk adds a deleted file's room to what is free (c5854090) | As strict. It had set the free space to that size, so a file of 139 KB took 4.8 MB away. |
+| `FullNodesTest` fills the rotten holder at its first `Verify` (c5854090) | As strict. A plant had gone uncaught; both are caught now. |
+| `StandInsTest`, `SeenHistoryTest`, `Expectations`, `OtherReadersTest`, `RulingTest` | As strict. Each follows a fix. |
+| `MarkChecks` reads each batch first (205fb4fa) | As strict, but the connector is now never a batch's first action. |
+| `OutputTest`'s failures in another order (3cd70d58) | Less strict: it hid [a bug](tombstone-hides-a-failure.md), which now has a test. |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,6 +122,17 @@ final class OutputTest extends Workbench {
       cli.run("forget", claim).succeeded();
     }
     cli.run("bitmap", "days", "--out", "b").succeeded();
+  }
+
+  @Test
+  void soDoesOneInAFolderWhoseFailedLoadWasForgotten() throws Exception {
+    run("load", "in", "--out", "days/1").succeeded();
+    run("load", "in", "--credential", "missing.pem", "--out", "days/2").failed(1);
+    cli.run("forget", "days/2/" + filesIn("days/2").getFirst()).succeeded();
+    cli.run("bitmap", "in", "--out", "days/2").failed(1);
+
+    int status = cli.run("bitmap", "days", "--out", "b").status();
+    KnownIssue.expectFailure("tombstone-hides-a-failure", () -> assertThat(status).isOne());
   }
 
   @Test

@@ -10,6 +10,7 @@ A restore by `cp -a` now stops every dictionary, and `cluster start` then exits 
 | moved-shard-is-stranded-by-a-restore | Runs `resume d --after 200000`. |
 | encode-ignores-remembered-version | Restores with `cp -al`. A second copy keeps `cp -a`, and ignores that status. |
 | add-nodes-frees-nothing | Its stand-in for a small disk also gives a small total size, since the room that is kept for the catalog goes by that. |
+| stalled-rerun-deletes-anothers-file | Stalls the run at its `rename`, since a deletion now begins by moving the file aside. |
 | late-drain | Sends the `drain` to the leader while one node is down, since none is sent without a leader. Its late delivery gives no code again. |
 | bad-index-loses-an-overlapped-load | Flips a bit of the index. As written it hits the strings, which one replica can't mend; a second tester (a model) confirmed that. |
 

@@ -12,4 +12,4 @@ The options could have gone into the inputs' fingerprints, which takes no new fi
 
 **Test.** `RestatingTest`: `aLateRunDoesNotUndoACorrectionOfItsOptions` and the five after it.
 
-**Cost.** Going back to earlier options takes `--overwrite` once, even where they give the same file. Earlier releases kept no options, so the first correction of one of their loads can still be undone. If a load and its correction both fail, and are retried in that order, the correction may need `--overwrite`.
+**Cost.** Going back to earlier options takes `--overwrite` once, even where they give the same file. Earlier releases kept no options, so the first correction of one of their loads can still be undone.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
-import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,11 +112,13 @@ final class OutputTest extends Workbench {
             List.of("load", dictionary, "missing.txt"),
             List.of("export", "no-such-dictionary"),
             List.of("bitmap", "in"),
-            // Once this one is forgotten, the folder has its tombstone and is empty no more.
-            List.of("load", dictionary, "in", "--credential", "missing.pem"));
+            List.of("load", dictionary, "in", "--credential", "missing.pem"),
+            // The folder now has the last one's tombstone.
+            List.of("decode", dictionary, "missing.txt"));
     for (List<String> command : failing) {
       cli.run(command, "--out", "days/2").failed(1);
       String claim = "days/2/" + filesIn("days/2").getFirst();
+      assertThat(claim).endsWith(".claim");
       cli.run("bitmap", "days", "--out", "b").failed(1, "failed", "permacode forget", claim);
       cli.run("forget", claim).succeeded();
     }
@@ -131,8 +132,17 @@ final class OutputTest extends Workbench {
     cli.run("forget", "days/2/" + filesIn("days/2").getFirst()).succeeded();
     cli.run("bitmap", "in", "--out", "days/2").failed(1);
 
-    int status = cli.run("bitmap", "days", "--out", "b").status();
-    KnownIssue.expectFailure("tombstone-hides-a-failure", () -> assertThat(status).isOne());
+    cli.run("bitmap", "days", "--out", "b").failed(1, "bitmap command failed");
+  }
+
+  @Test
+  void aRefusedRetryOfAForgottenDayLeavesNoWord() throws Exception {
+    run("load", "other", "--out", "days/1").succeeded();
+    run("load", "in", "--out", "days/2").succeeded();
+    Files.delete(folder.resolve("days/2/a.txt"));
+    cli.run("forget", "days/2").succeeded();
+    run("load", "in", "--out", "days/2").failed(1, "has removed");
+    cli.run("bitmap", "days", "--out", "b").succeeded();
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
-import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.TestCluster;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -176,9 +175,25 @@ final class RestatingTest extends Workbench {
     load("old", "--id", "hour").succeeded();
     load("old").succeeded();
     load("new", "--id", "again", "--replace-partitions").succeeded();
-    KnownIssue.expectFailure(
-        "overwrite-alone-undoes-a-restatement",
-        () -> load("old", "--id", "hour", "--overwrite").failed(1, "--replace-partitions"));
+    load("old", "--id", "hour", "--overwrite").failed(1, "load again", "--replace-partitions");
+    assertThat(run("decode", "out", "--out", "-").succeeded().out()).isEqualTo("right\n");
+    load("old", "--id", "hour", "--overwrite", "--replace-partitions").succeeded();
+    load("old", "--id", "hour", "--overwrite").succeeded();
+    assertThat(dataFilesIn("out")).containsExactly("a.txt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoadAndItsCorrectionThatBothFailedAreRetriedInOrder(boolean named) throws Exception {
+    List<String> id = named ? List.of("--id", "hour") : List.of();
+    write("in/a.txt", "ann\nguest\n");
+    loadInOutage("in", id).failed(named ? 3 : 1);
+    loadInOutage("in", id, "--null", "guest").failed(named ? 3 : 1);
+    assertThat(filesIn("out")).hasSize(2);
+    load("in", id).succeeded();
+    load("in", id, "--null", "guest").succeeded();
+    load("in", id).failed(1, "a.txt", "--overwrite");
+    assertThat(run("decode", "out", "--out", "-").succeeded().out()).doesNotContain("guest");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.client.Mark;
 import dev.permacode.formats.store.Location;
@@ -43,7 +44,8 @@ public record Claim(
     Map<String, Manifest.Input> sources,
     boolean failed,
     int madeFolders,
-    Optional<Sought> sought)
+    Optional<Sought> sought,
+    Attempt attempt)
     implements Account {
   static final String PREFIX = ".permacode-";
   private static final String ENDING = ".claim";
@@ -71,7 +73,8 @@ public record Claim(
       Optional<Map<String, Manifest.Input>> sources,
       Optional<Boolean> failed,
       Optional<Integer> madeFolders,
-      Optional<Sought> sought) {}
+      Optional<Sought> sought,
+      Optional<Attempt> attempt) {}
 
   /** Of a new run. */
   public static Claim of(
@@ -95,7 +98,8 @@ public record Claim(
         Map.of(),
         false,
         madeFolders,
-        Optional.empty());
+        Optional.empty(),
+        Attempt.PLAIN);
   }
 
   public static Claim withNoNames(Job job, Standing standing, String request, int madeFolders) {
@@ -103,7 +107,7 @@ public record Claim(
   }
 
   /** For one with no names, once its run has found the files at these real paths. */
-  public Claim havingListed(Set<String> files) {
+  public Claim havingListed(Set<Location> files) throws IOException {
     return new Claim(
         job,
         standing,
@@ -112,11 +116,29 @@ public record Claim(
         names,
         removes,
         codeColumns,
-        PathDigests.of(files),
+        PathDigests.of(files.stream().map(Location::toString).collect(toSet())),
         sources,
         failed,
         madeFolders,
-        sought);
+        sought,
+        isKnownByPaths() ? attempt.over(files) : attempt);
+  }
+
+  public Claim in(Attempt own) {
+    return new Claim(
+        job,
+        standing,
+        run,
+        request,
+        names,
+        removes,
+        codeColumns,
+        inputs,
+        sources,
+        failed,
+        madeFolders,
+        sought,
+        own);
   }
 
   /** The digests of its inputs' real paths, as far as they are known. */
@@ -139,7 +161,8 @@ public record Claim(
         sources,
         failed,
         unshut,
-        Optional.of(paths));
+        Optional.of(paths),
+        attempt);
   }
 
   public Claim removing(Set<String> others) {
@@ -155,7 +178,8 @@ public record Claim(
         sources,
         failed,
         madeFolders,
-        sought);
+        sought,
+        attempt);
   }
 
   public Claim standingAt(Standing first) {
@@ -171,7 +195,8 @@ public record Claim(
         sources,
         failed,
         madeFolders,
-        sought);
+        sought,
+        attempt);
   }
 
   public Claim havingRead(Map<String, Manifest.Input> read) {
@@ -187,7 +212,8 @@ public record Claim(
         read,
         failed,
         madeFolders,
-        sought);
+        sought,
+        attempt);
   }
 
   /** What is left of it when its run gives up: it holds no names. */
@@ -204,7 +230,8 @@ public record Claim(
         Map.of(),
         true,
         madeFolders,
-        sought);
+        sought,
+        attempt);
   }
 
   /**
@@ -256,7 +283,8 @@ public record Claim(
         stored.sources.orElse(Map.of()),
         stored.failed.orElse(false),
         stored.madeFolders.orElse(0),
-        stored.sought);
+        stored.sought,
+        stored.attempt.orElse(Attempt.PLAIN));
   }
 
   public byte[] text() {
@@ -275,7 +303,8 @@ public record Claim(
             Optional.of(sources),
             Optional.of(failed),
             Optional.of(madeFolders),
-            sought);
+            sought,
+            Optional.of(attempt));
     return Json.stored(stored).getBytes(UTF_8);
   }
 
@@ -291,6 +320,25 @@ public record Claim(
   /** Whether its rows are missed if it fails, and it has no id to be retried by. */
   public boolean isKnownByPaths() {
     return job.addsCodes() && !hasGivenId();
+  }
+
+  /** Whether its run was given what it takes to bring back files that were so withdrawn. */
+  public boolean mayUndo(Withdrawal withdrawal) {
+    return withdrawal.yieldsTo(attempt.overwrites(), standing.restates());
+  }
+
+  /**
+   * Whether this word of a failure makes that one needless. Of two runs that fail together, and
+   * were asked the same, the word of the first by name stays.
+   */
+  public boolean speaksFor(Claim word) {
+    return failed
+        && run.compareTo(word.run) < 0
+        && attempt.overwrites() == word.attempt.overwrites()
+        && standing
+            .manner()
+            .map(Manner::options)
+            .equals(word.standing.manner().map(Manner::options));
   }
 
   public boolean isFor(String otherRequest) {

@@ -27,6 +27,15 @@ public record Manner(String options, Set<String> corrected) {
     return new Manner(options, all);
   }
 
+  /** The same, of unfinished runs. One that was to correct this may still be retried. */
+  public Manner afterUnfinished(Collection<Claim> runs) {
+    return after(
+        runs.stream()
+            .flatMap(run -> run.standing().manner().stream())
+            .filter(other -> !other.hasCorrected(this))
+            .toList());
+  }
+
   public boolean isLike(Manner other) {
     return options.equals(other.options);
   }

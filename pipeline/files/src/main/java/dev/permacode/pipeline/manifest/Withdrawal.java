@@ -33,6 +33,11 @@ public record Withdrawal(
     return new Withdrawal(words, false, Map.of(), Map.of(), "", Set.of());
   }
 
+  /** Whether a run with these options may bring the files back. */
+  public boolean yieldsTo(boolean overwrites, boolean restates) {
+    return overwrites && (restates || !restated);
+  }
+
   Withdrawal of(Map<String, Manifest.Input> files, Map<String, Manifest.Input> empty) {
     return new Withdrawal(
         by, restated, new TreeMap<>(files), new TreeMap<>(empty), request, listed);

@@ -125,14 +125,14 @@ final class Ancestry {
   }
 
   /**
-   * For a load with no id: those of its files that would bring back that job's withdrawn ones.
+   * Those of the load's files that would bring back that job's withdrawn ones.
    *
    * @param emptyToo whether files with no rows count, as they do where they replace others
    */
   Set<String> revivedOf(Manifest other, boolean emptyToo) throws IOException, InterruptedException {
     Withdrawal withdrawal = other.withdrawal();
     Set<String> revived = new HashSet<>();
-    if (withdrawal != null && plan.unnamed() && isSameKind(other.job())) {
+    if (withdrawal != null && isSameKind(other.job())) {
       revived.addAll(madeAgain(withdrawal.inputs(), true));
       // All files with no rows have the same bytes, so those are known only under their names.
       revived.addAll(madeAgain(emptyToo ? withdrawal.emptyInputs() : Map.of(), false));

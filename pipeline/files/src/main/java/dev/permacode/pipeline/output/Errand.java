@@ -58,14 +58,13 @@ record Errand(Set<Location> paths, String outputs) {
     }
     Claim listed =
         absent.isEmpty() && !found.isEmpty() && claim.names().isEmpty()
-            ? claim.havingListed(textsOf(found))
+            ? claim.havingListed(found)
             : claim;
     return listed.asFailed().seeking(sought().lacking(textsOf(absent)));
   }
 
   /**
-   * Whether the folder has all that the failed run was to read, or other word of it. Of two runs
-   * that fail together, the word of the first by name stays.
+   * Whether the folder has all that the failed run was to read, or other word of it.
    *
    * @param needed whether the run is missed even if the folder has all the files that it listed
    */
@@ -107,9 +106,7 @@ record Errand(Set<Location> paths, String outputs) {
     return other.isFor(word.request())
         && other.listed().containsAll(word.listed())
         && (!other.names().isEmpty()
-            || (other.failed()
-                && other.sought().equals(word.sought())
-                && other.run().compareTo(word.run()) < 0));
+            || (other.speaksFor(word) && other.sought().equals(word.sought())));
   }
 
   private static Set<String> inputsOf(Manifest manifest) {

@@ -11,6 +11,7 @@ import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.input.Hidden;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.manifest.Attempt;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Ledger;
@@ -97,7 +98,8 @@ public final class FolderOutlet implements Outlet, Closeable {
     folder.resolve(Claim.newDraftTag()).checkWritable();
     before = new Ledger(folder).claims();
     Claim claim =
-        Claim.withNoNames(job, standingAtFirst(job, request), request, foldersMade(before));
+        Claim.withNoNames(job, standingAtFirst(job, request), request, foldersMade(before))
+            .in(new Attempt(has(Option.OVERWRITE), Set.of()));
     notice = new Stake(folder, Audience.EVERYONE, claim);
     notice.put(claim);
   }
@@ -105,13 +107,13 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** Only its files will tell whether a job that is known by its PATHs is a retry. */
   private Standing standingAtFirst(Job job, String request) {
     String name = job.id().isEmpty() ? UUID.randomUUID().toString() : job.id();
-    Standing own = Standing.after(before, name, has(Option.REPLACE_PARTITIONS)).in(manner);
-    return job.sumsUp() || (job.addsCodes() && job.id().isEmpty())
-        ? own
-        : own.asRetryOf(
-            before.stream()
-                .filter(other -> other.isFor(request) || other.job().isNamedLike(job))
-                .toList());
+    Standing own = Standing.after(before, name, has(Option.REPLACE_PARTITIONS));
+    List<Claim> runs =
+        before.stream()
+            .filter(other -> other.isFor(request) || other.job().isNamedLike(job))
+            .toList();
+    return (job.sumsUp() || (job.addsCodes() && job.id().isEmpty()) ? own : own.asRetryOf(runs))
+        .in(manner.map(options -> options.afterUnfinished(runs)));
   }
 
   /** By this run, or by one that has ended before it knew who may read them. */
@@ -138,7 +140,7 @@ public final class FolderOutlet implements Outlet, Closeable {
         earlier.add(other);
       }
     }
-    return own.standing().asRetryOf(earlier);
+    return own.standing().asRetryOf(earlier).in(manner);
   }
 
   /** One that failed with no files has looked, and one that was killed with none may not have. */
@@ -161,12 +163,25 @@ public final class FolderOutlet implements Outlet, Closeable {
         .toList();
   }
 
-  /** Whether the run, with these files, leaves nothing to be read of a failed job with no id. */
-  boolean makesGood(Claim word, Set<Location> inputs) throws IOException {
-    boolean adds = !has(Option.REPLACE_PARTITIONS) && !word.standing().restates();
+  /**
+   * Whether the run, with these files, leaves nothing to be read of a failed job with no id.
+   *
+   * @param replay whether the folder has those files already, which that job may have been to
+   *     overwrite
+   */
+  boolean makesGood(Claim word, Set<Location> inputs, boolean replay) throws IOException {
+    boolean adds =
+        !has(Option.REPLACE_PARTITIONS)
+            && !word.standing().restates()
+            && !(replay && word.attempt().overwrites());
     return word.sought().isEmpty()
         || (adds && cameAfter(word) && errand.writesSameFilesAs(word))
-        || errand.makesGood(folder, word, inputs, cameAfter(word));
+        || readsRestOf(word, inputs);
+  }
+
+  /** The same, going only by the paths that it sought. */
+  boolean readsRestOf(Claim word, Set<Location> inputs) throws IOException {
+    return word.sought().isPresent() && errand.makesGood(folder, word, inputs, cameAfter(word));
   }
 
   /** Whether that job had failed for want of input, and this run may be its correction. */
@@ -179,6 +194,10 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** What {@link #announce} was given, or else empty. */
   public String request() {
     return notice == null ? "" : notice.claim().request();
+  }
+
+  Attempt attempt() {
+    return notice == null ? new Attempt(has(Option.OVERWRITE), Set.of()) : notice.claim().attempt();
   }
 
   Location folder() {
@@ -233,6 +252,10 @@ public final class FolderOutlet implements Outlet, Closeable {
     missed = true;
   }
 
+  boolean staysMissed() {
+    return missed;
+  }
+
   void refuse() {
     refused = true;
   }
@@ -280,11 +303,8 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** Should a run get no further, its files tell its retry from the next hour's command. */
   private void noteListing(Inputs inputs) throws IOException {
     if (notice != null && notice.claim().job().addsCodes() && notice.isHeld()) {
-      Set<String> files = new HashSet<>();
-      inputs.files().stream()
-          .map(InputFile::real)
-          .filter(Objects::nonNull)
-          .forEach(file -> files.add(String.valueOf(file)));
+      Set<Location> files = new HashSet<>();
+      inputs.files().stream().map(InputFile::real).filter(Objects::nonNull).forEach(files::add);
       errand =
           files.isEmpty()
               ? errand

@@ -92,8 +92,11 @@ final class Seniority {
     for (Account earlier : survey.plan.unnamed() ? repeated : List.<Account>of()) {
       place = place.repeating(earlier, survey.names);
     }
-    checkTombstones();
-    checkWithdrawnRows(repeated);
+    boolean goesBack = checkTombstones();
+    // Its own tombstone doesn't say what became of the files once another load had taken them over.
+    if (survey.plan.unnamed() || (goesBack && job.isLoad())) {
+      checkWithdrawnRows(repeated);
+    }
     checkNamelessTombstones(repeated);
     Manner manner = survey.standing.manner().orElse(null);
     standing =
@@ -148,8 +151,7 @@ final class Seniority {
   /** Whether the run differs from the one whose place it has. Its input may be the next night's. */
   private boolean mayBeNew() throws IOException {
     for (Claim first : finished.isEmpty() ? found.view().claims() : List.<Claim>of()) {
-      if (first.standing().name().equals(standing.name())
-          && !survey.isNewerThanInputs(first.fileName())) {
+      if (first.standing().name().equals(standing.name()) && !survey.hasInputsOf(first)) {
         return true;
       }
     }
@@ -182,11 +184,17 @@ final class Seniority {
         earlier.add(theirs);
       }
     }
-    // A replay is older than any correction that has yet to finish.
+    // A replay or a retry is older than any correction that has yet to finish.
     if (finished.stream()
         .flatMap(each -> each.standing().manner().stream())
         .noneMatch(own::isLike)) {
-      repeated.forEach(other -> other.standing().manner().ifPresent(earlier::add));
+      for (Account other : repeated) {
+        other
+            .standing()
+            .manner()
+            .filter(theirs -> other instanceof Manifest || !theirs.hasCorrected(own))
+            .ifPresent(earlier::add);
+      }
     }
     return own.after(earlier);
   }
@@ -267,8 +275,11 @@ final class Seniority {
   /**
    * A tombstone of any part stops a part that has no files of its own left to mend or to finish.
    * Each has claimed its files by the commit, so they are still wanted if only other folders went.
+   *
+   * @return whether the run overrules any
    */
-  private void checkTombstones() throws IOException {
+  private boolean checkTombstones() throws IOException {
+    boolean goesBack = false;
     boolean stands =
         found.view().manifests().values().stream()
             .anyMatch(own -> own.job().isSamePartAs(job) && own.withdrawal() == null);
@@ -286,7 +297,9 @@ final class Seniority {
                   && !stands
                   && !(owesRows && lostOnlyOtherFolders(manifest) && !mayGoBack(withdrawal)))
               || survey.isOwnRequest(withdrawal))) {
-        if (survey.isOwnRequest(withdrawal) && hasFilesBeyond(withdrawal)) {
+        if (survey.isOwnRequest(withdrawal)
+            ? hasFilesBeyond(withdrawal)
+            : !survey.opening && !mayGoBack(withdrawal) && isOwedBesideLossOf(manifest)) {
           outlet.stayMissed();
         }
         checkMayGoBack(
@@ -298,8 +311,10 @@ final class Seniority {
         if (!manifest.job().isRunOf(job)) {
           overruled.put(entry.getKey(), manifest);
         }
+        goesBack = true;
       }
     }
+    return goesBack;
   }
 
   /** An hourly job over a growing folder brings new hours along with the withdrawn one. */
@@ -311,13 +326,25 @@ final class Seniority {
   }
 
   private boolean lostOnlyOtherFolders(Manifest part) {
+    Set<String> lost = foldersLostBy(part);
+    return !lost.isEmpty()
+        && survey.names.stream().map(Account::folderOf).noneMatch(lost::contains);
+  }
+
+  /** Whether the run has rows for other folders than those that a finished part has lost. */
+  private boolean isOwedBesideLossOf(Manifest part) {
+    Set<String> lost = foldersLostBy(part);
+    return part.job().isSiblingOf(job)
+        && !lost.isEmpty()
+        && !survey.names.stream().map(Account::folderOf).allMatch(lost::contains);
+  }
+
+  private static Set<String> foldersLostBy(Manifest part) {
     Withdrawal lost = Objects.requireNonNull(part.withdrawal());
     Set<String> folders = new HashSet<>();
     lost.inputs().keySet().forEach(name -> folders.add(Account.folderOf(name)));
     lost.emptyInputs().keySet().forEach(name -> folders.add(Account.folderOf(name)));
-    return part.hadFinished()
-        && !folders.isEmpty()
-        && survey.names.stream().map(Account::folderOf).noneMatch(folders::contains);
+    return part.hadFinished() ? folders : Set.of();
   }
 
   /** A restatement may well have some unchanged files among its new ones. */
@@ -341,8 +368,8 @@ final class Seniority {
       for (var file : revived.entrySet()) {
         checkMayGoBack(
             file.getValue(),
-            "had %s from the same bytes (if these are new rows, give an --id)"
-                .formatted(file.getKey()));
+            "had %s from the same bytes (if these are new rows, give %s --id)"
+                .formatted(file.getKey(), survey.plan.unnamed() ? "an" : "a new"));
       }
     }
   }
@@ -395,7 +422,7 @@ final class Seniority {
   }
 
   private boolean mayGoBack(Withdrawal withdrawal) {
-    return outlet.has(OVERWRITE) && (outlet.has(REPLACE_PARTITIONS) || !withdrawal.restated());
+    return withdrawal.yieldsTo(outlet.has(OVERWRITE), outlet.has(REPLACE_PARTITIONS));
   }
 
   private void checkMayGoBack(Withdrawal withdrawal, String what) throws IOException {
@@ -403,13 +430,20 @@ final class Seniority {
       return;
     }
     survey.withdrawn = true;
-    // A late run that failed early has left word, which no retry could ever clear.
     for (Claim claim : found.view().claims()) {
-      if (claim.names().isEmpty() && claim.isFor(outlet.request()) && !survey.plan.unnamed()) {
+      if (isHopeless(claim, withdrawal)) {
         survey.ledger().drop(claim);
       }
     }
     throw late(what, withdrawal);
+  }
+
+  /** A late run that failed early has left word, which no retry could ever clear. */
+  private boolean isHopeless(Claim claim, Withdrawal withdrawal) {
+    return claim.names().isEmpty()
+        && claim.isFor(outlet.request())
+        && !survey.plan.unnamed()
+        && !claim.mayUndo(withdrawal);
   }
 
   /** A restatement leaves no tombstone for a job that had not yet named its files. */
@@ -468,8 +502,7 @@ final class Seniority {
             ? "To go back to them, give both --overwrite and --replace-partitions."
             : "To write them again, give --overwrite.";
     for (Claim claim : found.view().claims()) {
-      if (survey.isOwnCommand(claim)
-          && (!survey.withdrawn || survey.plan.unnamed() || !claim.names().isEmpty())) {
+      if (survey.isOwnCommand(claim) && !(survey.withdrawn && isHopeless(claim, withdrawal))) {
         remedy += " Otherwise, " + refusals.dropping(claim);
         break;
       }

@@ -83,7 +83,6 @@ final class Stake {
     }
   }
 
-  /** Of two runs that fail together, the word of the first by name stays. */
   private boolean isAccountedFor() throws IOException {
     Job job = claim.job();
     Ledger ledger = new Ledger(folder, (head, _) -> head.job().isNamedLike(job));
@@ -91,13 +90,11 @@ final class Stake {
       boolean tells =
           switch (other) {
             case Claim run ->
-                run.job().isSamePartAs(job)
-                    && (!run.names().isEmpty()
-                        || (run.failed() && run.run().compareTo(claim.run()) < 0));
+                run.job().isSamePartAs(job) && (!run.names().isEmpty() || run.speaksFor(claim));
             case Manifest manifest ->
-                manifest.job().isSamePartAs(job)
-                    || manifest.job().parts() != job.parts()
-                    || manifest.withdrawal() != null;
+                manifest.withdrawal() != null
+                    ? !claim.mayUndo(manifest.withdrawal())
+                    : manifest.job().isSamePartAs(job) || manifest.job().parts() != job.parts();
           };
       if (tells) {
         return true;
@@ -120,11 +117,9 @@ final class Stake {
                         && FileNames.isPlain(entry.getKey()));
   }
 
-  /** Of such claims, and of all output. */
+  /** Of such claims, and of all output. A tombstone is none. */
   private boolean isEmptyOf(Predicate<Claim> claims) throws IOException {
-    return new Ledger(folder).claims().stream().noneMatch(claims)
-        && folder.list("_").keySet().stream().noneMatch(Manifest::isManifest)
-        && isBare(folder);
+    return new Ledger(folder).claims().stream().noneMatch(claims) && isBare(folder);
   }
 
   private static boolean isBare(Location folder) throws IOException {
@@ -133,12 +128,13 @@ final class Stake {
       boolean counts =
           entry.getValue().kind() == Location.Kind.FOLDER
               ? !name.equals("lost+found") && !isBare(folder.resolve(name))
-              : Manifest.isManifest(name) || !Ledger.isBookkeeping(name);
+              : !Ledger.isBookkeeping(name);
       if (counts) {
         return false;
       }
     }
-    return true;
+    Ledger finished = new Ledger(folder, (_, whole) -> !whole.get().isTombstone());
+    return finished.readOrFail(true).manifests().isEmpty();
   }
 
   /**

@@ -86,6 +86,12 @@ final class FailedHoursTest {
     assertThatThrownBy(() -> load(paths)).isInstanceOf(PermacodeException.class);
   }
 
+  private void failOnceListed(String... paths) throws IOException {
+    try (FolderOutlet outlet = announce(paths)) {
+      outlet.checkApart(Inputs.ofValues(select(paths), Part.WHOLE));
+    }
+  }
+
   private List<String> read(String... paths) throws IOException {
     return Inputs.ofCodes(select(paths)).files().stream().map(InputFile::name).toList();
   }
@@ -225,6 +231,23 @@ final class FailedHoursTest {
   }
 
   @Test
+  void aReplayDoesNotClearTheFailureOfALoadThatWasToOverwriteIt() throws Exception {
+    options = new Option[] {Option.OVERWRITE};
+    failOnceListed(write("fixed/1.txt", "amy"));
+    load("in/1.txt");
+    assertMissed();
+    load(write("fetched/1.txt", "amy"));
+    assertThat(read("out")).hasSize(1);
+  }
+
+  @Test
+  void aReplayClearsTheFailureOfAnotherThatFetchedItsInputElsewhere() throws Exception {
+    failOnceListed(write("second/1.txt", "ann"));
+    load(write("third/1.txt", "ann"));
+    assertThat(read("out")).hasSize(1);
+  }
+
+  @Test
   void theNextHourDoesNotClearAFailureThatCameBeforeTheListing() throws Exception {
     write("landing/2.txt", "bob");
     write("landing/2b.txt.part", "b");
@@ -337,21 +360,25 @@ final class FailedHoursTest {
     assertThat(read("out/day=2")).containsExactly("all.txt");
   }
 
-  @Test
-  void aRetryLeavesLaterJobsOnlyIfItsInputIsOlderThanTheFailure() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {60, -60})
+  void aRetryLeavesLaterJobsOnlyIfItsInputIsAsItWas(int secondsLater) throws Exception {
     options = new Option[] {REPLACE_PARTITIONS};
-    write("final/all.txt", BAD);
+    Path input = folder.resolve(write("final/all.txt", "first"));
+    FileTime exported = Files.getLastModifiedTime(input);
+    write("final/junk.txt", BAD);
     fail("final");
+    Files.delete(folder.resolve("final/junk.txt"));
     options = new Option[] {Option.APPEND};
     load(write("in/2.txt", "bob"));
     options = new Option[] {REPLACE_PARTITIONS};
-    Path input = folder.resolve(write("final/all.txt", "right"));
-    Files.setLastModifiedTime(
-        input, FileTime.from(Files.getLastModifiedTime(input).toInstant().plusSeconds(60)));
+    write("final/all.txt", "other");
+    Files.setLastModifiedTime(input, FileTime.from(exported.toInstant().plusSeconds(secondsLater)));
     assertThatThrownBy(() -> load("final"))
         .hasMessageContainingAll("may be a rerun", "--overwrite");
     assertMissed();
-    Files.setLastModifiedTime(input, FileTime.fromMillis(1000));
+    write("final/all.txt", "first");
+    Files.setLastModifiedTime(input, exported);
     load("final");
     assertThat(read("out")).containsExactly("2.txt", "all.txt");
   }

@@ -171,6 +171,79 @@ final class UnfinishedTest {
     assertThat(read()).isNull();
   }
 
+  private void expire(String name) throws IOException, InterruptedException {
+    store.objects.remove("/out/" + name);
+    assertThat(Forgetting.forgetMissing(store.at("/out", UNDISTURBED))).isOne();
+  }
+
+  @Test
+  void aLivePartIsMissedInItsOtherDayWhenOneIsForgotten() throws Exception {
+    Work slow = load("days", new Part(0, 2), Map.of("d1/a.txt", "ann", "d2/c.txt", "cat"));
+    Parallel.Pending<?> meanwhile =
+        () -> {
+          assertThat(run(load("days", new Part(1, 2), Map.of("d1/b.txt", "bob")))).isNull();
+          expire("d1/b.txt");
+          return 1;
+        };
+    assertThat(run(load("other", Part.WHOLE, Map.of("d3/d.txt", "dan")))).isNull();
+    assertThat(slow.run(store, UNDISTURBED, meanwhile)).contains("has removed");
+    assertThat(read()).isNull();
+    assertThat(run(slow)).contains("has removed", "drop its claim");
+    assertThat(forgetClaim()).isTrue();
+    assertThat(read()).containsOnlyKeys("d3/d.txt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoadThatFailsToGoBackIsMissed(boolean killed) throws Exception {
+    Work hour = new Work("hour", Part.WHOLE, Map.of("a.txt", "ann"), Set.of());
+    Work back = new Work("hour", Part.WHOLE, hour.files(), Set.of(FolderOutlet.Option.OVERWRITE));
+    assertThat(run(RESTATEMENT)).isNull();
+    assertThat(run(hour)).isNull();
+    expire("a.txt");
+    hour.failEarly(store);
+    assertThat(read()).isEqualTo(RESTATEMENT.files());
+    if (killed) {
+      var _ = back.begun(store, UNDISTURBED);
+    } else {
+      back.failEarly(store);
+    }
+    assertThat(read()).isNull();
+    assertThat(run(hour)).contains("has removed", "drop its claim");
+    assertThat(read()).isNull();
+    assertThat(run(back)).isNull();
+    assertThat(read()).containsOnlyKeys("a.txt", "c.txt");
+  }
+
+  @Test
+  void oneThatCouldNotHaveGoneBackIsNot() throws Exception {
+    Work back = new Work("hour", Part.WHOLE, HOUR.files(), Set.of(FolderOutlet.Option.OVERWRITE));
+    assertThat(run(HOUR)).isNull();
+    assertThat(run(RESTATEMENT)).isNull();
+    back.failEarly(store);
+    assertThat(read()).isEqualTo(RESTATEMENT.files());
+    var _ = back.begun(store, UNDISTURBED);
+    assertThat(run(back)).contains("has replaced");
+    assertThat(read()).isEqualTo(RESTATEMENT.files());
+  }
+
+  @Test
+  void twoLoadsAtOnceMakeGoodAFailedBatch() throws Exception {
+    Map<String, String> batch = Map.of("d1/a.txt", "ann", "d2/b.txt", "bob");
+    new Work(null, Part.WHOLE, batch, Set.of()).failEarly(store);
+    Work first = new Work(null, Part.WHOLE, Map.of("a.txt", "ann"), Set.of(), "/in/d1");
+    Work second = new Work(null, Part.WHOLE, Map.of("b.txt", "bob"), Set.of(), "/in/d2");
+    AtomicBoolean begun = new AtomicBoolean();
+    ObjectStore.Hook pausing =
+        () -> {
+          if (store.objects.containsKey("/out/a.txt") && !begun.getAndSet(true)) {
+            assertThat(run(second)).isNull();
+          }
+        };
+    assertThat(first.run(store, pausing, () -> 1)).isNull();
+    assertThat(read()).isEqualTo(HOUR.files());
+  }
+
   @Test
   void aStalledIdlePartRemovesNoRestatedFile() throws Exception {
     Work idle = load("hour", new Part(1, 2), Map.of());

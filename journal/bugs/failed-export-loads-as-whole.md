@@ -14,4 +14,4 @@ document of several lines (`Misnamed`). A general rule, "the last value is the o
 The first fix looked at the chosen cell alone, and a second tester (a model) had it refuse a first group called `IPv4` (first-row-ipv4-is-refused). A third found
 that the list of names lacked the geometric types and intervals (row-of-types-with-a-polygon-is-a-user).
 
-**Test.** `LostRowsTest.isRefused` and `isRead`. **Cost:** a real user called `Total` in the last row needs `--exact`.
+**Test.** `LostRowsTest.isRefused` and `isRead`. **Cost:** a real user called `Total` in the last row needs `--as-is`.

@@ -1,6 +1,6 @@
 # Padding around quotes, braces or a prefix gave a second code
 
-Also padded-prefixed-hex-gets-second-codes and prefixed-hex-misses-other-padding.
+Also padded-prefixed-hex-gets-second-codes, prefixed-hex-misses-other-padding and padding-of-one-width-gets-second-codes.
 
 **Found by** one who wrote the checks and an independent tester (both models), reading the code.
 
@@ -9,6 +9,8 @@ Also padded-prefixed-hex-gets-second-codes and prefixed-hex-misses-other-padding
 **Cause.** The scan noted one wrapping for each value: the innermost.
 
 **Fix.** That wrapping's detail also tells what is around it, with the width for hex and UUIDs, and two details are rivals. Noting both wrappings would have made a column's one spelling its own rival.
+Another tester (a model) found that the width was not enough: a space gave way to a CR, or changed sides. The detail now has the sort of padding on each side. Quotes are found
+inside invisible padding, and an id inside spaces between quotes.
 
 **Test.** `RulingTest.oneRowInASecondSpellingIsRefusedWhicheverCameFirst`, and the ordinary column "in quotes, before a CR".
 

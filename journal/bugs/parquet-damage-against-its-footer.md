@@ -8,7 +8,7 @@ Cases: parquet-damage-against-its-footer, parquet-binary-metadata-changed.
 
 **Cause.** The reader never looked at a chunk's statistics. Thrift's strings were decoded as UTF-8.
 
-**Fix.** Values of pages with no checksum are held against `min_value` and `max_value` (`Bounds`), for strings, UUIDs and integers. `--exact` passes a writer whose statistics are wrong. Strings that are not UTF-8 keep their bytes.
+**Fix.** Values of pages with no checksum are held against `min_value` and `max_value` (`Bounds`), for strings, UUIDs and integers. `--as-is` passes a writer whose statistics are wrong. Strings that are not UTF-8 keep their bytes.
 
 **No fix** for damage within the bounds: such a file is, byte for byte, a sound file of other ids.
 

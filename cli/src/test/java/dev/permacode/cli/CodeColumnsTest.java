@@ -51,7 +51,7 @@ final class CodeColumnsTest extends Workbench {
   void aColumnThatIsOnlyNamedAsCodesAreIsDoubted() throws Exception {
     write("shops.csv", "page,zip_code\n/home,1\n");
     run("encode", "shops.csv", "--column", "page", "--out", "shops").succeeded();
-    decode(pages, "shops", "zip_code").failed(1, "not known to hold", "page_code", "--exact");
+    decode(pages, "shops", "zip_code").failed(1, "not known to hold", "page_code", "--as-is");
     cli.run("bitmap", "shops", "--column", "zip_code", "--out", "b").failed(1, "not known to hold");
     cli.run("bitmap", "shops", "--column", "zip_code", "--exact", "--out", "b").succeeded();
   }

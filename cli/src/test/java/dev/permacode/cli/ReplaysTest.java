@@ -238,6 +238,7 @@ final class ReplaysTest extends Workbench {
                     List.of(target),
                     Reading.DEFAULT,
                     Framing.USUAL,
+                    false,
                     Input.Layout.WHOLE_TABLE);
             pipeline.run(
                 new LoadTask(coding, null, Part.WHOLE, false, out, committer), Progress.NONE);

@@ -38,7 +38,7 @@ final class BitmapCommand extends CountingCommand {
   @Option(names = "--input-format", paramLabel = "ENDING", description = PathOptions.FORMAT_HELP)
   @Nullable String inputFormat;
 
-  @Option(names = "--exact", description = FramingOptions.EXACT_HELP)
+  @Option(names = "--exact", description = "--as-is and --as bytes.")
   boolean exact;
 
   @Mixin final FramingOptions framing = new FramingOptions();

@@ -18,7 +18,7 @@ final class DecodeCommand extends FileCommand {
   @Option(names = "--values-only", description = "Write only the column of values.")
   boolean valuesOnly;
 
-  @Option(names = "--exact", description = FramingOptions.EXACT_HELP)
+  @Option(names = "--exact", description = "The same as --as-is.")
   boolean exact;
 
   @Option(names = "--assume-same", description = "Take codes that are later than their mark.")

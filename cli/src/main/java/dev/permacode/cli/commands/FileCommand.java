@@ -86,7 +86,12 @@ abstract class FileCommand extends DictionaryCommand {
 
   Coding coding(Selection selection, Target target, ReadingOptions values, boolean codesOnly) {
     return new Coding(
-        selection, List.of(target), values.reading(), framing.framing(), layout(codesOnly));
+        selection,
+        List.of(target),
+        values.reading(),
+        framing.framing(),
+        framing.asIs,
+        layout(codesOnly));
   }
 
   static Layout layout(boolean newColumnOnly) {

@@ -12,7 +12,10 @@ import picocli.CommandLine.Option;
 
 /** How the files were written. */
 final class FramingOptions {
-  static final String EXACT_HELP = "Read files in the usual way, where they can be read in two.";
+  @Option(
+      names = "--as-is",
+      description = "Read files in the usual way, where they can be read in two.")
+  boolean asIs;
 
   @Option(names = "--no-header", description = "The first row is data. C is a position from 1.")
   boolean noHeader;
@@ -56,7 +59,7 @@ final class FramingOptions {
 
   /** For the commands that read codes, and no values. */
   ReadOptions toReadCodes(boolean exact) {
-    return new ReadOptions(framing(), () -> ValueKind.BYTES, exact);
+    return new ReadOptions(framing(), () -> ValueKind.BYTES, asIs || exact);
   }
 
   Framing framing() {

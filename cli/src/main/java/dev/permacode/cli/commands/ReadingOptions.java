@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 final class ReadingOptions {
   @Option(
       names = "--exact",
-      description = "Doubt nothing in this run. The dictionary's rule still applies.")
+      description = "--as-is, and let in second spellings and null markers, for good.")
   boolean exact;
 
   @Option(

@@ -54,6 +54,7 @@ public final class Ruling {
         .or(this::invalidRows)
         .or(this::nullMarkers)
         .or(this::rounded)
+        .or(() -> byteOrdersIn(all))
         .or(() -> rivalsIn(all))
         .or(this::rawIntegers)
         .or(this::scientific)
@@ -62,7 +63,11 @@ public final class Ruling {
 
   /** Why the rows would miss ids that the dictionary holds, if they may. */
   public Optional<String> onEncode() {
-    return ownKind().or(this::rounded).or(() -> rivalsIn(held)).or(this::rawIntegers);
+    return ownKind()
+        .or(this::rounded)
+        .or(() -> byteOrdersIn(held))
+        .or(() -> rivalsIn(held))
+        .or(this::rawIntegers);
   }
 
   /** Whether the rows bring a spelling that strings which are yet to be scanned could rival. */
@@ -185,6 +190,32 @@ public final class Ruling {
                         + " second code. To read every spelling as one id, %s. If each spelling is"
                         + " an id of its own, %s.",
                     theValue(found.example()), run("--as integer"), run("--as bytes")));
+  }
+
+  /** No kind reads both, so this comes before any advice to give one. */
+  private Optional<String> byteOrdersIn(Spellings others) {
+    return byteOrder(ByteOrder.MICROSOFTS, ByteOrder.STANDARD, others)
+        .or(() -> byteOrder(ByteOrder.STANDARD, ByteOrder.MICROSOFTS, others));
+  }
+
+  private Optional<String> byteOrder(ByteOrder one, ByteOrder other, Spellings others) {
+    if (!one.isShownBy(all) || !other.isShownBy(others) || ByteOrder.NEITHER.isShownBy(all)) {
+      return Optional.empty();
+    }
+    return doubted.stream()
+        .filter(each -> one.everyLevel().contains(each.spelling()))
+        .findFirst()
+        .flatMap(
+            found ->
+                say(
+                    "%s is a UUID %s, and one id could get two codes. %s UUIDs %s. Correct the"
+                        + " input: .NET and Windows reverse the bytes of each of the first three"
+                        + " fields. If each is an id of its own, %s.",
+                    theValue(found.example()),
+                    one,
+                    other.isShownBy(held) ? "'" + name + "' holds" : "The input has",
+                    other,
+                    run("--as bytes")));
   }
 
   /** From the last, since a load's first rows are more likely to be the right ones. */

@@ -13,12 +13,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the {@link Spelling}s of values, and tells of each once. A value's spellings depend on its
@@ -51,7 +53,7 @@ public final class SpellingScan {
   private static final int LONGEST = 128;
 
   /** Shorter hex is as likely to be a word, or an id in another base. */
-  private static final int SHORTEST_HEX = 8;
+  static final int SHORTEST_HEX = 8;
 
   /** From this length no id in base 62 is hex or a number by chance. */
   static final int BEYOND_CHANCE = 24;
@@ -86,6 +88,9 @@ public final class SpellingScan {
 
   /** For each prefix, a bit for each length of its number, with zeros and without. */
   private final BitSet seenAfterPrefix = new BitSet();
+
+  /** For each byte order, a bit for each level that has been seen. */
+  private final int[] orders = new int[ByteOrder.values().length];
 
   private final List<byte[]> prefixes = new ArrayList<>();
   private final List<Spelling> news = new ArrayList<>();
@@ -134,7 +139,8 @@ public final class SpellingScan {
     int row = from;
     while ((knowsLowerUuids || knowsUpperUuids)
         && row < values.count()
-        && Uuids.isText(values.bytes(), values.start(row), values.length(row), !knowsLowerUuids)) {
+        && Uuids.isText(values.bytes(), values.start(row), values.length(row), !knowsLowerUuids)
+        && !isNews(orderInText(values.start(row), true))) {
       row++;
     }
     return row;
@@ -154,7 +160,7 @@ public final class SpellingScan {
     }
     // About one raw UUID in a million is also text, and many a name would pass for one.
     if (end - start == Uuids.BYTES && !Cells.isUtf8(bytes, start, end)) {
-      note(Family.UUID, Style.RAW, 0);
+      noteRawUuid();
       // Most raw ids have a control byte inside. A name in Latin-1 has none.
       if (has(classOf(from, to), CONTROL)) {
         noteVariety(Variety.BINARY, Uuids.BYTES);
@@ -163,7 +169,7 @@ public final class SpellingScan {
       }
       return;
     } else if (end - start == Uuids.BYTES && has(classOf(start, end), CONTROL)) {
-      note(Family.UUID, Style.RAW, 0);
+      noteRawUuid();
     }
     if (from == to && within(classOf(start, end), OTHER)) {
       noteMarker(start == end ? "" : " ");
@@ -176,19 +182,62 @@ public final class SpellingScan {
     }
   }
 
+  private void noteRawUuid() {
+    note(Family.UUID, Style.RAW, 0);
+    int at = cellStart;
+    noteOrder(
+        ByteOrder.of(bytes[at + 6] >> 4 & 15, bytes[at + 7] >> 4 & 15, bytes[at + 8] >> 4 & 15));
+  }
+
+  private @Nullable ByteOrder orderInText(int from, boolean hyphens) {
+    int at = from + (hyphens ? 14 : 12);
+    return ByteOrder.of(hexAt(at), hexAt(at + 2), hexAt(at + (hyphens ? 5 : 4)));
+  }
+
+  private int hexAt(int at) {
+    return HexFormat.fromHexDigit(bytes[at]);
+  }
+
+  private boolean isNews(@Nullable ByteOrder order) {
+    return order != null && Integer.bitCount(orders[order.ordinal()]) < ByteOrder.LEVELS;
+  }
+
+  private void noteOrder(@Nullable ByteOrder order) {
+    if (order != null && isNews(order)) {
+      int level = ByteOrder.levelOf(Variety.hash(bytes, cellStart, cellEnd));
+      if ((orders[order.ordinal()] >> level & 1) == 0) {
+        orders[order.ordinal()] |= 1 << level;
+        news.add(order.spelling(level));
+      }
+    }
+  }
+
   /** For a value of this length, without its spaces. */
   private void unwrap(int from, int to, int length) {
-    int quote = Cells.openingQuote(bytes, from, to);
-    int start = from + (quote > 0 ? quote : unseenAt(from, to));
-    int end = to - (quote > 0 ? 1 : unseenBefore(start, to));
+    int seenFrom = from + unseenAt(from, to);
+    int seenTo = to - unseenBefore(seenFrom, to);
+    int quote = Cells.openingQuote(bytes, seenFrom, seenTo);
+    int start = seenFrom + quote;
+    int end = seenTo - (quote > 0 ? 1 : 0);
     Style spaces = to - from < length ? Style.PADDED : Style.BARE;
     Style wrapping = quote > 0 ? Style.QUOTED : end - start < to - from ? Style.UNSEEN : spaces;
     int classes = classOf(start, end);
     if (has(classes, CONTROL)) {
       spellBinary(length);
-    } else if (!spellId(start, end, classes, wrapping)) {
+    } else if (!spellId(start, end, classes, wrapping)
+        && !(quote > 0 && spellPaddedId(start, end))) {
       spellText(start, end, classes, wrapping);
     }
+  }
+
+  /** For what is between quotes. */
+  private boolean spellPaddedId(int start, int end) {
+    int from = endOfRun(start, end, ' ', ' ');
+    int to = end;
+    while (from < to && bytes[to - 1] == ' ') {
+      to--;
+    }
+    return to - from < end - start && spellId(from, to, classOf(from, to), Style.QUOTED);
   }
 
   /** The length of a space that doesn't break or has no width, or of a byte order mark; or 0. */
@@ -249,12 +298,18 @@ public final class SpellingScan {
     boolean isUuid = hyphens || (within(classes, HEX) && length == 2 * Uuids.BYTES);
     boolean hasBoth = has(classes, DIGIT) && has(classes, LOWER | UPPER);
     if (!isUuid && !(within(classes, HEX) && length >= SHORTEST_HEX && hasBoth)) {
+      if (within(classes, HEX) && length == SHORTEST_HEX - 1 && hasBoth) {
+        // It may be the shortest, less a zero.
+        note(Family.HEX, bytes[from] == '0' ? Style.ZEROS : Style.NO_ZEROS, length);
+      }
       return false;
     }
     Family family = isUuid ? Family.UUID : Family.HEX;
     int size = isUuid ? 0 : length;
     noteWrapping(family, wrapping, size, from, to);
-    if (!isUuid) {
+    if (isUuid) {
+      noteOrder(orderInText(from, hyphens));
+    } else {
       noteVariety(Variety.HEX, length);
     }
     if (!hyphens && hasBoth && length < LONGEST && (bytes[from] == '0') == (length % 2 == 0)) {
@@ -318,7 +373,11 @@ public final class SpellingScan {
   private void spellText(int from, int to, int classes, Style wrapping) {
     note(Family.TEXT, wrapping, 0);
     if (wrapping == Style.QUOTED) {
-      noteWithText(Family.TEXT, wrapping, 0, isPadded() ? "and padding" : "and no padding");
+      noteWithText(
+          Family.TEXT,
+          wrapping,
+          0,
+          paddingAround(from, to).isEmpty() ? "and no padding" : "and padding");
     }
     note(Family.TEXT, has(classes, DIGIT) ? Style.NOT_A_WORD : Style.WORD, 0);
     if (within(classes, LOWER | UPPER)) {
@@ -455,27 +514,41 @@ public final class SpellingScan {
     noteWithText(Family.TEXT, Style.NULL_MARKER, 0, marker);
   }
 
-  /** For an id that lies between these places. Two prefixes are rivals too, as are two widths. */
+  /** For an id that lies between these places. Two prefixes are rivals too, as are two paddings. */
   private void noteWrapping(Family family, Style wrapping, int size, int from, int to) {
     note(family, wrapping, size);
     int width = cellEnd - cellStart;
     if (wrapping == Style.PADDED && width <= LONGEST) {
-      String side = from > cellStart ? " from the left" : "";
-      noteWithText(family, wrapping, to - from, (to - from) + " characters to " + width + side);
+      String widths = (to - from) + " characters to " + width;
+      noteWithText(family, wrapping, to - from, widths + paddingAround(from, to));
     } else if (wrapping == Style.QUOTED || wrapping == Style.BRACED || wrapping == Style.PREFIXED) {
       String opening = Cells.unpadded(cell(cellStart, from));
+      String padding = paddingAround(from, to);
       // Integers have many lengths for one size.
-      String padding =
-          family == Family.INTEGER ? " and padding" : " and padding to " + Math.min(width, LONGEST);
-      noteWithText(
-          family, wrapping, Math.min(size, LONGEST), isPadded() ? opening + padding : opening);
+      String toWidth = family == Family.INTEGER ? "" : " to " + Math.min(width, LONGEST);
+      String text = padding.isEmpty() ? opening : opening + " and padding" + toWidth + padding;
+      noteWithText(family, wrapping, Math.min(size, LONGEST), text);
     }
   }
 
-  private boolean isPadded() {
-    return (bytes[cellStart] & 0xFF) <= ' '
-        || (bytes[cellEnd - 1] & 0xFF) <= ' '
-        || unseenBefore(cellStart, cellEnd) > 0;
+  private String paddingAround(int from, int to) {
+    return padding(cellStart, from, " before") + padding(to, cellEnd, " after");
+  }
+
+  /** By the sort of its last byte alone, which bounds the spellings that there can be. */
+  private String padding(int from, int to, String side) {
+    for (int at = to - 1; at >= from; at--) {
+      if (bytes[at] <= ' ') {
+        return switch (bytes[at]) {
+              case ' ' -> ", a space";
+              case '\t' -> ", a tab";
+              case '\r' -> ", a CR";
+              default -> bytes[at] < 0 ? ", an invisible character" : ", a control byte";
+            }
+            + side;
+      }
+    }
+    return "";
   }
 
   /** Returns the hash of the value in hand. */

@@ -120,6 +120,8 @@ public record Spellings(@Tag(1) List<Spelling> all) {
       return (marker.chars().allMatch(Character::isLetter) && hasCodes(marker.length()))
           || (NullMarkers.WORDS.contains(marker) && areWords())
           || (NullMarkers.mayBeName(marker) && (areWords() || hasNames()));
+    } else if (one.isOfZerosInHex() && one.size() <= SpellingScan.SHORTEST_HEX && hasShortHex()) {
+      return true;
     } else if (one.isOfZerosInHex()
         || (one.family() == Family.HEX && one.style() == Style.PREFIXED)) {
       return one.size() < SpellingScan.BEYOND_CHANCE && Census.of(Variety.CODES, all).showsMany();
@@ -163,6 +165,11 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     return has(each -> each.family() == Family.INTEGER)
         && !has(each -> each.family() == Family.UUID)
         && !hasNames();
+  }
+
+  /** Ids of seven digits that keep their zeros, as abridged commits do, have lost none. */
+  private boolean hasShortHex() {
+    return all.contains(new Spelling(Family.HEX, Style.ZEROS, SpellingScan.SHORTEST_HEX - 1, ""));
   }
 
   private boolean hasNames() {

@@ -80,6 +80,20 @@ final class RulingTest {
         .toString();
   }
 
+  private static String ofVersion(int version, int number) {
+    return new StringBuilder(uuid(number)).replace(14, 15, "" + version).toString();
+  }
+
+  private static String ofAnyBits(int number) {
+    SplittableRandom random = new SplittableRandom(number);
+    return new UUID(random.nextLong(), random.nextLong()).toString();
+  }
+
+  /** As what .NET's {@code ToByteArray} gives is read elsewhere. */
+  private static String swapped(String uuid) {
+    return uuid.replaceAll("^(..)(..)(..)(..)-(..)(..)-(..)(..)", "$4$3$2$1-$6$5-$8$7");
+  }
+
   private static String hex(int number) {
     return uuid(number).replace("-", "");
   }
@@ -151,6 +165,14 @@ final class RulingTest {
         respelled("padding", n -> "0x" + hex(n) + " ", id -> id + " ", "--as uuid"),
         respelled("padding", n -> "0x" + hex(n), id -> id + "\r", "--as uuid"),
         respelled("padding", n -> "\"ann" + n + '"', id -> id + "\r", "Correct"),
+        respelled("padding", n -> "0x" + hex(n) + " ", id -> " " + id.strip(), "--as uuid"),
+        respelled("padding", n -> hex(n) + " ", id -> id.replace(' ', '\r'), "--as uuid"),
+        respelled("padding", n -> hex(n) + "\t", id -> id.replace('\t', '\0'), "--as uuid"),
+        respelled(
+            "padding", n -> '"' + uuid(n) + '"', id -> id + Cells.ofText("\u00a0"), "--as uuid"),
+        respelled(
+            "padding", n -> '"' + uuid(n) + '"', id -> id.replaceAll(".$", " $0"), "--as uuid"),
+        respelled("padding", n -> "'ann" + n + "'", id -> Cells.ofText("\ufeff") + id, "Correct"),
         respelled("braces", n -> '{' + uuid(n) + '}', id -> '"' + id + '"', "--as uuid"),
         respelled("a prefix", n -> "0x" + hex(n), id -> id.replace("0x", "\\x"), "--as uuid"),
         respelled("quotes", n -> '"' + uuid(n) + '"', id -> id.replace('"', '\''), "--as uuid"),
@@ -187,6 +209,7 @@ final class RulingTest {
             id -> Cells.ofText("\u1112\u1161\u11ab7"),
             "Correct"),
         respelled("zeros", n -> "0a1" + hex(n).substring(0, 13), id -> id.substring(1), "Correct"),
+        respelled("zeros", n -> "0a1" + hex(n).substring(0, 5), id -> id.substring(1), "Correct"),
         respelled("zeros", n -> "0a1" + hex(n).substring(3), id -> id.substring(1), "Correct"),
         respelled("a prefix", n -> "a1" + hex(n).substring(0, 14), id -> "0x" + id, "Correct"),
         respelled("a comma", number, id -> id + ",0", "Correct"),
@@ -341,6 +364,70 @@ final class RulingTest {
     assertThat(judge(List.of(one, other))).isEmpty();
   }
 
+  /** Only the part before the sign differs, whose case is for its mail server to heed or not. */
+  @Test
+  void addressesInTwoMixedCasesMayBeTwoAliases() {
+    List<String> aliases = ids(0, 62 * 62 * 62, n -> "U" + inBase(62, n) + "@relay.example");
+    assertThat(aliases).contains("UAnn@relay.example", "UaNN@relay.example");
+    assertThat(judge(aliases)).isEmpty();
+  }
+
+  @Test
+  void twoByteOrdersOfIdsThatAreNotRandomMayBeTwoIds() {
+    IntFunction<String> counter = "%08x-0000-4040-8000-000000000000"::formatted;
+    assertThat(swapped(counter.apply(1 << 8))).isEqualTo(counter.apply(1 << 16));
+    assertThat(judge(ids(0, 100_000, counter))).isEmpty();
+  }
+
+  static Stream<UnaryOperator<String>> layouts() {
+    return Stream.of(
+        id -> id,
+        RulingTest::upper,
+        id -> '{' + id + '}',
+        id -> id.replace("-", ""),
+        RulingTest::raw);
+  }
+
+  @ParameterizedTest
+  @MethodSource("layouts")
+  void randomUuidsInTwoByteOrdersAreRefusedWhicheverCameFirst(UnaryOperator<String> layout) {
+    List<String> uuids = ids(0, 100, n -> layout.apply(uuid(n)));
+    List<String> guids = ids(0, 100, n -> layout.apply(swapped(uuid(n))));
+    List<String> both = Stream.concat(uuids.stream(), guids.stream()).toList();
+    assertThat(judge(both)).contains("in Microsoft's byte order", "The input has", "Correct");
+    assertThat(judge(tally(both, true))).isEmpty();
+
+    hold(guids);
+    assertThat(judge(uuids)).contains("'d' holds UUIDs in Microsoft's byte order");
+    held = Spellings.NONE;
+    hold(uuids);
+    hold(List.of(layout.apply(new UUID(0, 0).toString())));
+    assertThat(judge(guids)).contains("'d' holds UUIDs in the standard byte order");
+    hold(guids);
+    assertThat(judge(both)).as("once it holds both").isEmpty();
+  }
+
+  /** A dictionary of UUIDs would read them, and give each a second code. */
+  @Test
+  void rawGuidsBesideTheirTextAreNotSentToAKind() {
+    hold(ids(0, 100, RulingTest::uuid));
+    assertThat(judge(ids(0, 100, n -> raw(swapped(uuid(n))))))
+        .contains("byte order")
+        .doesNotContain("--as uuid");
+  }
+
+  @Test
+  void digestsThatComeOneByOneAmongUuidsShowNoByteOrder() {
+    hold(ids(0, 100, RulingTest::uuid));
+    Spellings ofUuids = held;
+    for (int n = 0; n < 40_000; n++) {
+      held = n % 20 == 0 ? ofUuids : held;
+      RowTally digest = tally(List.of(ofAnyBits(n)), false);
+      assertThat(judge(digest)).isEmpty();
+      held = held.plus(digest.spellings());
+    }
+  }
+
   @Test
   void amongManyNamesACaseMakesAnotherName() {
     hold(ids(0, 17, n -> "ann".repeat(n + 1) + "_17"));
@@ -409,6 +496,8 @@ final class RulingTest {
         column("padded to one width", n -> "%-8d".formatted(n)),
         column("in quotes, before a CR", n -> '"' + (n % 2 == 0 ? "" : "ann") + n + "\"\r"),
         column("raw ids of any length", n -> digest(n, 4 + n % 60)),
+        column("padded inside quotes", n -> "'%-8d'".formatted(n + 1)),
+        column("padded from the left, before a CR", n -> "%8d\r".formatted(n)),
         column("after a space", n -> " " + n),
         column("numbered to one width", n -> "user_%04d".formatted(n)),
         column("cookies", n -> number(n) + "." + (1_700_000_000 + 1000 * n)),
@@ -419,6 +508,20 @@ final class RulingTest {
         column(
             "digests in hex",
             n -> (hex(n) + hex(~n)).substring(0, List.of(8, 16, 32, 40).get(n % 4))),
+        column(
+            "32 bits without zeros", n -> Integer.toHexString(new SplittableRandom(n).nextInt())),
+        column("32 bits with zeros", n -> "%08x".formatted(new SplittableRandom(n).nextInt())),
+        column("commits, abridged", n -> hex(n).substring(0, n % 9 == 0 ? 8 : 7)),
+        column(
+            "base 36 of 7 or 8 digits", n -> atRandom(n, DIGITS.substring(0, 36), 6 + n % 2) + "A"),
+        column("GUIDs", n -> swapped(uuid(n))),
+        column("raw GUIDs", n -> raw(swapped(uuid(n)))),
+        column("UUIDs of each version", n -> ofVersion(1 + n % 8, n)),
+        column("GUIDs of each version", n -> swapped(ofVersion(1 + n % 8, n))),
+        column(
+            "UUIDs beside sequential GUIDs", n -> n % 2 == 0 ? uuid(n) : swapped(ofVersion(1, n))),
+        column("UUIDs beside a few digests", n -> n % 5_000 == 0 ? ofAnyBits(n) : uuid(n)),
+        column("addresses at two firms", n -> "Ann" + n + (n % 2 == 0 ? "@a.com" : "@B.com")),
         column("hex after 0x", n -> "0x" + hex(n).substring(0, 8)),
         column("base 36 of any length", n -> atRandom(n, DIGITS.substring(0, 36), 8 + n % 4)),
         column("prices", n -> n / 4 + "." + n % 4 * 25),

@@ -19,7 +19,7 @@ public record ReadOptions(
       new ReadOptions(Framing.USUAL, () -> ValueKind.BYTES, false);
 
   /** Ends the message of a refusal that {@link #exact} lifts. */
-  public static final String OR_EXACT = " To take the values as they are, use --exact.";
+  public static final String OR_EXACT = " To take the values as they are, use --as-is.";
 
   public ReadOptions(Framing framing, Supplier<ValueKind> kind, boolean exact) {
     this(framing, kind, exact, true);

@@ -25,7 +25,7 @@ public final class Options {
             words.contains("--unquote-json"),
             words.contains("--allow-absent"));
     ValueKind kind = after(words, "--as").map(ValueKind::valueOf).orElse(ValueKind.BYTES);
-    return new ReadOptions(framing, () -> kind, words.contains("--exact"), !words.contains("--by"));
+    return new ReadOptions(framing, () -> kind, words.contains("--as-is"), !words.contains("--by"));
   }
 
   private static Optional<String> after(List<String> words, String option) {

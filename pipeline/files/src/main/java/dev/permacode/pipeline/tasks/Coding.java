@@ -21,10 +21,16 @@ import java.util.function.Supplier;
 /**
  * Which values are to get codes, and how their files are read.
  *
+ * @param asIs raise no doubt about the files, but still about the spellings of their values
  * @param layout of the outputs, if there are any
  */
 public record Coding(
-    Selection selection, List<Target> targets, Reading reading, Framing framing, Layout layout) {
+    Selection selection,
+    List<Target> targets,
+    Reading reading,
+    Framing framing,
+    boolean asIs,
+    Layout layout) {
   public Coding {
     UsageException.check(targets.size() == 1, "One pass over the files codes one column.");
   }
@@ -39,7 +45,7 @@ public record Coding(
    */
   List<Column> open(Inputs share, Supplier<ValueKind> kind)
       throws IOException, InterruptedException {
-    ReadOptions options = new ReadOptions(framing, kind, reading.exact());
+    ReadOptions options = new ReadOptions(framing, kind, asIs || reading.exact());
     List<Column> columns = Column.open(share.checked(), target().column(), options);
     columns.forEach(Provenance::checkHoldsValues);
     return columns;

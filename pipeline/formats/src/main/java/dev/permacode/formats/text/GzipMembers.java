@@ -54,7 +54,7 @@ final class GzipMembers extends BlockStream {
     }
     if (next >= 0) {
       throw new IOException(
-          "it has zeros where a member should be; if they only pad its end, use --exact");
+          "it has zeros where a member should be; if they only pad its end, use --as-is");
     }
     return true;
   }

@@ -32,7 +32,7 @@ record OutputStyle(
     if (none == null) {
       throw new BadRow(
           "its null would be an empty line, which many readers skip, and the later values would move"
-              + " up to other rows. Leave out --values-only, or add --exact for readers that keep"
+              + " up to other rows. Leave out --values-only, or add --as-is for readers that keep"
               + " empty lines.");
     }
     out.add(none);

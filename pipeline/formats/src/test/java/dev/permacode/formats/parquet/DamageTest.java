@@ -127,9 +127,9 @@ class DamageTest {
     bytes[new String(bytes, ISO_8859_1).indexOf(stored) + damagedByte] ^= (byte) 0x80;
     Files.write(file, bytes);
     assertThatThrownBy(() -> readValues(file, "id"))
-        .hasMessageContainingAll("ids.parquet, row", "outside the bounds", "--exact");
+        .hasMessageContainingAll("ids.parquet, row", "outside the bounds", "--as-is");
     assertThatThrownBy(() -> Tables.readByNumber(file)).hasMessageContaining("outside the bounds");
-    assertThat(readValues(file, "id", "--exact")).hasSize(300);
+    assertThat(readValues(file, "id", "--as-is")).hasSize(300);
   }
 
   @Test

@@ -313,7 +313,7 @@ class ReadingTest {
     List<String> cells = List.of("\"ann\"", "7", "null", " \"o\\\"\\u006b\" ");
     write(file, "required binary id (JSON)", cells, builder -> builder);
     assertThatThrownBy(() -> open(file, "id")).hasMessageContaining("--unquote-json");
-    assertThat(readValues(file, "id", "--exact")).isEqualTo(cells);
+    assertThat(readValues(file, "id", "--as-is")).isEqualTo(cells);
     assertThat(readValues(file, "id", "--unquote-json")).containsExactly("ann", "7", null, "o\"k");
     for (String bad : List.of("1.5", "{}", "\"a\" \"b\"", "\"", "", "\"\\ud800\"", "\"\377\"")) {
       write(file, "required binary id (JSON)", List.of("1", bad), builder -> builder);

@@ -139,13 +139,13 @@ class CodecsTest extends TextTestBase {
   void zerosAfterGzipArePaddingOnlyIfThatIsSaidAndTheyEndTheFile() throws IOException {
     byte[] member = new Peer(".txt.gz", "gzip").compress("alpha\n");
     byte[] padded = Arrays.copyOf(member, 512);
-    assertThatThrownBy(() -> values(openBytes(".txt.gz", padded))).hasMessageContaining("--exact");
+    assertThatThrownBy(() -> values(openBytes(".txt.gz", padded))).hasMessageContaining("--as-is");
     byte[] zeroed = new byte[member.length];
     assertThatThrownBy(() -> values(openBytes(".txt.gz", member, zeroed)))
-        .hasMessageContaining("--exact");
+        .hasMessageContaining("--as-is");
     assertThatThrownBy(() -> values(openBytes(".txt.gz", member, zeroed, member)))
         .hasMessageContaining("corrupt");
-    options = "--exact";
+    options = "--as-is";
     assertThatThrownBy(() -> values(openBytes(".txt.gz", member, zeroed, member)))
         .hasMessageContaining("corrupt");
     assertThat(values(openBytes(".txt.gz", padded))).containsExactly("alpha");

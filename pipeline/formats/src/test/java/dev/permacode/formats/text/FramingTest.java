@@ -148,8 +148,8 @@ class FramingTest extends TextTestBase {
       throws IOException {
     String content = (ending.equals(".csv") ? "id\n" : "") + String.join("\n", values);
     assertThatThrownBy(() -> values(open(ending, content, null)))
-        .hasMessageContainingAll(place + ": ", cause, "--exact");
-    options = "--exact";
+        .hasMessageContainingAll(place + ": ", cause, "--as-is");
+    options = "--as-is";
     assertThat(values(open(ending, content, null))).isEqualTo(values);
   }
 
@@ -223,9 +223,9 @@ class FramingTest extends TextTestBase {
         arguments(".csv", "id,n\na,1\nn,id\n2,b\n", "id", "", "line 3: it repeats the header"),
         arguments(".csv", "id,n\na,1\n\"id\",n\n", "id", "", "line 3: it repeats the header"),
         arguments(
-            ".csv", "id,n\na,1\n" + BOM + "ID,n\n", "id", "--exact", "line 3: it repeats the"),
+            ".csv", "id,n\na,1\n" + BOM + "ID,n\n", "id", "--as-is", "line 3: it repeats the"),
         arguments(".csv", "user_id\nu1\nu2user_id\n", null, "", "line 3: it repeats the header"),
-        arguments(".txt", "Hourly export\nof events\n", "id", "--exact", "no column \"id\""),
+        arguments(".txt", "Hourly export\nof events\n", "id", "--as-is", "no column \"id\""),
         arguments(".csv", "Id,ID\n1,2\n", "id", "", "more than one column"),
         arguments(".tsv", "#Version: 1\n1\ta\n", "2", bare, "--skip-rows"),
         arguments(".csv", "id,q\na,\"27\\\"\"\nb,x\"\n", "id", "--quote double", "--escape spark"),
@@ -249,11 +249,11 @@ class FramingTest extends TextTestBase {
         arguments(".csv", BOM + "id\n", "id", "--encoding latin1", "the mark of UTF-8"),
         arguments(".txt", "ann\nbob\n", null, "--encoding utf-16", "doesn't seem to be in"),
         arguments(".txt", in("UTF-16", "ab\n") + "\0", null, "--encoding utf-16", "cut short"),
-        arguments(".txt", in("UTF-16", "ab\n"), null, "--exact", "--encoding"),
-        arguments(".txt", "ORC\n\6\022\4", null, "--exact", "an ORC file"),
-        arguments(".txt", "Obj\1\4\026avro", null, "--exact", "an Avro file"),
-        arguments(".csv", "SEQ\6\031org", null, "--exact", "a SequenceFile"),
-        arguments(".txt", "ARROW1\0\0", null, "--exact", "an Arrow file"));
+        arguments(".txt", in("UTF-16", "ab\n"), null, "--as-is", "--encoding"),
+        arguments(".txt", "ORC\n\6\022\4", null, "--as-is", "an ORC file"),
+        arguments(".txt", "Obj\1\4\026avro", null, "--as-is", "an Avro file"),
+        arguments(".csv", "SEQ\6\031org", null, "--as-is", "a SequenceFile"),
+        arguments(".txt", "ARROW1\0\0", null, "--as-is", "an Arrow file"));
   }
 
   @ParameterizedTest(name = "{index} {4}")
@@ -336,7 +336,7 @@ class FramingTest extends TextTestBase {
     Input input = open(".csv", "n,id\n1,\n\n2,ann\n3,\n\n", "id", 4);
     assertThat(encode(".csv", input, NEW_COLUMN_ONLY, String::length))
         .isEqualTo("id_code\n\"\"\n\n3\n\"\"\n\n");
-    options = "--quote none --exact";
+    options = "--quote none --as-is";
     assertThat(decode(".csv", open(".csv", "code\n\"\"\n3\n", null), NEW_COLUMN_ONLY, _ -> "a"))
         .isEqualTo("code_value\n\na\n");
   }

@@ -18,7 +18,7 @@ class FuzzTest extends TextTestBase {
       Pattern.compile("(?:\"((?:[^\"]++|\"\")*+)\"|(?!\")([^,\r\n]*))(,|\r\n|\r|\n|\\z)");
 
   FuzzTest() {
-    options = "--exact";
+    options = "--as-is";
   }
 
   @Test

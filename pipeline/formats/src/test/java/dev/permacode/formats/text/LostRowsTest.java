@@ -214,15 +214,15 @@ class LostRowsTest extends TextTestBase {
   void aLoneNullValueBecomesAnEmptyLineOnlyOnRequest() throws IOException {
     String codes = "n,c\n1,1\n\n2,\n3,1\n";
     assertThatThrownBy(() -> decode(".csv", open(".csv", codes, "c"), NEW_COLUMN_ONLY, _ -> "a"))
-        .hasMessageContainingAll("line 4: its null would be an empty line", "--exact");
-    options = "--exact";
+        .hasMessageContainingAll("line 4: its null would be an empty line", "--as-is");
+    options = "--as-is";
     assertThat(decode(".csv", open(".csv", codes, "c"), NEW_COLUMN_ONLY, _ -> "a"))
         .isEqualTo("c_value\na\n\n\na\n");
   }
 
   @Test
   void aLastCellThatWouldRunIntoTheDelimiterIsRefusedWhileItIsRead() throws IOException {
-    options = "--exact --quote double --delimiter ::";
+    options = "--as-is --quote double --delimiter ::";
     Input input = open(".csv", "id::q\nbob::\ncat::\"a:\"\nann::see:\n", "id");
     input.checkWritable(NewColumn.CODE, NEW_COLUMN_ONLY);
     assertThat(values(input)).containsExactly("bob", "cat", "ann");

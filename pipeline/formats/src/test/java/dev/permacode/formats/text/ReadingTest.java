@@ -86,8 +86,8 @@ class ReadingTest extends TextTestBase {
   void filesThatNeedExact(String ending, String content, String column, List<String> expected)
       throws IOException {
     assertThatThrownBy(() -> values(open(ending, content, column, 4)))
-        .hasMessageContaining("--exact");
-    options = "--exact";
+        .hasMessageContaining("--as-is");
+    options = "--as-is";
     goodFiles(ending, content, column, expected);
   }
 

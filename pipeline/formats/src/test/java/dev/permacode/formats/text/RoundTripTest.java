@@ -42,7 +42,7 @@ class RoundTripTest extends TextTestBase {
   @ParameterizedTest
   @MethodSource
   void valuesSurvive(String ending) throws IOException {
-    options = "--exact";
+    options = "--as-is";
     UnaryOperator<String> column = name -> ending.startsWith(".txt") ? null : name;
     for (int seed = 0; seed < 12; seed++) {
       Random random = new Random(seed);

@@ -96,7 +96,7 @@ class WritingTest extends TextTestBase {
 
   @Test
   void textKeepsAByteOrderMarkThatIsPartOfTheFirstValue() throws IOException {
-    options = "--exact";
+    options = "--as-is";
     String output = decode(".txt", open(".txt", "1\n1\n", null), WHOLE_TABLE, _ -> BOM + "a");
     assertThat(values(open(".txt", output, null))).containsExactly(BOM + "a", BOM + "a");
   }

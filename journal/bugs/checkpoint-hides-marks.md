@@ -18,6 +18,7 @@ A second tester (a model) broke the first fix in these ways:
 | checkpoint-drops-unlisted-marks | Only a column whose own metadata had a mark got a note: none after a cast, `max` or `dropDuplicates`, or for the command's files. | The column's whole past counts, and its name. |
 | notes-run-the-driver-out-of-memory, running-totals-turn-quadratic | That fix at first kept the lists of files behind every column of integers, to read them later. | A checkpoint keeps marks alone. |
 | loop-evicts-a-checkpoints-marks | A column's oldest note of 256 was dropped, though its checkpoint was in use. | It is joined with the next. |
+| joined-checkpoint-loses-marks | A self-join gives one side new ids, which were matched only if the column showed a mark. Arrays got no note. | A leaf also has the notes of the plan's other leaves of its RDD. Arrays of integers are noted. |
 | stream-state-takes-last-batchs-mark | A batch's plan doesn't show what an aggregate has kept. | A stream with state adds each batch's marks to the last one's. |
 
 Spark plans each `Dataset` object once. If the last note is not from a checkpoint's own call, the frame was run before (by `collect`, say), and it gets the marks and files
@@ -28,12 +29,21 @@ of every earlier query of its column.
 - if such a frame's column was checkpointed in another frame in between. Nothing ties a checkpoint to its plan: its RDD drops its parents, a listener hears of it later and without
   the RDD, and the analyzer is built before a dictionary is opened. To give every checkpoint all earlier marks would refuse the one that filters a lost hour out;
 - if the frame was run before and its files have gone by the time that they are asked for;
-- if a mark is only in footers, and the column has another name, or the frame was run before, is joined to itself or goes through `mapInPandas`;
-- from the state that a stream kept before it was started again, which has no marks.
+- if a mark is only in footers, and the column has another name, or the frame was run before or goes through `mapInPandas`;
+- from the state that a stream kept before it was started again, which has no marks;
+- if the checkpoint was made before a dictionary was opened (checkpoint-before-open-hides-marks). No code of ours had run by then, and Spark has dropped the plan.
+
+Sound codes are refused if `createDataFrame` makes them of an RDD and a marked schema, and another frame of the session has that mark first, beside another history's
+(rdd-takes-another-frames-marks). The notes are then matched by name and mark. Without that, the RDD of the mixed frame itself would pass, which is worse.
 
 **Test.** `MarkChecks`: those whose names begin with `aCheckpoint`, `aFrameThatHasBeenRunIsNotTakenForALaterQuery`, `eachBatchHasItsOwnMarksWhateverWasDoneWithTheOneBefore` and
-`aStreamsStateKeepsTheMarksOfEarlierBatches`; and `test_a_function_keeps_the_marks_of_all_of_a_union`. `aFrameThatHasBeenRunIsNotTakenForALaterCheckpoint` and
-`aCheckpointIsNotRefusedForThatOfAnotherThread` are expected to fail.
+`aStreamsStateKeepsTheMarksOfEarlierBatches`; and `test_a_function_keeps_the_marks_of_all_of_a_union`. These are expected to fail:
+
+- `aFrameThatHasBeenRunIsNotTakenForALaterCheckpoint`
+- `aCheckpointFromBeforeADictionaryWasOpenedKeepsTheMarksOfAllItsParts`
+- `aStreamsStateKeepsItsMarksWhenItIsStartedAgain`
+- `aCheckpointOfAFrameThatHasBeenRunKeepsAMarkThatIsOnlyInFooters`, `aCheckpointKeepsAMarkThatIsOnlyInTheFootersOfAColumnOfAnyName` and `test_a_function_keeps_a_mark_that_is_only_in_footers`
+- `aCheckpointIsNotRefusedForThatOfAnotherThread` and `aFrameOfAnRddTakesNoMarksOfAnotherFrame`
 
 **Cost.** A walk over each query's plan, and a second listing of the files behind a marked column. A job over the footers for each checkpoint or batch of such a column, even
-if it is `zip_code`. Not measured. A frame that was run before is refused if an earlier query of its column had other codes.
+if it is `zip_code`. With 25 such columns in 400 files, a tester's write of ten rows went from 0.7 s to 5.3 s (plain-write-runs-a-job-for-each-column). A frame that was run before is refused if an earlier query of its column had other codes.

@@ -92,6 +92,15 @@ class MarkChecks(unittest.TestCase):
         both.mapInArrow(lambda batches: batches, both.schema).write.parquet(self.copy)
         self.assert_copy_has_the_later_mark()
 
+    def test_a_function_keeps_a_mark_that_is_only_in_footers(self) -> None:
+        self.second.write.parquet(self.folder + "/hour")
+        table = spark.read.schema("id_code long").parquet(self.folder + "/hour")
+        table.mapInArrow(lambda batches: batches, table.schema).write.parquet(self.copy)
+        # As KnownIssue.expectFailure does: only this check may fail, and it must.
+        with self.assertRaises(AssertionError, msg="The issue is gone. Unmark its test."):
+            self.assert_copy_has_the_later_mark()
+        self.skipTest("Known issue checkpoint-hides-marks")
+
     def test_a_batch_is_written_with_the_mark_of_its_files(self) -> None:
         stream = self.stream_of("days", self.first, self.second)
         query = stream.foreachBatch(lambda batch, _: batch.write.parquet(self.copy)).start()

@@ -5,6 +5,7 @@ import dev.permacode.spark.Footers.Finding;
 import dev.permacode.spark.plan.Checkpoint;
 import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Scan;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.types.Metadata;
 
 /**
@@ -26,22 +27,21 @@ record Backing(List<Finding> marks, List<Backing.Unread> unread) {
 
   /** A column of some files. The marks in their schema count if they have none, or are gone. */
   record Unread(String column, Scan.Files files, List<Finding> inSchema) {
-    List<Finding> read() {
-      // The column may hold no codes, and the query may never come to the file.
-      boolean skipsTorn = files.ignoreCorrupt() || inSchema.isEmpty();
-      List<Finding> found =
-          Footers.marks(column, new Scan.Files(files.paths(), files.hadoop(), skipsTorn));
-      return found.isEmpty() ? inSchema : found;
+    /** It shares their Hadoop settings, of which each query has a copy of some 100 KB. */
+    Unread without(List<Unread> others) {
+      List<Unread> alike = others.stream().filter(other -> other.column.equals(column)).toList();
+      Set<String> known = new HashSet<>();
+      alike.forEach(other -> known.addAll(other.files.paths()));
+      List<String> rest = files.paths().stream().filter(path -> !known.contains(path)).toList();
+      Unread first =
+          alike.stream().filter(it -> it.store().equals(store())).findFirst().orElse(this);
+      return new Unread(
+          column, new Scan.Files(rest, first.files.hadoop(), files.ignoreCorrupt()), inSchema);
     }
 
-    Unread without(List<Unread> others) {
-      Set<String> known = new HashSet<>();
-      others.stream()
-          .filter(other -> other.column.equals(column))
-          .forEach(other -> known.addAll(other.files.paths()));
-      List<String> rest = files.paths().stream().filter(path -> !known.contains(path)).toList();
-      return new Unread(
-          column, new Scan.Files(rest, files.hadoop(), files.ignoreCorrupt()), inSchema);
+    /** Each bucket may have been read with a key of its own. */
+    private Optional<URI> store() {
+      return files.paths().stream().findFirst().map(path -> new Path(path).toUri().resolve("/"));
     }
   }
 
@@ -86,8 +86,21 @@ record Backing(List<Finding> marks, List<Backing.Unread> unread) {
 
   /** With the marks of all of its files, for which it runs jobs. */
   Backing read() {
-    Stream<Finding> inFiles = unread.stream().flatMap(files -> files.read().stream());
-    return of(Stream.concat(marks.stream(), inFiles).distinct().toList());
+    List<Finding> all = new ArrayList<>(marks);
+    List<Unread> partlyRead = new ArrayList<>();
+    for (Unread each : unread) {
+      // The column may hold no codes, and the query may never come to a file that fails.
+      Footers.Survey found = Footers.survey(each.column, each.files, each.inSchema.isEmpty());
+      all.addAll(found.marks().isEmpty() ? each.inSchema : found.marks());
+      if (!found.isWhole()) {
+        partlyRead.add(each);
+      }
+    }
+    if (!all.isEmpty()) {
+      // The other files' mark would vouch for the codes of one that failed only for a moment.
+      partlyRead.forEach(each -> all.addAll(Footers.marks(each.column, each.files)));
+    }
+    return of(all.stream().distinct().toList());
   }
 
   Backing withoutFilesOf(Backing other) {

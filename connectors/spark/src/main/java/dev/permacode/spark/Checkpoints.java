@@ -13,6 +13,8 @@ import java.util.WeakHashMap;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.Metadata;
 
@@ -47,7 +49,7 @@ final class Checkpoints {
     List<Attribute> columns = use == Use.OTHER_STREAM ? List.of() : result.columns();
     for (int position = 0; position < columns.size(); position++) {
       Attribute column = columns.get(position);
-      if (!Marks.isOn(column) && !(mayHideAMark && column.dataType() instanceof IntegralType)) {
+      if (!Marks.isOn(column) && !(mayHideAMark && hasIntegers(column.dataType()))) {
         continue;
       }
       Provenance cells = result.cellsAt(position);
@@ -71,6 +73,12 @@ final class Checkpoints {
         add(column, use, keepsState ? withEarlierBatches(column, backing) : backing);
       }
     }
+  }
+
+  private static boolean hasIntegers(DataType type) {
+    return type instanceof ArrayType array
+        ? hasIntegers(array.elementType())
+        : type instanceof IntegralType;
   }
 
   private static synchronized boolean isNoted(Attribute column) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.spark.plan.Scan;
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
@@ -56,31 +57,46 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
     }
   }
 
+  /** One finding for each mark and task, and whether every file was read. */
+  record Survey(List<Finding> marks, boolean isWhole) implements Serializable {}
+
   /** Runs a job. */
   static List<Finding> marks(String column, Scan.Files files) {
-    return new Footers(new SerializableConfiguration(files.hadoop()), column, files.ignoreCorrupt())
-        .read(files.paths());
+    return survey(column, files, false).marks;
   }
 
-  private List<Finding> read(List<String> files) {
+  /** Runs a job. */
+  static Survey survey(String column, Scan.Files files, boolean mayPassOverFailures) {
+    Footers footers =
+        new Footers(new SerializableConfiguration(files.hadoop()), column, files.ignoreCorrupt());
     JavaSparkContext context = JavaSparkContext.fromSparkContext(SparkContext.getOrCreate());
-    int tasks = Math.max(1, Math.min(files.size(), context.defaultParallelism()));
-    JavaRDD<ArrayList<Finding>> found =
-        context.parallelize(files, tasks).mapPartitions(some -> List.of(findIn(some)).iterator());
-    return Jobs.collect(found, IntStream.range(0, tasks).toArray()).stream()
-        .flatMap(List::stream)
-        .toList();
+    int tasks = Math.max(1, Math.min(files.paths().size(), context.defaultParallelism()));
+    JavaRDD<Survey> found =
+        context
+            .parallelize(files.paths(), tasks)
+            .mapPartitions(some -> List.of(footers.findIn(some, mayPassOverFailures)).iterator());
+    List<Survey> parts = Jobs.collect(found, IntStream.range(0, tasks).toArray());
+    return new Survey(
+        parts.stream().flatMap(part -> part.marks.stream()).toList(),
+        parts.stream().allMatch(Survey::isWhole));
   }
 
-  /** One finding for each mark. */
-  @SuppressWarnings("NonApiType") // It must be Serializable.
-  private ArrayList<Finding> findIn(Iterator<String> files) throws IOException {
+  private Survey findIn(Iterator<String> files, boolean mayPassOverFailures) throws IOException {
     Map<Mark, Finding> findings = new LinkedHashMap<>();
+    boolean isWhole = true;
     while (files.hasNext()) {
       String file = files.next();
-      findIn(file).forEach(found -> findings.merge(found.mark, found, Finding::orHigher));
+      try {
+        findIn(file).forEach(found -> findings.merge(found.mark, found, Finding::orHigher));
+      } catch (IOException | RuntimeException unreadable) {
+        // A mark that is damaged still shows that the column holds codes.
+        if (!mayPassOverFailures || unreadable instanceof PermacodeException) {
+          throw unreadable;
+        }
+        isWhole = false;
+      }
     }
-    return new ArrayList<>(findings.values());
+    return new Survey(new ArrayList<>(findings.values()), isWhole);
   }
 
   private List<Finding> findIn(String file) throws IOException {

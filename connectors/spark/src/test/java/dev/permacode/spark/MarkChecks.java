@@ -2,21 +2,26 @@ package dev.permacode.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.input_file_name;
 import static org.apache.spark.sql.functions.lit;
 import static org.apache.spark.sql.functions.max;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.spark.plan.Catalyst;
 import dev.permacode.spark.plan.Checkpoint;
+import dev.permacode.spark.plan.Results;
 import dev.permacode.testkit.KnownIssue;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
@@ -54,14 +59,17 @@ import org.apache.spark.api.java.function.FilterFunction;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.streaming.Trigger;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
 import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Codes say where they are from, and are never taken for those of another history. */
@@ -348,6 +356,68 @@ class MarkChecks extends Checks {
     assertThat(decoded(beside)).containsExactly("ann", "ann");
   }
 
+  /** Each query of the view "days" gives all of its codes, from a union and from a folder. */
+  private void assertKeepEveryMark(String... queries) {
+    Dataset<Row> bob = loaded("bob");
+    List<Executable> checks = new ArrayList<>();
+    for (Dataset<Row> second : List.of(bob, theirs)) {
+      Dataset<Row> folder = stored(UUID.randomUUID().toString(), List.of(ours, second));
+      for (Dataset<Row> days : List.of(ours.union(second), folder)) {
+        days.createOrReplaceTempView("days");
+        for (String query : queries) {
+          Dataset<Row> codes = spark.sql(query).toDF("id_code");
+          String copy = UUID.randomUUID().toString();
+          checks.add(
+              second.equals(bob)
+                  ? () -> {
+                    assertThat(decoded(codes)).as(query).containsOnly("ann", "bob");
+                    assertThat(copied(copy, codes).schema().json()).as(query).contains(markOf(bob));
+                  }
+                  : () ->
+                      assertThatThrownBy(() -> decoded(codes), query)
+                          .hasStackTraceContaining(FORKED));
+        }
+      }
+    }
+    assertAll(checks);
+  }
+
+  @Test
+  void marksAreFollowedThroughStructs() {
+    assertKeepEveryMark(
+        "SELECT inline(array(struct(id_code))) FROM days",
+        "SELECT c FROM days LATERAL VIEW inline(array(struct(1L a, 1L b), struct(2L a, id_code b))) AS k, c",
+        "SELECT s.id_code FROM (SELECT explode(collect_list(struct(id_code))) s FROM days)",
+        "SELECT explode(a.id_code) FROM (SELECT collect_list(struct(7, id_code)) a FROM days)",
+        "SELECT max(struct(1, struct(id_code) AS s)).s.id_code FROM days GROUP BY id_code");
+  }
+
+  @Test
+  void aFieldTakesNoMarkFromThoseBesideIt() {
+    ours.crossJoin(theirs.toDF("other")).createOrReplaceTempView("both");
+    for (String query :
+        List.of(
+            "SELECT inline(array(struct(other, id_code))) FROM both",
+            "SELECT inline(collect_list(struct(id_code, other))) FROM both",
+            "SELECT s.* FROM (SELECT max(struct(other, id_code)) s FROM both)")) {
+      assertThat(decoded(spark.sql(query))).as(query).containsExactly("ann");
+      assertThat(markOf(copied(UUID.randomUUID().toString(), spark.sql(query))))
+          .isEqualTo(markOf(ours));
+    }
+  }
+
+  @Test
+  void marksAreFollowedThroughRecursion() {
+    assumeFalse(Catalyst.SPARK_3, "It has no recursive queries");
+    String walk = "WITH RECURSIVE r(c, n) AS (%s UNION ALL %s WHERE n < 1) SELECT c FROM r";
+    ours.createOrReplaceTempView("first");
+    assertKeepEveryMark(
+        walk.formatted("SELECT id_code, 0 FROM days", "SELECT c, n + 1 FROM r"),
+        walk.formatted("SELECT id_code, 0 FROM first", "SELECT id_code, n + 1 FROM r, days"),
+        ("WITH RECURSIVE r(c, d, n) AS (SELECT 1L, id_code, 0 FROM days"
+            + " UNION ALL SELECT d, c, n + 1 FROM r WHERE n < 1) SELECT c FROM r"));
+  }
+
   private Dataset<Row> loaded(String id) {
     LoadedFrame loaded = users().load(spark.sql("SELECT '%s' AS id".formatted(id)), "id");
     snapshot = users().latest();
@@ -491,6 +561,76 @@ class MarkChecks extends Checks {
     assertThat(markOf(copied("copy", narrow))).isEqualTo(markOf(ours));
   }
 
+  @Test
+  void aCheckpointKeepsItsMarksOnBothSidesOfAJoinWithItself() {
+    Dataset<Row> events = copied("events", theirs).withColumn("event", lit(1));
+    for (Dataset<Row> frame :
+        List.of(
+            events.selectExpr("event", "int(id_code) AS id_code"),
+            events.groupBy("event").agg(max("id_code").as("id_code")),
+            unmarked("footers", theirs).withColumn("event", lit(1)))) {
+      Dataset<Row> kept = frame.localCheckpoint();
+      Dataset<Row> joined = kept.groupBy("event").count().join(kept, "event");
+
+      assertThatThrownBy(() -> decoded(joined)).hasMessageContaining(FORKED);
+      assertThat(markOf(copied(UUID.randomUUID().toString(), joined))).isEqualTo(markOf(theirs));
+    }
+  }
+
+  @Test
+  void aCheckpointKeepsTheMarksOfAnArray() {
+    Dataset<Row> kept = ours.union(theirs).selectExpr("collect_set(id_code) a").localCheckpoint();
+
+    assertThatThrownBy(() -> decoded(kept.selectExpr("explode(a) AS id_code")))
+        .hasMessageContaining(FORKED);
+  }
+
+  private void assertRefusalIsAKnownIssue(Dataset<Row> codes) throws Exception {
+    KnownIssue.expectFailure(
+        "checkpoint-hides-marks",
+        () -> assertThatThrownBy(() -> decoded(codes)).hasMessageContaining(FORKED));
+  }
+
+  @Test
+  void aCheckpointFromBeforeADictionaryWasOpenedKeepsTheMarksOfAllItsParts() throws Exception {
+    // Opening adds the rule to every session, so this one is told to go without it.
+    spark.conf().set("spark.sql.optimizer.excludedRules", Results.class.getName());
+    Dataset<Row> kept = ours.union(theirs).localCheckpoint();
+    spark.conf().unset("spark.sql.optimizer.excludedRules");
+
+    assertRefusalIsAKnownIssue(kept);
+  }
+
+  @Test
+  void aCheckpointOfAFrameThatHasBeenRunKeepsAMarkThatIsOnlyInFooters() throws Exception {
+    Dataset<Row> table = unmarked("declared", theirs);
+    table.collect();
+
+    assertThatThrownBy(() -> decoded(table)).hasMessageContaining(FORKED);
+    assertRefusalIsAKnownIssue(table.localCheckpoint());
+  }
+
+  @Test
+  void aCheckpointKeepsAMarkThatIsOnlyInTheFootersOfAColumnOfAnyName() throws Exception {
+    unmarked("declared", theirs.withColumnRenamed("id_code", "who"));
+    Dataset<Row> table = spark.read().schema("who long").parquet(folder + "/declared");
+
+    assertThatThrownBy(() -> decoded(table.toDF("id_code"))).hasMessageContaining(FORKED);
+    assertRefusalIsAKnownIssue(table.localCheckpoint().toDF("id_code"));
+  }
+
+  @Test
+  void aFrameOfAnRddTakesNoMarksOfAnotherFrame() throws Exception {
+    Dataset<Row> lookedAt = ours.union(theirs);
+    lookedAt.collect();
+    Dataset<Row> sound = stored("sound", List.of(ours));
+    Dataset<Row> again = spark.createDataFrame(sound.javaRDD(), sound.schema());
+
+    KnownIssue.expectFailure(
+        "checkpoint-hides-marks",
+        () -> assertThatCode(() -> decoded(again)).doesNotThrowAnyException());
+  }
+
   /** A stream with one batch for each frame. */
   private Dataset<Row> streamOf(String name, StructType schema, List<Dataset<Row>> batches)
       throws Exception {
@@ -516,6 +656,13 @@ class MarkChecks extends Checks {
   /** What {@code use} gave for each batch, or why it was refused. */
   private List<String> eachBatch(Dataset<Row> stream, Function<Dataset<Row>, Object> use)
       throws Exception {
+    return eachBatch(UUID.randomUUID().toString(), "update", stream, use);
+  }
+
+  /** A stream goes on from where the last of its name ended. */
+  private List<String> eachBatch(
+      String name, String mode, Dataset<Row> stream, Function<Dataset<Row>, Object> use)
+      throws Exception {
     List<String> outcomes = new CopyOnWriteArrayList<>();
     VoidFunction2<Dataset<Row>, Long> each =
         (batch, number) -> {
@@ -529,7 +676,8 @@ class MarkChecks extends Checks {
         };
     stream
         .writeStream()
-        .outputMode("update")
+        .outputMode(mode)
+        .queryName(name)
         .foreachBatch(each)
         .trigger(Trigger.AvailableNow())
         .start()
@@ -568,6 +716,28 @@ class MarkChecks extends Checks {
     assertThat(eachBatch(mixed.groupBy("id_code").count(), this::decoded))
         .hasSize(2)
         .allMatch(outcome -> outcome.contains(FORKED));
+  }
+
+  @Test
+  void aStreamsStateKeepsItsMarksWhenItIsStartedAgain() throws Exception {
+    Supplier<Dataset<Row>> totals =
+        () ->
+            spark
+                .readStream()
+                .schema(ours.schema())
+                .parquet(folder + "/landing")
+                .groupBy("id_code")
+                .count();
+    streamOf("landing", ours.schema(), List.of(theirs));
+    assertThat(eachBatch("totals", "complete", totals.get(), this::decoded))
+        .singleElement()
+        .matches(outcome -> outcome.contains(FORKED));
+    ours.write().mode("append").parquet(folder + "/landing");
+    List<String> outcomes = eachBatch("totals", "complete", totals.get(), this::decoded);
+
+    assertThat(outcomes).hasSize(1);
+    KnownIssue.expectFailure(
+        "checkpoint-hides-marks", () -> assertThat(outcomes.get(0)).contains(FORKED));
   }
 
   /** Checkpoints of hours 0 and 1. The first is made while another thread makes the second. */
@@ -630,6 +800,63 @@ class MarkChecks extends Checks {
         spark.sql("SELECT * FROM sales WHERE hour = (SELECT int(min(id)) FROM range(3))");
 
     assertThat(copied("copy", first).count()).isOne();
+  }
+
+  @Test
+  void aFileThatFailsOnlyAsAWriteIsPlannedGetsNoMarkOfOthers() throws Exception {
+    stored("days", List.of(ours, theirs));
+    Dataset<Row> days = spark.read().schema("id_code long").parquet(folder + "/days");
+    days.createOrReplaceTempView("days");
+    String file =
+        URI.create(days.where("hour = 1").select(input_file_name()).head().getString(0)).getPath();
+    byte[] whole = Files.readAllBytes(Path.of(file));
+    Files.write(Path.of(file), new byte[whole.length]);
+    UDF1<Long, Long> mend =
+        any -> {
+          Files.write(Path.of(file), whole);
+          return any;
+        };
+    spark.udf().register("mend", mend, DataTypes.LongType);
+    // A subquery runs between the plan and the scan.
+    Dataset<Row> all =
+        spark.sql("SELECT * FROM days WHERE id_code > (SELECT min(mend(id)) FROM range(1))");
+
+    assertThatThrownBy(() -> copied("copy", all)).hasStackTraceContaining("hour=1");
+    Files.write(Path.of(file), whole);
+    assertThatThrownBy(() -> decoded(copied("again", all))).hasMessageContaining("assumeSame");
+  }
+
+  @Test
+  void aSchemaThatIsNoJsonStopsNoPlainWrite() throws Exception {
+    MessageType type = MessageTypeParser.parseMessageType("message m { required int64 id_code; }");
+    try (ParquetWriter<Group> writer =
+        ExampleParquetWriter.builder(new org.apache.hadoop.fs.Path(folder + "/old/a.parquet"))
+            .withType(type)
+            .withExtraMetaData(
+                Map.of(
+                    "org.apache.spark.sql.parquet.row.metadata",
+                    "StructType(List(StructField(id_code,LongType,true)))"))
+            .build()) {
+      writer.write(new SimpleGroup(type).append("id_code", 7L));
+    }
+    Dataset<Row> old = spark.read().parquet(folder + "/old");
+
+    assertThat(copied("copy", old).count()).isOne();
+    assertThat(old.localCheckpoint().count()).isOne();
+  }
+
+  @Test
+  void theNotesOfAColumnsQueriesShareTheirSettings() {
+    Dataset<Row> days = stored("days", List.of(ours, ours, ours));
+    for (int hour = 0; hour < 3; hour++) {
+      days.where("hour = " + hour).collect();
+    }
+    Attribute column = (Attribute) days.queryExecution().analyzed().outputSet().head();
+
+    List<Backing.Unread> noted =
+        Checkpoints.behind(new Checkpoint(Integer.MAX_VALUE, column)).unread();
+    assertThat(noted).hasSize(3);
+    assertThat(noted.stream().map(each -> each.files().hadoop()).distinct()).hasSize(1);
   }
 
   @Test
@@ -697,9 +924,7 @@ class MarkChecks extends Checks {
     ours.select("*").localCheckpoint();
     Dataset<Row> kept = both.localCheckpoint();
 
-    KnownIssue.expectFailure(
-        "checkpoint-hides-marks",
-        () -> assertThatThrownBy(() -> decoded(kept)).hasMessageContaining(FORKED));
+    assertRefusalIsAKnownIssue(kept);
   }
 
   @Test

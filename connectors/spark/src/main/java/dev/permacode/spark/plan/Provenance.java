@@ -1,9 +1,11 @@
 package dev.permacode.spark.plan;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -13,6 +15,7 @@ import org.apache.spark.sql.catalyst.expressions.PlanExpression;
 import org.apache.spark.sql.catalyst.plans.QueryPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.execution.ReusedSubqueryExec;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.UnionExec;
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
 import org.apache.spark.sql.execution.adaptive.QueryStageExec;
@@ -29,16 +32,25 @@ public final class Provenance {
   /** In the names of nodes that give what a user's function returns. */
   private static final List<String> FUNCTIONS = List.of("InPandas", "InArrow");
 
+  /** A recursive query, which only Spark 4 has. Its operator has the logical node's name. */
+  private static final String LOOP = "UnionLoop";
+
   private final List<Attribute> columns = new ArrayList<>();
   private final List<Metadata> origins = new ArrayList<>();
   private final List<Scan> scans = new ArrayList<>();
   private final List<Checkpoint> checkpoints = new ArrayList<>();
-  private final IdentityHashMap<QueryPlan<?>, Set<Integer>> traced = new IdentityHashMap<>();
+  private final IdentityHashMap<QueryPlan<?>, Set<List<Object>>> traced = new IdentityHashMap<>();
+
+  /** The recursive queries that have been met, by their ids. */
+  private final Map<Long, QueryPlan<?>> loops = new HashMap<>();
+
+  private final QueryPlan<?> root;
 
   /** {@code cells} is an expression over {@code input}, which names the plan's columns. */
   Provenance(QueryPlan<?> plan, List<Attribute> input, Expression cells) {
+    this.root = plan;
     for (Attribute column : Catalyst.<Attribute>list(cells.references())) {
-      trace(plan, Catalyst.indexOf(input, column));
+      trace(plan, Catalyst.indexOf(input, column), List.of());
     }
   }
 
@@ -64,8 +76,9 @@ public final class Provenance {
     return origins.size() + scans.size() + checkpoints.size();
   }
 
-  private void trace(QueryPlan<?> plan, int position) {
-    if (!traced.computeIfAbsent(plan, absent -> new HashSet<>()).add(position)) {
+  /** {@code fields} are as in {@link Sources.Cells}. */
+  private void trace(QueryPlan<?> plan, int position, List<Integer> fields) {
+    if (!traced.computeIfAbsent(plan, absent -> new HashSet<>()).add(List.of(position, fields))) {
       return;
     }
     List<Attribute> output = Catalyst.output(plan);
@@ -75,21 +88,30 @@ public final class Provenance {
     int known = ends();
     List<QueryPlan<?>> children = Catalyst.list(plan, "children");
     if (plan instanceof Union || plan instanceof UnionExec) {
-      children.forEach(child -> trace(child, position));
+      children.forEach(child -> trace(child, position, fields));
+    } else if (plan.nodeName().equals(LOOP)) {
+      loops.put(Catalyst.get(plan, plan instanceof SparkPlan ? "loopId" : "id"), plan);
+      trace(Catalyst.get(plan, "anchor"), position, fields);
+      trace(Catalyst.get(plan, "recursion"), position, fields);
     } else if (lookup.isPresent()) {
       origins.add(lookup.get().addition().metadata());
     } else if (Scan.isOne(plan)) {
-      scans.add(new Scan(plan, column));
+      // Neither footers nor the notes of checkpoints have the marks of fields.
+      if (fields.isEmpty()) {
+        scans.add(new Scan(plan, column, root instanceof SparkPlan || plan instanceof SparkPlan));
+      }
     } else if (plan instanceof InMemoryTableScanExec cache) {
       int cached = Catalyst.indexOf(Catalyst.output(cache.relation()), column);
-      trace(cache.relation().cachedPlan(), cached);
+      trace(cache.relation().cachedPlan(), cached, fields);
     } else if (plan instanceof StashedExec stashed && position < stashed.kept.size()) {
-      trace(stashed.stash.source(), stashed.kept.get(position));
+      trace(stashed.stash.source(), stashed.kept.get(position), fields);
     } else if (children.isEmpty()) {
-      hiddenIn(plan).ifPresent(inner -> trace(inner, position));
-      Checkpoint.at(plan, column).ifPresent(checkpoints::add);
+      hiddenIn(plan).ifPresent(inner -> trace(inner, position, fields));
+      if (fields.isEmpty()) {
+        checkpoints.addAll(Checkpoint.at(plan, position, root));
+      }
     } else {
-      Sources.of(plan, position).forEach(source -> trace(source, children));
+      Sources.of(plan, position, fields).forEach(source -> trace(source, children));
       if (isFromAFunction(plan, column, children)) {
         origins.add(column.metadata());
         children.forEach(child -> traceLenders(child, column.metadata()));
@@ -114,24 +136,24 @@ public final class Provenance {
     List<Attribute> output = Catalyst.output(plan);
     IntStream.range(0, output.size())
         .filter(position -> output.get(position).metadata().equals(metadata))
-        .forEach(position -> trace(plan, position));
+        .forEach(position -> trace(plan, position, List.of()));
   }
 
-  private void trace(Expression source, List<QueryPlan<?>> children) {
-    if (source instanceof PlanExpression<?> subquery) {
-      trace(subquery.plan(), 0);
+  private void trace(Sources.Cells source, List<QueryPlan<?>> children) {
+    if (source.of() instanceof PlanExpression<?> subquery) {
+      trace(subquery.plan(), 0, source.fields());
       return;
     }
     for (QueryPlan<?> child : children) {
-      int inChild = Catalyst.indexOf(Catalyst.output(child), (Attribute) source);
+      int inChild = Catalyst.indexOf(Catalyst.output(child), (Attribute) source.of());
       if (inChild >= 0) {
-        trace(child, inChild);
+        trace(child, inChild, source.fields());
       }
     }
   }
 
   /** Some leaves stand for a whole plan, whose columns they have in the same positions. */
-  private static Optional<QueryPlan<?>> hiddenIn(QueryPlan<?> leaf) {
+  private Optional<QueryPlan<?>> hiddenIn(QueryPlan<?> leaf) {
     if (leaf instanceof AdaptiveSparkPlanExec adaptive) {
       return Optional.of(adaptive.executedPlan());
     } else if (leaf instanceof QueryStageExec stage) {
@@ -142,6 +164,8 @@ public final class Provenance {
       return Optional.of(reused.child());
     } else if (leaf instanceof InMemoryRelation cache) {
       return Optional.of(cache.cachedPlan());
+    } else if (leaf.nodeName().equals("UnionLoopRef")) {
+      return Optional.ofNullable(loops.get(Catalyst.<Long>get(leaf, "loopId")));
     }
     return Optional.empty();
   }

@@ -15,7 +15,6 @@ import org.apache.spark.sql.catalyst.expressions.Unevaluable;
 import org.apache.spark.sql.catalyst.plans.QueryPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.execution.FileSourceScanExec;
-import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.FileIndex;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.FileStatusWithMetadata;
@@ -30,8 +29,12 @@ import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
-/** A column that is read from a table or from files, by an operator or a logical node. */
-public record Scan(QueryPlan<?> node, Attribute column) {
+/**
+ * A column that is read from a table or from files, by an operator or a logical node.
+ *
+ * @param runs whether it is in a plan that runs. A recursive query has logical nodes even there.
+ */
+public record Scan(QueryPlan<?> node, Attribute column, boolean runs) {
   /** Parquet files, and how Spark reads them. */
   public record Files(List<String> paths, Configuration hadoop, boolean ignoreCorrupt) {}
 
@@ -53,7 +56,7 @@ public record Scan(QueryPlan<?> node, Attribute column) {
     if (node instanceof FileSourceScanExec files && isParquet(files.relation())) {
       return Optional.of(of(files.relation(), pathsIn(files.inputRDD().partitions())));
     }
-    return node instanceof SparkPlan ? possibleFiles() : Optional.empty();
+    return runs ? possibleFiles() : Optional.empty();
   }
 
   /** Those that may be read, as far as it shows without running anything. */

@@ -6,9 +6,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.CreateNamedStruct;
 import org.apache.spark.sql.catalyst.expressions.ExplodeBase;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GetArrayStructFields;
+import org.apache.spark.sql.catalyst.expressions.GetStructField;
 import org.apache.spark.sql.catalyst.expressions.InheritAnalysisRules;
+import org.apache.spark.sql.catalyst.expressions.Inline;
 import org.apache.spark.sql.catalyst.expressions.Stack;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.PivotFirst;
@@ -86,76 +90,111 @@ final class Sources {
   /** These pass on the cells of arrays, but make new text of text. */
   private static final Set<String> OF_ARRAYS = Set.of("Concat", "Reverse");
 
+  /**
+   * Cells of an expression. Arrays are seen through.
+   *
+   * @param fields where they are in its structs, the outermost first
+   */
+  record Cells(Expression of, List<Integer> fields) {
+    Cells in(Expression other) {
+      return new Cells(other, fields);
+    }
+
+    Cells inField(int field, Expression struct) {
+      return new Cells(struct, Stream.concat(Stream.of(field), fields.stream()).toList());
+    }
+  }
+
   private Sources() {}
 
   /** Subqueries and columns. It may list columns that none of the node's children has. */
-  static List<Expression> of(QueryPlan<?> plan, int position) {
+  static List<Cells> of(QueryPlan<?> plan, int position, List<Integer> fields) {
     List<Expression> expressions = Catalyst.list(plan, "expressions");
-    return definitionsOf(plan, position, expressions)
+    return definitionsOf(plan, position, fields, expressions)
         .flatMap(Sources::passedOnBy)
         .flatMap(source -> Stream.concat(Stream.of(source), aggregatedIn(source, expressions)))
         .toList();
   }
 
-  private static Stream<Expression> definitionsOf(
-      QueryPlan<?> plan, int position, List<Expression> expressions) {
-    if (plan instanceof Expand || plan instanceof ExpandExec) {
-      return Catalyst.list(plan, "projections").stream()
-          .map(row -> Catalyst.<Expression>list(row).get(position));
-    }
+  private static Stream<Cells> definitionsOf(
+      QueryPlan<?> plan, int position, List<Integer> fields, List<Expression> expressions) {
     List<Attribute> output = Catalyst.output(plan);
     Attribute column = output.get(position);
+    Cells cells = new Cells(column, fields);
+    if (plan instanceof Expand || plan instanceof ExpandExec) {
+      return Catalyst.list(plan, "projections").stream()
+          .map(row -> Catalyst.<Expression>list(row).get(position))
+          .map(cells::in);
+    }
     for (Expression expression : expressions) {
       if (expression instanceof Alias alias && alias.exprId().equals(column.exprId())) {
-        return Stream.of(alias.child());
+        return Stream.of(cells.in(alias.child()));
       } else if (expression instanceof ExplodeBase && position == output.size() - 1) {
-        return Stream.of(expression);
+        return Stream.of(cells.in(expression));
+      } else if (expression instanceof Inline inline) {
+        int field = position - (output.size() - inline.elementSchema().size());
+        if (field >= 0) {
+          return Stream.of(cells.inField(field, inline.child()));
+        }
       } else if (expression instanceof Stack stack) {
         int width = stack.elementSchema().size();
         int field = position - (output.size() - width);
         if (field >= 0) {
           List<Expression> arguments = Catalyst.list(stack, "children");
           return IntStream.iterate(1 + field, i -> i < arguments.size(), i -> i + width)
-              .mapToObj(arguments::get);
+              .mapToObj(arguments::get)
+              .map(cells::in);
         }
       }
     }
-    return Stream.of(column);
+    return Stream.of(cells);
   }
 
   /** An aggregate runs in stages. Each but the first reads the buffers of the one before it. */
-  private static Stream<Expression> aggregatedIn(Expression source, List<Expression> expressions) {
+  private static Stream<Cells> aggregatedIn(Cells source, List<Expression> expressions) {
     for (Expression expression : expressions) {
-      if (source instanceof Attribute column
+      if (source.of instanceof Attribute column
           && expression instanceof AggregateExpression aggregate) {
         List<Attribute> buffers =
             Catalyst.list(aggregate.aggregateFunction(), "inputAggBufferAttributes");
         if (aggregate.resultId().equals(column.exprId())
             || Catalyst.indexOf(buffers, column) >= 0) {
-          return Stream.concat(passedOnBy(aggregate), buffers.stream());
+          return Stream.concat(passedOnBy(source.in(aggregate)), buffers.stream().map(source::in));
         }
       }
     }
     return Stream.empty();
   }
 
-  private static Stream<Expression> passedOnBy(Expression expression) {
+  private static Stream<Cells> passedOnBy(Cells cells) {
+    Expression expression = cells.of;
     String name = expression.getClass().getSimpleName();
     if (expression instanceof Attribute || name.equals("ScalarSubquery")) {
-      return Stream.of(expression);
+      return Stream.of(cells);
     } else if (expression instanceof PivotFirst pivot) {
-      return passedOnBy(pivot.valueColumn());
+      return passedOnBy(cells.in(pivot.valueColumn()));
+    } else if (expression instanceof GetStructField field) {
+      return passedOnBy(cells.inField(field.ordinal(), field.child()));
+    } else if (expression instanceof GetArrayStructFields field) {
+      return passedOnBy(cells.inField(field.ordinal(), field.child()));
+    } else if (expression instanceof CreateNamedStruct && !cells.fields.isEmpty()) {
+      List<Integer> inner = cells.fields.subList(1, cells.fields.size());
+      return Catalyst.<Expression>list(expression, "valExprs").stream()
+          .skip(cells.fields.get(0))
+          .limit(1)
+          .flatMap(value -> passedOnBy(new Cells(value, inner)));
     }
     Stream<Expression> arguments = Catalyst.<Expression>list(expression, "children").stream();
     // Functions such as nvl have one child: what they stand for.
     if (CARRIERS.contains(name)
         || expression instanceof Alias
         || expression instanceof InheritAnalysisRules) {
-      return arguments.limit(1).flatMap(Sources::passedOnBy);
+      return arguments.limit(1).map(cells::in).flatMap(Sources::passedOnBy);
     } else if (CHOICES.contains(name)
         || (OF_ARRAYS.contains(name) && expression.dataType() instanceof ArrayType)) {
       return arguments
           .filter(argument -> !(argument.dataType() instanceof BooleanType))
+          .map(cells::in)
           .flatMap(Sources::passedOnBy);
     }
     return Stream.empty();

@@ -12,5 +12,6 @@
 - **Cost:** The status follows the last batch by a thread's wake-up. A caller that reads after its answer was dropped gets `CANCELLED`.
 - **What stays:** Enough large answers that nobody reads take every turn, and further calls are refused as busy after `--timeout`. Each unread call holds
   megabytes in gRPC that can't be taken back, so some number of them must stop the rest. To drop them sooner would fail the callers that came first.
-  An answer of over 4 MiB keeps its turn from the start, since its call still holds its rows, so `--calls` of those are enough. No answer is wrong, and
+  An answer of over 4 MiB keeps its turn from the start, since its call still holds its rows, so `--calls` of those are enough. To write the rest of such an
+  answer to disk would free its turn, but it would still hold 4 MiB and a batch in gRPC. The room takes only a few more of those, and a `decode` could fill the disk. No answer is wrong, and
   each arrives once it is read. `longAnswersThatAreNotReadYetStopNoOtherCall` is expected to fail.

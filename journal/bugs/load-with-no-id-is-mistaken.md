@@ -32,7 +32,7 @@ with no id, of the same files. `SequencesTest` is held to `Expectations`, which 
 A load with no id and `--replace-partitions` is refused where a later job has files, if it repeats a load that had an id or has lost files, or has newer files than the failed run that it may be the retry of.
 
 **No fix** for a load that dies before it has listed its files, and whose folder is then restated. Its retry must be refused, and the next hour's command should not be, but the folder has the same bytes whichever files the dead run
-would have found (`TwinsTest`). Listing before the first claim would leave no word at all of a run that dies meanwhile, which is a wrong count in place of a refusal. So the command is refused, and the message names the file to delete.
+would have found (`TwinsTest`). Listing before the first claim would leave no word at all of a run that dies meanwhile, which is a wrong count in place of a refusal. So the command is refused and leaves word, and the message names the file to delete.
 
 **No fix** either for a rerun from files that were fetched again, in a folder that the third release restated. That release kept nothing of the inputs, so the folder has the same bytes whichever rows the old load had (`TwinsTest`).
 The good run is the next export of a table that is replaced each day, with no id. The dictionary can't tell them apart, as that export may have the very same users. Give loads an `--id`, which is known exactly.

@@ -47,6 +47,12 @@ final class GroupSpellingsTest extends Workbench {
   }
 
   @Test
+  void aGroupThatIsCalledTotalIsNoRowOfTotals() throws Exception {
+    bitmap(List.of("Shell", "Esso", "Shell", "Total")).failed(1, "totals");
+    bitmap(List.of("Shell", "Total", "Shell", "Total")).succeeded();
+  }
+
+  @Test
   void namesThatAreTooLongForAFileAreComparedToo() throws Exception {
     List<String> names = List.of("A".repeat(300), "a".repeat(300));
     bitmap(names).failed(1, "--as text");

@@ -40,13 +40,20 @@ public final class Arrivals {
 
   /** The real paths of the files that a reader of this PATH would take, once all have arrived. */
   public static Set<Location> dataAt(Location path) throws IOException {
+    return dataAt(path, true);
+  }
+
+  /** A hidden name hides nothing in a PATH that was given. */
+  private static Set<Location> dataAt(Location path, boolean given) throws IOException {
     Set<Location> files = new HashSet<>();
     for (Location match : matchesOf(path)) {
       String name = FileNames.onceWhole(match.name());
-      boolean counts = FileNames.isPlain(name);
+      boolean counts =
+          FileNames.isPlain(name)
+              || (given && !FileNames.isLeftover(name) && !FileNames.isUnfinished(name));
       if (counts && match.isFolder()) {
         for (String below : match.names()) {
-          files.addAll(dataAt(match.resolve(below)));
+          files.addAll(dataAt(match.resolve(below), false));
         }
       } else if (counts) {
         files.add(Objects.requireNonNull(match.parent()).resolve(name).real());
@@ -62,6 +69,11 @@ public final class Arrivals {
   /** Whether it is where a program keeps data that will have another name, which it doesn't say. */
   public static boolean isStaging(Location path) {
     return FileNames.isUnfinished(FileNames.onceWhole(path.name()));
+  }
+
+  /** Where the data that is awaited at a PATH will be found. */
+  public static Location destinationOf(Location path) {
+    return isStaging(path) ? Objects.requireNonNull(path.parent()) : path;
   }
 
   /**
@@ -103,7 +115,7 @@ public final class Arrivals {
   public static boolean haveCome(Location folder, Sought sought) throws IOException {
     for (String path : sought.absent()) {
       try {
-        if (!holdsNothing(folder.resolve(path))) {
+        if (!holdsNothing(destinationOf(folder.resolve(path)))) {
           return true;
         }
       } catch (FileSystemException notThisUsers) {

@@ -33,7 +33,14 @@ public final class FileNames {
           "[._]impala_insert_staging|.*\\._COPYING_|\\..*\\.(inprogress|pending)\\b.*",
           "_FAILURE|_FAILED",
           // Copies and downloads. A name with = in it is a partition's.
-          "[^=]*\\.[^=]*\\.(tmp|temp|part|partial|filepart|crdownload)|\\.~tmp~");
+          "[^=]*\\.[^=]*\\.(tmp|temp|part|partial|filepart|crdownload)|\\.~tmp~",
+          "[^=]*_\\.gstmp");
+
+  /**
+   * What the AWS command calls a file while it fetches it. A date or a digest in that place has no
+   * capitals.
+   */
+  private static final Pattern AWS = Pattern.compile("([^=]+)\\.(?=\\w*[A-F])\\p{XDigit}{8}");
 
   /** What rsync calls a file while it copies it. */
   private static final Pattern RSYNC = Pattern.compile("\\.(.+)\\.\\p{Alnum}{6}");
@@ -54,16 +61,21 @@ public final class FileNames {
   }
 
   static boolean isUnfinished(String name) {
-    Matcher copy = RSYNC.matcher(name);
     return !Ledger.isBookkeeping(name)
-        && (UNFINISHED.matcher(name).matches()
-            || (copy.matches() && hasKnownEnding(copy.group(1))));
+        && (UNFINISHED.matcher(name).matches() || wrapsData(RSYNC, name) || wrapsData(AWS, name));
+  }
+
+  private static boolean wrapsData(Pattern copying, String name) {
+    Matcher copy = copying.matcher(name);
+    return copy.matches() && hasKnownEnding(copy.group(1));
   }
 
   /** The name that {@code a.csv.part} and its like will have. Any other stays as it is. */
   static String onceWhole(String name) {
-    String shorter = name.substring(0, Math.max(0, name.lastIndexOf('.')));
-    return isUnfinished(name) && hasKnownEnding(shorter) ? shorter : name;
+    String shorter = name.replaceFirst("(_\\.gstmp|\\.[^.]*)$", "");
+    return isUnfinished(name) && (hasKnownEnding(shorter) || name.endsWith("._COPYING_"))
+        ? shorter
+        : name;
   }
 
   /** Whether Spark and pyarrow pass over it. {@code _day=1} is a partition. */

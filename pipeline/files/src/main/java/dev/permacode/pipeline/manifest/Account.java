@@ -3,6 +3,8 @@ package dev.permacode.pipeline.manifest;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a job says of its files in a folder: a claim while it runs, and then a manifest. */
@@ -13,6 +15,14 @@ public sealed interface Account permits Claim, Manifest {
 
   /** Relative to the folder. */
   Collection<String> names();
+
+  /** As far as it tells. */
+  default Stream<String> namesEverHad() {
+    return names().stream();
+  }
+
+  /** The digests of the inputs of an unfinished job with no id, if it is known by those. */
+  Set<String> soughtInputs();
 
   /** What the file is made from, if that is known. */
   Optional<Manifest.Input> inputOf(String name);

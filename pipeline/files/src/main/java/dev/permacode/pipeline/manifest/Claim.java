@@ -146,6 +146,11 @@ public record Claim(
     return names.isEmpty() ? inputs : PathDigests.of(inputs);
   }
 
+  @Override
+  public Set<String> soughtInputs() {
+    return isKnownByPaths() ? listed() : Set.of();
+  }
+
   public Claim seeking(Sought paths) {
     // By the time that it is passed over, the folders have been shut.
     int unshut = paths.passedOver() ? 0 : madeFolders;

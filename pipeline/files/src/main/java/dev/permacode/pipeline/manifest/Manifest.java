@@ -217,7 +217,12 @@ public record Manifest(
     return withdrawal != null && files.isEmpty();
   }
 
-  /** As far as it tells. */
+  @Override
+  public Set<String> soughtInputs() {
+    return withdrawal == null ? Set.of() : withdrawal.listed();
+  }
+
+  @Override
   public Stream<String> namesEverHad() {
     return Stream.concat(
         names().stream(),

@@ -1,9 +1,9 @@
 package dev.permacode.pipeline.manifest;
 
 import dev.permacode.formats.Formats;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -41,12 +41,18 @@ public final class PathDigests {
    * have been compressed or converted since.
    */
   public static boolean mayShare(Set<String> listed, Set<String> paths) {
-    return listed.isEmpty() || !Collections.disjoint(stemsOf(listed), stemsOf(of(paths)));
+    return listed.isEmpty() || paths.stream().anyMatch(among(listed));
   }
 
   /** Whether it had listed every one of them, with the same allowance. */
   public static boolean hasAll(Set<String> listed, Set<String> paths) {
-    return stemsOf(listed).containsAll(stemsOf(of(paths)));
+    return paths.stream().allMatch(among(listed));
+  }
+
+  /** Tells whether it had listed a file, with the same allowance. */
+  public static Predicate<String> among(Set<String> listed) {
+    Set<String> stems = stemsOf(listed);
+    return path -> stems.contains(stemOf(ofFile(path)));
   }
 
   private static Set<String> stemsOf(Set<String> digests) {

@@ -157,7 +157,7 @@ record Errand(Set<Location> paths, String outputs) {
       return true;
     }
     try {
-      Set<String> come = textsOf(Arrivals.dataAt(out.resolve(absent)));
+      Set<String> come = textsOf(Arrivals.dataAt(Arrivals.destinationOf(out.resolve(absent))));
       return (hasAnyBelow(read, absent) || !Collections.disjoint(read, come))
           && unreadOf(PathDigests.of(come), out, word, inputs).isEmpty();
     } catch (FileSystemException notThisUsers) {

@@ -252,6 +252,14 @@ public final class FolderOutlet implements Outlet, Closeable {
     missed = true;
   }
 
+  /** The same, for only these of the files that it has listed, before it has been let in. */
+  void stayMissedFor(Set<Location> files) throws IOException {
+    if (!files.isEmpty() && notice != null && notice.isHeld()) {
+      notice.put(notice.claim().havingListed(files));
+      stayMissed();
+    }
+  }
+
   boolean staysMissed() {
     return missed;
   }
@@ -273,7 +281,7 @@ public final class FolderOutlet implements Outlet, Closeable {
     } else {
       // The files that it found only after its failure may not be all that it was to read.
       boolean unsure = !word.listed().equals(claim.listed());
-      stake.fail(word, unsure || has(Option.REPLACE_PARTITIONS) || has(Option.OVERWRITE));
+      stake.fail(word, unsure || missed || has(Option.REPLACE_PARTITIONS) || has(Option.OVERWRITE));
     }
   }
 

@@ -11,7 +11,6 @@ import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Manner;
-import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Standing;
 import dev.permacode.pipeline.manifest.Withdrawal;
 import java.io.IOException;
@@ -43,6 +42,7 @@ final class Seniority {
   private final FolderOutlet outlet;
   private final Refusals refusals;
   private final Job job;
+  private final Arrears arrears;
 
   /** The manifests of the run's earlier runs. */
   private final List<Manifest> finished;
@@ -72,6 +72,7 @@ final class Seniority {
     this.outlet = outlet;
     this.refusals = refusals;
     job = survey.plan.job();
+    arrears = new Arrears(outlet.folder(), survey, found, repeated);
     Collection<Manifest> manifests = found.view().manifests().values();
     manifests.forEach(manifest -> manifestsByJob.put(manifest.job().nameKey(), manifest));
     // Each run of bitmap says anew what its input holds.
@@ -108,25 +109,26 @@ final class Seniority {
     for (Account other : found.view().accounts()) {
       checkNotOvertakenBy(other);
     }
-    checkFailureNotRestated(repeated);
+    for (Account other : found.view().accounts()) {
+      checkNotRestatedSince(other);
+    }
     checkSureToSpare(repeated);
   }
 
-  /** With more files a run is a new job, but it still has those that the failed one was after. */
-  private void checkFailureNotRestated(Collection<Account> repeated) {
-    for (Account earlier : finished.isEmpty() ? repeated : List.<Account>of()) {
-      if (earlier instanceof Claim first && first.isKnownByPaths() && survey.isOwnCommand(first)) {
-        for (Manifest other : found.view().manifests().values()) {
-          Withdrawal how = Withdrawal.restatedBy(other.job());
-          if (other.standing().restates()
-              && other.standing().comesAfter(first.standing())
-              && !repeated.contains(other)
-              && other.names().stream().anyMatch(found::isInOwnFolders)
-              && !mayGoBack(how)) {
-            throw late("was to get files of this command", how);
-          }
-        }
-      }
+  /** With more files or other PATHs a run is a new job, but it still has a failed one's. */
+  private void checkNotRestatedSince(Account failure) throws IOException, InterruptedException {
+    Set<String> owed = arrears.of(failure, finishedNames);
+    Withdrawal how = arrears.restatementSince(failure, owed);
+    if (how != null && !mayGoBack(how)) {
+      stayMissedBeside(owed);
+      throw late("was to get files of this command (if these are new rows, give an --id)", how);
+    }
+  }
+
+  /** An hourly job over a growing folder brings new hours along with those that are refused. */
+  private void stayMissedBeside(Set<String> refused) throws IOException, InterruptedException {
+    if (survey.plan.unnamed()) {
+      outlet.stayMissedFor(survey.inputsOf(newBeside(refused)));
     }
   }
 
@@ -176,7 +178,7 @@ final class Seniority {
       String shared = theirs == null ? null : survey.ancestry.sharedWith(other).orElse(null);
       if (theirs != null && shared != null) {
         if (theirs.hasCorrected(own)
-            && (survey.plan.unnamed() ? !hasNewRows(Set.of()) : other.job().isRunOf(job))) {
+            && (survey.plan.unnamed() ? newBeside(Set.of()).isEmpty() : other.job().isRunOf(job))) {
           checkMayGoBack(
               Withdrawal.removedBy("a later run with other options"),
               "had this command's " + shared);
@@ -296,9 +298,11 @@ final class Seniority {
               || (manifest.job().isNamedLike(job)
                   && !stands
                   && !(owesRows && lostOnlyOtherFolders(manifest) && !mayGoBack(withdrawal)))
-              || survey.isOwnRequest(withdrawal))) {
+              || (survey.isOwnRequest(withdrawal)
+                  && (!withdrawal.listed().isEmpty()
+                      || arrears.restatementSince(manifest, survey.names) != null)))) {
         if (survey.isOwnRequest(withdrawal)
-            ? hasFilesBeyond(withdrawal)
+            ? arrears.hasFilesBeyondTombstones()
             : !survey.opening && !mayGoBack(withdrawal) && isOwedBesideLossOf(manifest)) {
           outlet.stayMissed();
         }
@@ -315,14 +319,6 @@ final class Seniority {
       }
     }
     return goesBack;
-  }
-
-  /** An hourly job over a growing folder brings new hours along with the withdrawn one. */
-  private boolean hasFilesBeyond(Withdrawal withdrawal) throws IOException {
-    Set<String> others = new HashSet<>(PathDigests.of(survey.inputs));
-    others.removeAll(withdrawal.listed());
-    return !withdrawal.listed().isEmpty()
-        && !Errand.lacking(outlet.folder(), others, Set.of(), _ -> true).isEmpty();
   }
 
   private boolean lostOnlyOtherFolders(Manifest part) {
@@ -364,7 +360,11 @@ final class Seniority {
       }
     }
     revived.keySet().removeAll(own);
-    if (!revived.isEmpty() && !(outlet.has(REPLACE_PARTITIONS) && hasNewRows(revived.keySet()))) {
+    if (!revived.isEmpty()
+        && (!outlet.has(REPLACE_PARTITIONS) || newBeside(revived.keySet()).isEmpty())) {
+      if (!revived.values().stream().allMatch(this::mayGoBack)) {
+        stayMissedBeside(revived.keySet());
+      }
       for (var file : revived.entrySet()) {
         checkMayGoBack(
             file.getValue(),
@@ -388,14 +388,14 @@ final class Seniority {
     };
   }
 
-  /** Whether any file is one that the folder neither has nor had, whichever job's it is now. */
-  private boolean hasNewRows(Set<String> revived) throws IOException, InterruptedException {
+  /** The files that the folder neither has nor had, whichever job's they are now. */
+  private Set<String> newBeside(Set<String> revived) throws IOException, InterruptedException {
     Set<String> fresh = new HashSet<>(survey.names);
     fresh.removeAll(revived);
     for (Manifest other : found.view().manifests().values()) {
       fresh.removeAll(survey.ancestry.knownTo(other));
     }
-    return !fresh.isEmpty();
+    return fresh;
   }
 
   /** Earlier releases kept nothing of the files that a restatement took from a load. */
@@ -471,7 +471,7 @@ final class Seniority {
         && other.names().stream().anyMatch(found::isInOwnFolders)
         && !(outlet.has(OVERWRITE) && outlet.has(REPLACE_PARTITIONS))) {
       Withdrawal withdrawal = Withdrawal.restatedBy(theirs);
-      if (found.view().accounts().stream().noneMatch(this::isOfOwnJob)) {
+      if (found.view().accounts().stream().noneMatch(survey::isOfOwnJob)) {
         if (job.parts() == 1 && isOvertakenEverywhere()) {
           survey.overtaken = withdrawal;
         } else {
@@ -489,11 +489,6 @@ final class Seniority {
         .flatMap(other -> other.names().stream())
         .forEach(name -> left.remove(Account.folderOf(name)));
     return left.isEmpty();
-  }
-
-  private boolean isOfOwnJob(Account other) {
-    return other.job().isSamePartAs(job)
-        || (other instanceof Claim claim && survey.isOwnCommand(claim));
   }
 
   private PermacodeException late(String what, Withdrawal withdrawal) {

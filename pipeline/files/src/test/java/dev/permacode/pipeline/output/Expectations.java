@@ -79,6 +79,16 @@ final class Expectations {
     return done.stream().noneMatch(earlier -> earlier.work.files().containsValue(rows));
   }
 
+  boolean bringsNewRows(Work work) {
+    return withRows(work.files()).values().stream().anyMatch(this::isNew);
+  }
+
+  /** All empty files have the same bytes, and rows that came from another PATH may be others. */
+  boolean mayBringNewRows(Work work) {
+    return work.files().values().stream()
+        .anyMatch(rows -> rows.isEmpty() || !wasReadFrom(work.path(), rows));
+  }
+
   boolean mayRefuse(Work work) {
     int job = jobOf(work);
     boolean restates = work.has(REPLACE_PARTITIONS);

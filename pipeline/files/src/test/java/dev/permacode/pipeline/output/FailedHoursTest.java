@@ -92,6 +92,13 @@ final class FailedHoursTest {
     }
   }
 
+  private void forgetClaims() throws Exception {
+    Location output = new LocalFile(folder.resolve(out));
+    for (Claim word : new Ledger(output).claims()) {
+      assertThat(Forgetting.dropClaim(output.resolve(word.fileName()))).isTrue();
+    }
+  }
+
   private List<String> read(String... paths) throws IOException {
     return Inputs.ofCodes(select(paths)).files().stream().map(InputFile::name).toList();
   }
@@ -247,14 +254,15 @@ final class FailedHoursTest {
     assertThat(read("out")).hasSize(1);
   }
 
-  @Test
-  void theNextHourDoesNotClearAFailureThatCameBeforeTheListing() throws Exception {
-    write("landing/2.txt", "bob");
-    write("landing/2b.txt.part", "b");
-    fail("landing");
-    Files.move(folder.resolve("landing"), folder.resolve("archive"));
-    write("landing/3.txt", "cat");
-    load("landing");
+  @ParameterizedTest
+  @ValueSource(strings = {"landing", "_incoming", ".spool"})
+  void theNextHourDoesNotClearAFailureThatCameBeforeTheListing(String landing) throws Exception {
+    write(landing + "/2.txt", "bob");
+    write(landing + "/2b.txt.part", "b");
+    fail(landing);
+    Files.move(folder.resolve(landing), folder.resolve("archive"));
+    write(landing + "/3.txt", "cat");
+    load(landing);
     assertMissed();
   }
 
@@ -281,6 +289,66 @@ final class FailedHoursTest {
     Files.move(folder.resolve("b/3.txt.part"), folder.resolve("b/3.txt"));
     load("b/3.txt");
     assertThat(read("out")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_temporary/0/2.txt", ".hive-staging_1/2.txt", "2.txt._COPYING_"})
+  void aGlobThatFoundOnlyStagedDataIsMissedUntilThatIsLoaded(String staged) throws Exception {
+    write("h2/" + staged, "bob");
+    Path staging = folder.resolve("h2/" + staged.replaceAll("/.*", ""));
+    fail(staging.toString());
+    Files.move(staging, folder.resolve("moved"));
+    write("h2/2.txt", "bob");
+    load(write("h3/3.txt", "cat"));
+    assertMissed();
+    load("h2/2.txt", write("h2/_SUCCESS", ""));
+    assertThat(read("out")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".6eF5b5da", "_.gstmp"})
+  void aRetryClearsTheFailureOfALoadThatMetADownload(String ending) throws Exception {
+    write("h2/2.txt" + ending, "b");
+    assertThatThrownBy(() -> load("h2")).hasMessageContaining("still arriving");
+    Files.move(folder.resolve("h2/2.txt" + ending), folder.resolve("h2/2.txt"));
+    load("h2");
+    assertThat(read("out")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "d1/"})
+  void aGlobWithOneMoreFileDoesNotUndoTheRestatementOfItsFailure(String day) throws Exception {
+    out = "lake";
+    load(write("first/d0/x.txt", "xena").replaceAll("/.*", "") + (day.isEmpty() ? "/d0" : ""));
+    String withdrawn = write("raw/" + day + "a.txt", "withdrawn");
+    failOnceListed(day.isEmpty() ? withdrawn : "raw");
+    options = new Option[] {REPLACE_PARTITIONS};
+    write("fix/" + day + "b.txt", "right");
+    load("fix");
+    options = new Option[] {Option.APPEND};
+    String[] glob = {day.isEmpty() ? withdrawn : "raw", write("more/c.txt", "cat")};
+    assertThatThrownBy(() -> load(glob)).hasMessageContaining("has replaced");
+    forgetClaims();
+    assertThatThrownBy(() -> load(glob)).hasMessageContaining("--overwrite");
+    assertThat(folder.resolve("lake/" + day + "a.txt")).doesNotExist();
+  }
+
+  @Test
+  void aCorrectedCommandMayFollowAForgottenFailure() throws Exception {
+    fail(write("h2/2.txt", "bob"), write("h2/junk.txt", BAD));
+    forgetClaims();
+    load("h2/2.txt");
+    assertThat(read("out")).hasSize(2);
+  }
+
+  @Test
+  void aRestatementFromSomeOfAFailedLoadsPathsMayBeRepeated() throws Exception {
+    fail(write("h2/2.txt", "bob"), write("h2/junk.txt", BAD));
+    options = new Option[] {REPLACE_PARTITIONS};
+    for (String rows : List.of("bob", "bob", "ben")) {
+      load(write("h2/2.txt", rows));
+    }
+    assertThat(read("out")).containsExactly("2.txt");
   }
 
   @Test
@@ -333,10 +401,7 @@ final class FailedHoursTest {
   void aForgottenFailureOfAGrowingFolderStopsOnlyItsOwnFiles() throws Exception {
     write("in/2.txt", BAD);
     fail("in");
-    Location output = new LocalFile(folder.resolve("out"));
-    for (Claim word : new Ledger(output).claims()) {
-      assertThat(Forgetting.dropClaim(output.resolve(word.fileName()))).isTrue();
-    }
+    forgetClaims();
     write("in/2.txt", "bob");
     assertThatThrownBy(() -> load("in")).hasMessageContaining("forget");
     Files.delete(folder.resolve("in/2.txt"));

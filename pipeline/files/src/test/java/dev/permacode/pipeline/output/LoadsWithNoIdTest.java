@@ -110,6 +110,38 @@ final class LoadsWithNoIdTest {
   }
 
   @Test
+  void norDoesItsJobsEarlierSuccess() throws Exception {
+    finish(adding(null, "d0/x"));
+    adding(null, "d0/x", "d1/a").failEarly(store);
+    finish(restating("again", "d1/b"));
+    assertThat(run(adding(null, "d0/x", "d1/a"))).contains("has replaced");
+    assertThat(run(adding(null, "d0/x", "d1/a", "d2/c"))).contains("has replaced");
+    finish(adding(null, "d0/x", "d2/c"));
+    assertThat(read()).containsOnlyKeys("d0/x.txt", "d1/b.txt", "d2/c.txt");
+  }
+
+  @Test
+  void aRetryMayAddToAFolderThatItsFailureHadNoFileFor() throws Exception {
+    finish(adding(null, "d0/x"));
+    adding(null, "d0/x", "d1/a").failEarly(store);
+    finish(restating("again", "d2/b"), adding(null, "d0/x", "d1/a", "d2/late"));
+    assertThat(read()).hasSize(4);
+  }
+
+  @Test
+  void theHoursThatComeWithAnExpiredDayAreMissed() throws Exception {
+    finish(adding(null, "d1/a", "d2/b"));
+    store.objects.remove("/out/d1/a.txt");
+    assertThat(Forgetting.forgetMissing(store.at("/out", UNDISTURBED))).isOne();
+    assertThat(run(adding(null, "d1/a", "d2/b"))).contains("forget");
+    assertThat(read()).containsOnlyKeys("d2/b.txt");
+    assertThat(run(adding(null, "d1/a", "d2/b", "d2/c"))).contains("forget");
+    assertThat(read()).isNull();
+    finish(adding(null, "d2/c"));
+    assertThat(read()).containsOnlyKeys("d2/b.txt", "d2/c.txt");
+  }
+
+  @Test
   void theHoursThatComeWithAForgottenOneAreMissed() throws Exception {
     finish(adding(null, "a"));
     adding(null, "a", "b").failEarly(store);
@@ -128,8 +160,8 @@ final class LoadsWithNoIdTest {
     finish(adding("hour", "d1/hour"));
     night.failEarly(store);
     assertThat(Forgetting.dropClaim(store.at(first, UNDISTURBED))).isTrue();
-    assertThat(run(night)).contains("forget");
-    assertThat(read()).isNull();
+    finish(night);
+    assertThat(read()).containsOnlyKeys("d1/all.txt");
   }
 
   @Test
@@ -141,6 +173,27 @@ final class LoadsWithNoIdTest {
     assertThat(run(restating(null, "d2/b"))).contains("forget", "--overwrite");
     finish(restating(null, "d3/next"));
     assertThat(read()).containsOnlyKeys("d1/a.txt", "d2/c.txt", "d3/next.txt");
+  }
+
+  @Test
+  void oneThatHadListedNothingStopsOnlyTheDaysThatWereRestated() throws Exception {
+    finish(adding("other", "d1/a"));
+    var _ = restating(null, "d2/b").begun(store, UNDISTURBED);
+    finish(restating("again", "d2/c"));
+    forgetClaims();
+    finish(restating(null, "d3/next"), restating("once-more", "d2/d"));
+    assertThat(run(restating(null, "d2/b"))).contains("forget", "--overwrite");
+  }
+
+  @Test
+  void aCommandThatMayBeItsRetryOrTheNextHourIsMissedUntilItIsForgotten() throws Exception {
+    var _ = adding(null, "a").begun(store, UNDISTURBED);
+    finish(restating("again", "b"));
+    assertThat(run(adding(null, "c"))).contains("has replaced");
+    assertThat(read()).isNull();
+    forgetClaims();
+    assertThat(run(adding(null, "c"))).isNotNull();
+    assertThat(read()).containsOnlyKeys("b.txt");
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
  * and then run again.
  */
 final class SequencesTest {
+  private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("seeds", 200);
   private static final int SEEDS_WITH_KILLS = Integer.getInteger("seedsWithKills", 4);
   private static final int STEPS = 12;
@@ -34,7 +35,7 @@ final class SequencesTest {
 
   @Test
   void everyLoadDoesWhatItsUserExpectsHoweverItIsKilled() throws Exception {
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
       play(seed);
     }
     assertThat(refused).isBetween(SEEDS, SEEDS * STEPS / 2);
@@ -63,12 +64,15 @@ final class SequencesTest {
         Map<String, String> found = Work.read(store, "", UNDISTURBED);
         assertThat(found).as(story).isNotNull();
         user.checkDone(work, found, story);
-        if (seed < SEEDS_WITH_KILLS) {
+        if (seed < FIRST_SEED + SEEDS_WITH_KILLS) {
           killAtEachRequest(start, work, commit, before, found, story);
         }
       } else {
         assertThat(user.mayRefuse(work)).as("%s\nwas refused for no reason", story).isTrue();
         refused++;
+        if (work.id() == null && refusal.contains("from the same bytes (if these are new rows")) {
+          checkNewRowsMissed(store, user, work, story);
+        }
       }
       assertHolds(store, user.files(), story);
       if (random.nextInt(6) == 0) {
@@ -76,6 +80,17 @@ final class SequencesTest {
         story += "\n" + day + " expires";
         expire(store, user, day, story);
       }
+    }
+  }
+
+  /** Those that came with withdrawn ones. It then takes that word away, to look at the rest. */
+  private static void checkNewRowsMissed(
+      ObjectStore store, Expectations user, Work work, String story) throws Exception {
+    if (user.bringsNewRows(work)) {
+      assertThat(Work.read(store, "", UNDISTURBED)).as("%s left no word", story).isNull();
+    }
+    if (user.mayBringNewRows(work)) {
+      store.objects.keySet().removeIf(key -> key.endsWith(".claim"));
     }
   }
 

@@ -13,6 +13,7 @@ final class Totals {
 
   private boolean followsEmptyLine;
   private long rows;
+  private long namedRows;
 
   // Where the last row of each sort starts.
   private long lastRow = NOWHERE;
@@ -33,6 +34,7 @@ final class Totals {
 
   private void classify(Rows row) {
     if (isNamed(row)) {
+      namedRows++;
       lastNamed = lastRow;
     } else if (followsEmptyLine && NO_KEY.matcher(row.valueText()).matches()) {
       lastKeyless = lastRow;
@@ -51,6 +53,7 @@ final class Totals {
 
   void add(Totals other) {
     rows += other.rows;
+    namedRows += other.namedRows;
     lastRow = Math.max(lastRow, other.lastRow);
     lastNamed = Math.max(lastNamed, other.lastNamed);
     lastKeyless = Math.max(lastKeyless, other.lastKeyless);
@@ -58,7 +61,9 @@ final class Totals {
   }
 
   void judge(TextFile file, ValueProfile values) {
-    boolean isLabel = lastRow == lastNamed || (lastRow == lastWordApart && values.hasOneWord());
+    // A group may well be called Total, and then has other rows too.
+    boolean isNamed = lastRow == lastNamed && (file.options().holdsIds() || namedRows == 1);
+    boolean isLabel = isNamed || (lastRow == lastWordApart && values.hasOneWord());
     if (rows > 2 && (lastRow == lastKeyless || (isLabel && !file.options().kindGuardsValues()))) {
       throw file.errorAt(
           lastRow,

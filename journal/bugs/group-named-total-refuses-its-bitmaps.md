@@ -10,4 +10,4 @@
 
 **Test.** `GroupSpellingsTest.aGroupThatIsCalledTotalIsNoRowOfTotals`.
 
-**Cost.** A group called Total whose only row is the last still needs `--exact`.
+**Cost.** A group called Total whose only row is the last still needs `--as-is`.

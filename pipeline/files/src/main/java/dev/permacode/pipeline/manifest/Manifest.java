@@ -131,7 +131,8 @@ public record Manifest(
       Optional<Map<String, Input>> withdrawn,
       Optional<Map<String, Input>> withdrawnEmpty,
       Optional<String> request,
-      Optional<Set<String>> listed) {
+      Optional<Set<String>> listed,
+      Optional<Set<String>> goneFolders) {
 
     @Nullable Withdrawal readWithdrawal() {
       return replacedBy
@@ -144,7 +145,8 @@ public record Manifest(
                       withdrawn.orElse(Map.of()),
                       withdrawnEmpty.orElse(Map.of()),
                       request.orElse(""),
-                      listed.orElse(Set.of())))
+                      listed.orElse(Set.of()),
+                      goneFolders.orElse(Set.of())))
           .orElse(null);
     }
   }
@@ -266,7 +268,8 @@ public record Manifest(
             lost.map(Withdrawal::inputs),
             lost.map(Withdrawal::emptyInputs),
             lost.map(Withdrawal::request),
-            lost.map(Withdrawal::listed));
+            lost.map(Withdrawal::listed),
+            lost.map(Withdrawal::goneFolders).filter(any -> !any.isEmpty()));
     return ((besideJson ? NOT_DATA : "") + Json.stored(stored) + "\n").getBytes(UTF_8);
   }
 

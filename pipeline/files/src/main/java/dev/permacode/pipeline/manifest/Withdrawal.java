@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param emptyInputs the same, of those that had none
  * @param request of a run that had read nothing, which is known by that; or else empty
  * @param listed the {@linkplain Claim#listed digests} of that run's inputs, if it had listed them
+ * @param goneFolders those that were deleted whole, where the job has other parts that may have
+ *     files for them
  */
 public record Withdrawal(
     String by,
@@ -23,14 +26,15 @@ public record Withdrawal(
     Map<String, Manifest.Input> inputs,
     Map<String, Manifest.Input> emptyInputs,
     String request,
-    Set<String> listed) {
+    Set<String> listed,
+    Set<String> goneFolders) {
 
   public static Withdrawal restatedBy(Job job) {
-    return new Withdrawal(job.toString(), true, Map.of(), Map.of(), "", Set.of());
+    return new Withdrawal(job.toString(), true, Map.of(), Map.of(), "", Set.of(), Set.of());
   }
 
   public static Withdrawal removedBy(String words) {
-    return new Withdrawal(words, false, Map.of(), Map.of(), "", Set.of());
+    return new Withdrawal(words, false, Map.of(), Map.of(), "", Set.of(), Set.of());
   }
 
   /** Whether a run with these options may bring the files back. */
@@ -40,11 +44,12 @@ public record Withdrawal(
 
   Withdrawal of(Map<String, Manifest.Input> files, Map<String, Manifest.Input> empty) {
     return new Withdrawal(
-        by, restated, new TreeMap<>(files), new TreeMap<>(empty), request, listed);
+        by, restated, new TreeMap<>(files), new TreeMap<>(empty), request, listed, goneFolders);
   }
 
   Withdrawal ofUnread(String unreadRequest, Set<String> files) {
-    return new Withdrawal(by, restated, inputs, emptyInputs, unreadRequest, new TreeSet<>(files));
+    return new Withdrawal(
+        by, restated, inputs, emptyInputs, unreadRequest, new TreeSet<>(files), goneFolders);
   }
 
   Withdrawal after(@Nullable Withdrawal earlier) {
@@ -57,6 +62,26 @@ public record Withdrawal(
     empty.putAll(emptyInputs);
     return (restated || !earlier.restated ? this : earlier)
         .of(all, empty)
-        .ofUnread(earlier.request, earlier.listed);
+        .ofUnread(earlier.request, earlier.listed)
+        .withFolders(goneFolders)
+        .withFolders(earlier.goneFolders);
+  }
+
+  public Withdrawal withFolders(Set<String> gone) {
+    Set<String> all = new TreeSet<>(goneFolders);
+    all.addAll(gone);
+    return new Withdrawal(by, restated, inputs, emptyInputs, request, listed, all);
+  }
+
+  /** Tells the names that lie where the job has lost files. It is null if that is not known. */
+  public @Nullable Predicate<String> places() {
+    Set<String> folders = new TreeSet<>();
+    inputs.keySet().forEach(name -> folders.add(Account.folderOf(name)));
+    emptyInputs.keySet().forEach(name -> folders.add(Account.folderOf(name)));
+    return folders.isEmpty()
+        ? null
+        : name ->
+            folders.contains(Account.folderOf(name))
+                || goneFolders.stream().anyMatch(name::startsWith);
   }
 }

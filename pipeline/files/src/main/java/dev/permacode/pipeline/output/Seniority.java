@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -322,25 +323,18 @@ final class Seniority {
   }
 
   private boolean lostOnlyOtherFolders(Manifest part) {
-    Set<String> lost = foldersLostBy(part);
-    return !lost.isEmpty()
-        && survey.names.stream().map(Account::folderOf).noneMatch(lost::contains);
+    Predicate<String> lost = placesLostBy(part);
+    return lost != null && survey.names.stream().noneMatch(lost);
   }
 
   /** Whether the run has rows for other folders than those that a finished part has lost. */
   private boolean isOwedBesideLossOf(Manifest part) {
-    Set<String> lost = foldersLostBy(part);
-    return part.job().isSiblingOf(job)
-        && !lost.isEmpty()
-        && !survey.names.stream().map(Account::folderOf).allMatch(lost::contains);
+    Predicate<String> lost = placesLostBy(part);
+    return part.job().isSiblingOf(job) && lost != null && !survey.names.stream().allMatch(lost);
   }
 
-  private static Set<String> foldersLostBy(Manifest part) {
-    Withdrawal lost = Objects.requireNonNull(part.withdrawal());
-    Set<String> folders = new HashSet<>();
-    lost.inputs().keySet().forEach(name -> folders.add(Account.folderOf(name)));
-    lost.emptyInputs().keySet().forEach(name -> folders.add(Account.folderOf(name)));
-    return part.hadFinished() ? folders : Set.of();
+  private static @Nullable Predicate<String> placesLostBy(Manifest part) {
+    return part.hadFinished() ? Objects.requireNonNull(part.withdrawal()).places() : null;
   }
 
   /** A restatement may well have some unchanged files among its new ones. */

@@ -171,6 +171,21 @@ final class UnfinishedTest {
     assertThat(read()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/out", "/out/d1", "/out/d1/h1"})
+  void norOfADayOfHoursUnlessOnlyTheOtherHourWasForgotten(String path) throws Exception {
+    Work killed = load("day", new Part(0, 2), Map.of("d1/h0/a.txt", "ann"));
+    killWhen(killed, this::hasDraftOfFile);
+    assertThat(run(load("day", new Part(1, 2), Map.of("d1/h1/b.txt", "bob")))).isNull();
+    store.objects.remove("/out/d1/h1/b.txt");
+    assertThat(Forgetting.forgetMissing(store.at(path, UNDISTURBED))).isOne();
+    if (path.endsWith("h1")) {
+      assertThat(run(killed)).isNull();
+    } else {
+      assertThat(run(killed)).contains("has removed");
+    }
+  }
+
   private void expire(String name) throws IOException, InterruptedException {
     store.objects.remove("/out/" + name);
     assertThat(Forgetting.forgetMissing(store.at("/out", UNDISTURBED))).isOne();

@@ -140,6 +140,7 @@ final class Elections {
     Peer peer = new Peer(id, sent.to());
     return sent.ack()
         .filter(Reply.Ack::accepted)
+        .filter(voter::holdsCommittedOf)
         .filter(ack -> !voter.read(() -> voter.runs.isSuperseded(peer, ack.boot(), ack.term())))
         .isPresent();
   }

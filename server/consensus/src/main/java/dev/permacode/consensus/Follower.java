@@ -77,7 +77,7 @@ final class Follower {
   void pulsed(long pulseRound, Optional<Reply.Ack> reply) {
     synchronized (voter) {
       refused = reply.filter(this::counts).isEmpty();
-      if (reply.isPresent() && heed(reply.get())) {
+      if (reply.isPresent() && heed(reply.get()) && voter.holdsCommittedOf(reply.get())) {
         savedCommit = pulseRound >= round ? reply.get().index() : savedCommit;
         cannotCall = reply.get().cannotCall();
         round = Math.max(round, pulseRound);

@@ -9,6 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders and processes that look like a cluster's own, and are not. */
 class StrangersTest {
@@ -17,6 +20,108 @@ class StrangersTest {
     assertThat(Storms.play(60, ForkStorm::play))
         .containsOnlyKeys(
             "restored", "resumed", "restored, in a full stop", "resumed, in a full stop");
+  }
+
+  /** It took its seat after the backup, so nobody waits for it, and it passes no gate. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void norDoesAVoterThatSleptThroughARestore(boolean wasLeading, boolean wakesWithNoLeader) {
+    Stories.tell(
+        3,
+        1,
+        cluster -> {
+          cluster.withhold(0);
+          List<LogNode> voters = cluster.nodes.subList(0, 3);
+          LogNode sleeper = cluster.nodes.getLast();
+          cluster.world.runFor(Stories.A_WHILE);
+          List<Drive.Image> backup = voters.stream().map(it -> it.drive.currentImage()).toList();
+          int kept = cluster.history().size();
+          cluster.replace(voters.getLast(), sleeper);
+          sleepThroughARestore(cluster, sleeper, wasLeading, backup, kept);
+          voters.forEach(LogNode::start);
+          cluster.commit(cluster.chance.pickOf(1, 80));
+          cluster.world.runFor(Stories.A_WHILE);
+          LogNode leader =
+              voters.stream()
+                  .filter(it -> it.is(log -> log.leadingTerm() > 0))
+                  .findAny()
+                  .orElseThrow();
+
+          if (wakesWithNoLeader) {
+            leader.process().pause();
+          }
+          sleeper.process().resume();
+          cluster.world.runFor(Stories.A_WHILE);
+          leader.process().resume();
+          Stories.awaitAdvice(cluster, sleeper, "from another history than the one that runs");
+          for (LogNode voter : voters) {
+            voter.losePower();
+            voter.start();
+            cluster.settle(3);
+          }
+          assertThat(cluster.voters()).isEqualTo(voters);
+        });
+  }
+
+  /** The lost history has leapt further, so the term that should shut this voter out is too low. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneThatWasGivenUpInItsSleep(boolean wasLeading) {
+    Stories.tell(
+        3,
+        0,
+        cluster -> {
+          cluster.withhold(0);
+          cluster.world.allowLoggedErrors(true);
+          List<LogNode> voters = cluster.nodes.subList(0, 2);
+          LogNode sleeper = cluster.nodes.getLast();
+          cluster.world.runFor(Stories.A_WHILE);
+          List<Drive.Image> backup = voters.stream().map(it -> it.drive.currentImage()).toList();
+          int kept = cluster.history().size();
+          for (int leaps = 0; leaps < 3; leaps++) {
+            cluster.nodes.forEach(LogNode::losePower);
+            startWithout(cluster, voters, sleeper);
+            sleeper.start();
+            cluster.settle(3);
+          }
+          sleepThroughARestore(cluster, sleeper, wasLeading, backup, kept);
+          startWithout(cluster, voters, sleeper);
+          cluster.commit(cluster.chance.pickOf(1, 80));
+
+          sleeper.process().resume();
+          Stories.awaitAdvice(cluster, sleeper, "holds committed changes that the leader lacks");
+          cluster.commit(3);
+        });
+  }
+
+  private static void startWithout(LogCluster cluster, List<LogNode> voters, LogNode silent) {
+    voters.forEach(LogNode::start);
+    voters.forEach(node -> Stories.awaitAdvice(cluster, node, "gone for good"));
+    voters.forEach(node -> node.log().orElseThrow().giveUp(silent.address()));
+    cluster.commit(1);
+  }
+
+  /** Elections first raise its term. The backup is of the first nodes, which are left stopped. */
+  private static void sleepThroughARestore(
+      LogCluster cluster, LogNode sleeper, boolean leads, List<Drive.Image> backup, int kept) {
+    for (int elections = 0;
+        elections < 10 || cluster.leader().equals(sleeper) != leads;
+        elections++) {
+      LogNode leader = cluster.leader();
+      leader.process().pause();
+      cluster.world.runFor(Duration.ofSeconds(2));
+      leader.process().resume();
+      cluster.settle(3);
+    }
+    var _ = cluster.offerToAll();
+    cluster.world.runFor(Duration.ofMillis(1));
+    sleeper.process().pause();
+    for (int node = 0; node < backup.size(); node++) {
+      cluster.nodes.get(node).stopWith(backup.get(node));
+      cluster.harmed.add(cluster.nodes.get(node));
+    }
+    cluster.forgetAfter(kept, 3);
+    cluster.allowOtherHistoryAt(sleeper);
   }
 
   @Test

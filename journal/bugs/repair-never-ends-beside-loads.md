@@ -8,5 +8,4 @@
   it fetches the rest (`Chase`): 1 s at first, doubling up to 5 s, with three times as long for loads after each failure.
 - **Test:** `SteadyLoadsTest.aDeadNodesReplicasAreRebuiltBesideSmallLoads`, and the fault check's `steady-loads`.
 - **Cost:** Commits pause for each batch of moves.
-- **The test's limit is close to what the design needs.** Two failed waits and their rests take 12 s, and the test allows 15. It failed once, at 51110ffc (19.7 s), and passes on later source only
-  because the seed then gives another run. On seeds 1 to 30 the rebuild always ended, in 0.8 to 18.5 s, and 7 were over the limit; at caac43a, 5 were, the worst with 34 s. Neither the test nor `Chase` was changed.
+- The test then passed only on some seeds, for [another cause](dead-source-holds-up-each-repair.md).

@@ -12,6 +12,7 @@ import dev.permacode.simulator.cluster.Host;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +24,15 @@ class SteadyLoadsTest {
 
   @Test
   void aDeadNodesReplicasAreRebuiltBesideSmallLoads() {
+    rebuildBesideSmallLoads(Host::losePower);
+  }
+
+  @Test
+  void soAreThoseOfAMachineThatRefusesNoCall() {
+    rebuildBesideSmallLoads(host -> host.process().pause());
+  }
+
+  private void rebuildBesideSmallLoads(Consumer<Host> fault) {
     for (int writers = 0; writers < 6; writers++) {
       Scene.Client writer = scene.new Client();
       Dictionary ids = writer.open();
@@ -36,7 +46,7 @@ class SteadyLoadsTest {
     }
     assertThat(scene.world.runUntil(() -> version >= 10, Scene.LIMIT)).isTrue();
     Host lost = scene.host(3);
-    lost.losePower();
+    fault.accept(lost);
     Scene.Client operator = scene.new Client();
     operator.call(
         it -> {

@@ -5,6 +5,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.PackCheck;
@@ -34,6 +35,9 @@ import java.util.function.Predicate;
 final class Repair {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** A dead machine refuses nothing, and commits that wait for a move can't outlast a timeout. */
+  private static final Duration PATIENCE_WITH_THE_SILENT = Duration.ofMillis(200);
+
   /** A pass makes one file, so this bounds the work that a crash can undo. */
   private static final long STRINGS_PER_PASS = 64 << 20;
 
@@ -49,6 +53,7 @@ final class Repair {
   private final long reserve;
   private final long freeAtStart;
   private final boolean asksEveryNode;
+  private final Set<Integer> silent;
   private final Set<Integer> unreachable = ConcurrentHashMap.newKeySet();
 
   /** The nodes that had strings which no holder had, and so are asked before the rest. */
@@ -60,7 +65,8 @@ final class Repair {
   private final AtomicLong fetched = new AtomicLong();
   private volatile String trouble = "";
 
-  private Repair(Shards shards, long reserve, boolean asksEveryNode) {
+  private Repair(Shards shards, long reserve, boolean asksEveryNode, Set<Integer> silent) {
+    this.silent = silent;
     this.reserve = reserve;
     this.freeAtStart = shards.machine.disk().freeBytes();
     this.shards = shards;
@@ -73,14 +79,19 @@ final class Repair {
    * shard is still behind.
    *
    * @param asksEveryNode in the last resort, since a restored catalog may have forgotten a move
+   * @param silent the nodes whose last call failed. They get their full time only in that resort.
    */
   static boolean run(
-      Shards shards, Predicate<ShardHolding> chosen, long reserve, boolean asksEveryNode) {
+      Shards shards,
+      Predicate<ShardHolding> chosen,
+      long reserve,
+      boolean asksEveryNode,
+      Set<Integer> silent) {
     shards.holdings.shards().stream()
         .filter(chosen.and(ShardHolding::isDoubted))
         .forEach(shard -> settleDoubt(shards, shard));
     shards.retryBehind();
-    Repair repair = new Repair(shards, reserve, asksEveryNode);
+    Repair repair = new Repair(shards, reserve, asksEveryNode, silent);
     if (repair.pass(chosen)) {
       shards.retryBehind();
       return true;
@@ -243,12 +254,15 @@ final class Repair {
       return shards.holdings.readers.during(() -> shards.salvage(request));
     }
     if (!unreachable.contains(node)) {
+      Duration patience =
+          silent.contains(node) && !asksEveryNode ? PATIENCE_WITH_THE_SILENT : PATIENCE;
       try {
-
-        return PackedBlock.unpack(
-            machine.membership().call(node, request).await(PATIENCE).blocks().getFirst());
+        Reply.Blocks reply = machine.membership().call(node, request).await(patience);
+        silent.remove(node);
+        return PackedBlock.unpack(reply.blocks().getFirst());
       } catch (PermacodeException e) {
         unreachable.add(node);
+        silent.add(node);
       }
     }
     return new Strings();

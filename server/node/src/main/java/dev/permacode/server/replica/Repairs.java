@@ -4,6 +4,8 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.storage.ShardHolding;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -16,6 +18,7 @@ final class Repairs {
   private final Predicate<ShardHolding> chosen;
   private final LongSupplier reserve;
   private final Deadline nextWideSearch;
+  private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
   private volatile boolean fails;
   private volatile boolean lacksRoom;
   private boolean gainsByWideSearch;
@@ -33,7 +36,7 @@ final class Repairs {
     boolean wide = gainsByWideSearch || (fails && nextWideSearch.passed());
     gainsByWideSearch = false;
     try {
-      boolean gained = isDue() && Repair.run(shards, chosen, reserve.getAsLong(), wide);
+      boolean gained = isDue() && Repair.run(shards, chosen, reserve.getAsLong(), wide, silent);
       gainsByWideSearch = wide && gained && isDue();
       fails = false;
       lacksRoom = false;

@@ -66,7 +66,10 @@ public final class NodeProcess implements AutoCloseable {
   private void open(Path folder, NodeOptions options, PortSecurity security) throws IOException {
     Path data = createDurably(folder.resolve("data"));
     Disk disk =
-        new MappedDisk(data, options.memoryBytes(), new Headroom(data, folder.resolve("catalog")));
+        new MappedDisk(
+            data,
+            options.memoryBytes(),
+            new Headroom(data, folder.resolve("catalog"), RaftConsensus::isSetAside));
     FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
     started.push(lock);
     if (lock.tryLock() == null) {

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,7 +36,7 @@ public final class Holdings implements AutoCloseable {
   public final Readers readers = new Readers();
 
   /** The inputs of the merges that are running, and the lock for choosing more. */
-  final Set<PackFile> merging = new HashSet<>();
+  final Set<PackFile> merging = ConcurrentHashMap.newKeySet();
 
   private final Scheduler scheduler;
   private final Disk disk;
@@ -297,6 +298,7 @@ public final class Holdings implements AutoCloseable {
     List<Retired> done =
         retired.stream()
             .filter(old -> old.linger().passed() && !readers.mayRead(old.file(), old.number()))
+            .filter(old -> !merging.contains(old.file()))
             .toList();
     retired.removeAll(new HashSet<>(done));
     done.forEach(old -> old.file().close());

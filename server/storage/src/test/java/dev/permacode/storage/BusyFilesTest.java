@@ -61,6 +61,20 @@ class BusyFilesTest {
     replica.assertAnswers(reference.head());
   }
 
+  @Test
+  void aMergeOutlivesItsShards() {
+    load(8);
+    Compaction slow = claim();
+    replica.holdings.place(new int[0]);
+    replica.holdings.release(0);
+    replica.sweep();
+
+    slow.run(new InlineScheduler(2), _ -> {});
+    replica.sweep();
+    assertThat(replica.disk.list()).isEmpty();
+    assertThat(replica.disk.openFiles).isZero();
+  }
+
   /** The scheduler waits out a limit on threads, and a bare thread would end the node. */
   @Test
   void aBulkFileTakesItsThreadsFromTheScheduler(@TempDir Path folder) {

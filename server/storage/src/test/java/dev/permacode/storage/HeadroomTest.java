@@ -55,11 +55,19 @@ class HeadroomTest {
 
   @Test
   void itGrowsWithTheCatalog() throws IOException {
-    Headroom headroom = new Headroom(folder, folder);
+    Headroom headroom = new Headroom(folder, folder, _ -> false);
     long before = headroom.getAsLong();
     Files.write(folder.resolve("log"), new byte[3 << 20]);
 
     assertThat(before).isBetween(1L << 20, 64L << 20);
     assertThat(headroom.getAsLong()).isGreaterThan(before + (5 << 20));
+  }
+
+  @Test
+  void butNotWithFilesThatAreOnlyKept() throws IOException {
+    Headroom headroom = new Headroom(folder, folder, "kept"::equals);
+    long before = headroom.getAsLong();
+    Files.write(folder.resolve("kept"), new byte[3 << 20]);
+    assertThat(headroom.getAsLong()).isEqualTo(before);
   }
 }

@@ -8,9 +8,8 @@
 
 **Fix.** The refusal names the holders and that step, and so does the manual. The step is still the operator's: to move replicas before `resume` would change a catalog that may yet be put aside.
 
-A second tester found that a holder which runs through the restore keeps the lost placement until `resume`, and so can block it (case: `running-holder-blocks-resume`). A restart cures that, and the
-refusal now says so. Healing it unaided was not tried.
+Nodes that run through the restore [need no restart](unnamed-running-node-blocks-resume.md).
 
-**Test.** `MovedShardsTest.resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup`. `aDrainedHolderThatRunsThroughARestoreLetsResumeGoOn` is expected to fail.
+**Test.** `MovedShardsTest.resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup`.
 
 **Cost.** None.

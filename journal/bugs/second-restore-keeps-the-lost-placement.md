@@ -8,7 +8,7 @@ The same followed a restore that lost only a new member. And a node that had a l
 **Cause.** A node took only a topology with a higher revision. `resume` adds a fixed leap to that, which the lost history had made too.
 
 **Fix.** A node takes the leader's topology afresh, as at a start, when its own history has been given up or a new leader has a lower revision. Until then it deletes nothing. It closes dictionaries
-that the topology lacks. The leap could not be changed, since voters of two releases must apply a command alike. Attempts may repeat their numbers too, but what they stage is named by its writers' random runs.
+that the topology lacks. The leap could not be changed, since voters of two releases must apply a command alike. Attempts [repeat their numbers too](writer-commits-over-two-restores.md).
 
 **Test.** `OldCatalogTest.aRunningNodeDropsThePlacementOfALostHistoryThatWasResumedToo`, and the two after it.
 

@@ -81,7 +81,8 @@ public final class Load implements AutoCloseable {
     }
     var unused = participation.endedElsewhere.thenAccept(waves::fail);
     if (!committedBefore && options.parts() == 1) {
-      run.chooseBaseIfLarge(new LargeLoadQueue(shardMap.context, participation)::awaitTurn);
+      LargeLoadQueue queue = new LargeLoadQueue(shardMap.context, participation);
+      run.chooseBaseIfLarge(() -> participation.noteLaterBase(queue.awaitTurn()));
     }
     endPhase("begin");
   }

@@ -50,7 +50,9 @@ class OversizedRequestTest {
     assertThatThrownBy(() -> new CatalogRequest.Writer(1, LONG, 1, 0, 1))
         .hasMessageContaining("256");
     CatalogRequest.Writer writer = new CatalogRequest.Writer(1, "hour", 1, 0, 1);
-    assertThat(new CatalogRequest.Withdraw(writer, CatalogRequest.Phase.READING, LONG).refusal())
+    assertThat(
+            new CatalogRequest.Withdraw(writer, CatalogRequest.Phase.READING, LONG, List.of())
+                .refusal())
         .hasSize(8192);
   }
 }

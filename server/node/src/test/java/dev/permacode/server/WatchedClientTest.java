@@ -335,7 +335,8 @@ class WatchedClientTest {
                   it.listing(),
                   it.rule(),
                   it.tally(),
-                  it.work());
+                  it.work(),
+                  it.bases());
           return network.call(
               to, new Envelope(sent.cluster(), sent.node(), sent.revision(), report).encode());
         };

@@ -2,12 +2,16 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Request;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
+import dev.permacode.simulator.cluster.Wiretap;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
@@ -17,6 +21,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -113,6 +118,42 @@ class MovedShardsTest {
     assertThat(odd.isRetired()).isFalse();
   }
 
+  /** The leader asks the empty node what it has, and then the folder, which is slow to answer. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void norDoesALoadCommitOnItWhileItGivesWay(int slowAnswer) {
+    create(1);
+    load(100);
+    Drive.Image folder = odd.drive().durableImage();
+    odd.stopWith(Drive.Image.EMPTY);
+    odd.startIfDown();
+    scene.world.runFor(A_WHILE);
+    DictionaryOptions single = DictionaryOptions.defaults().withShards(16).withReplicas(1);
+    Scene.Client writer = scene.new Client();
+    Dictionary later = writer.call(it -> it.create("later", single));
+    scene.world.runFor(A_WHILE);
+    Host real = scene.cluster.addHost(folder);
+    AtomicInteger asked = new AtomicInteger();
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            if (to.equals(real.process())
+                && request instanceof NodeRequest.Identify
+                && asked.incrementAndGet() == slowAnswer) {
+              to.pause();
+              scene.world.after(Duration.ofMillis(900), to::resume);
+            }
+          }
+        });
+    assertThat(scene.world.runUntil(() -> asked.get() == slowAnswer, A_WHILE)).isTrue();
+    writer.call(_ -> scene.load(later));
+    scene.world.runFor(A_WHILE.multipliedBy(2));
+
+    Codes confirmed = new Codes(LongStream.rangeClosed(1, 40).toArray());
+    writer.call(_ -> later.latest().decode(confirmed));
+  }
+
   /** Stops the voters, and starts them with these catalogs beside the data that they have. */
   private void restartVotersWith(List<Drive.Image> catalogs) {
     for (int node = 0; node < 3; node++) {
@@ -161,6 +202,23 @@ class MovedShardsTest {
     assertThat(readAll()).isCompleted();
   }
 
+  /** One has seen a lost version and given shards away, and the others have those shards. */
+  @Test
+  void norAnyRestartOfTheNodesThatRanOn() {
+    scene.world.allowLoggedErrors(true);
+    create(1);
+    load(8000);
+    List<Drive.Image> old = scene.copyDisks();
+    addNodes(4);
+    load(1);
+    restartVotersWith(old);
+    scene.world.runFor(A_WHILE);
+
+    scene.new Client().call(it -> it.resume(NAME, strings));
+    strings--;
+    assertThat(readAll()).isCompleted();
+  }
+
   @Test
   void resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup() {
     scene.world.allowLoggedErrors(true);
@@ -190,7 +248,25 @@ class MovedShardsTest {
   }
 
   @Test
-  void aDrainedHolderThatRunsThroughARestoreLetsResumeGoOn() throws Exception {
+  void aDrainedHolderThatRunsThroughARestoreLetsResumeGoOn() {
+    restoreFromBeforeADrain();
+    scene.new Client().call(it -> it.resume(NAME, strings));
+    strings--;
+    assertThat(readAll()).isCompleted();
+  }
+
+  @Test
+  void itsClusterKeepsEveryStringForTheNewestCatalog() {
+    List<Drive.Image> newest = restoreFromBeforeADrain();
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+    restartVotersWith(newest);
+    assertThat(readAll()).isCompleted();
+    load(100);
+    assertThat(readAll()).isCompleted();
+  }
+
+  /** Only the voters are restarted. Returns the disks that they had. */
+  private List<Drive.Image> restoreFromBeforeADrain() {
     scene.world.allowLoggedErrors(true);
     create(1);
     load(100);
@@ -204,11 +280,49 @@ class MovedShardsTest {
             });
     scene.world.runFor(A_WHILE.multipliedBy(3));
     load(1);
+    List<Drive.Image> newest = scene.copyDisks();
     restartVotersWith(old);
-    CompletableFuture<?> resumed =
-        scene.finish(scene.new Client().start(it -> it.resume(NAME, strings)));
+    return newest;
+  }
+
+  @Test
+  void retiredCodesKeepNoNodeFromLettingAShardGo() {
+    DictionaryOptions single = DictionaryOptions.defaults().withShards(1).withReplicas(1);
+    scene.new Client().call(it -> it.create(NAME, single));
+    load(100);
+    Host holder =
+        scene.cluster.hosts().stream()
+            .filter(it -> !it.drive().packs().isEmpty())
+            .findAny()
+            .orElseThrow();
+    scene.new Client().call(it -> it.resume(NAME, 100_000_000_000_000L));
+    AtomicInteger checks = new AtomicInteger();
+    scene.cluster.network.setDetainer(
+        (request, _, _) ->
+            Wiretap.kindOf(request).equals("Verify") && checks.incrementAndGet() == 1);
+    scene.new Client()
+        .call(
+            it -> {
+              it.drain(holder.address());
+              return true;
+            });
+    scene.world.runFor(A_WHILE.multipliedBy(6));
+    assertThat(checks).as("the first got no answer").hasValueGreaterThan(1);
+    assertThat(holder.drive().packs()).isEmpty();
+  }
+
+  @Test
+  void aClusterIsReadyAgainOnceALostDictionaryHasASuccessor() throws Exception {
+    create(1);
+    load(100);
+    odd.stopWith(Drive.Image.EMPTY);
+    odd.startIfDown();
+    scene.world.runFor(A_WHILE);
+    scene.new Client().call(it -> scene.load(it.create("successor")));
+    scene.world.runFor(A_WHILE);
+    boolean isReady = scene.new Client().call(Permacode::status).ready();
     KnownIssue.expectFailure(
-        "resume-needs-nodes-that-are-gone", () -> assertThat(resumed).isCompleted());
+        "lost-dictionary-keeps-the-cluster-unready", () -> assertThat(isReady).isTrue());
   }
 
   /** The share of its bytes that a node keeps when added nodes have taken some of its shards. */

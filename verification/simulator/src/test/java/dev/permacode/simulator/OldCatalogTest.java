@@ -7,6 +7,7 @@ import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.RowStream;
+import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
@@ -154,6 +155,22 @@ class OldCatalogTest {
     CompletableFuture<?> load = scene.new Client().start(it -> scene.load(open(it)));
     scene.awaitStatus(status -> status.dictionaries().getFirst().version() == 2);
     restartWith(old, durableDisks());
+    scene.world.runFor(A_WHILE);
+    scene.cluster.network.setDetainer((_, _, _) -> false);
+
+    assertThat(((PermacodeException) scene.finish(load).exceptionNow()).kind())
+        .isEqualTo(Kind.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void norIfItAloneRemembersThatTheCatalogIsOld() {
+    List<Drive.Image> old = scene.copyDisks();
+    load();
+    scene.cluster.network.setDetainer(
+        (request, isReply, _) -> isReply && Wiretap.kindOf(request).equals("Report"));
+    CompletableFuture<?> load = scene.new Client().start(it -> scene.load(open(it)));
+    scene.awaitStatus(status -> status.dictionaries().getFirst().version() == 3);
+    restartWith(old, old);
     scene.world.runFor(A_WHILE);
     scene.cluster.network.setDetainer((_, _, _) -> false);
 
@@ -356,6 +373,43 @@ class OldCatalogTest {
     assertThat(load()).isEqualTo(3);
   }
 
+  /** Both resumes leap from the backup's last attempt, so the writer meets its number again. */
+  @Test
+  void aWriterThatSleptThroughASecondRestoreCommitsNothingThatRestsOnTheFirst() {
+    List<Drive.Image> old = scene.copyDisks();
+    resumeAfter(100);
+    scene.new Client().call(it -> open(it).load(Strings.of(List.of("lost"))).result());
+    scene.cluster.network.setDetainer((request, _, _) -> Wiretap.kindOf(request).equals("Rebase"));
+    LoadOptions hour = new LoadOptions("hour", 0, 1, false);
+    CompletableFuture<?> slept =
+        scene.new Client()
+            .start(
+                it -> {
+                  Load load = open(it).begin(hour);
+                  RowStream rows = load.newStream();
+                  rows.add(Strings.of(List.of("lost")));
+                  // Every shard then has a file, so the writer need send nothing again.
+                  rows.add(Strings.of(IntStream.range(0, 200).mapToObj(i -> "new" + i).toList()));
+                  rows.end();
+                  return load.commit();
+                });
+    scene.world.runFor(Duration.ofSeconds(1));
+    List<Runnable> reports = new ArrayList<>();
+    scene.cluster.network.setDetainer(
+        (request, _, delivery) ->
+            Wiretap.kindOf(request).endsWith("Report") && reports.add(delivery));
+    putBackCatalogs(old);
+    long resumed = scene.new Client().call(it -> it.resume(Cluster.DICTIONARY, 1000)).version();
+    scene.new Client().call(it -> open(it).begin(hour.withId("another")));
+    scene.new Client().call(it -> open(it).begin(hour));
+    scene.cluster.network.setDetainer((_, _, _) -> false);
+    reports.forEach(Runnable::run);
+
+    Throwable failure = scene.finish(slept).exceptionNow();
+    assertThat(scene.new Client().<Long>call(it -> open(it).latest().version())).isEqualTo(resumed);
+    assertThat(failure).hasMessageContaining("Run it again");
+  }
+
   @Test
   void andThatOfOneWhichOnlyHadMoreMembers() {
     List<Drive.Image> old = scene.copyDisks();
@@ -405,6 +459,21 @@ class OldCatalogTest {
     assertThat(refused(Kind.HALTED, it -> open(it).at(2)))
         .hasMessageContaining("has seen a version 2");
     assertThat(scene.new Client().<Long>call(it -> open(it).at(1).version())).isOne();
+  }
+
+  @Test
+  void norIsOneThatWasPinnedBefore() {
+    List<Drive.Image> old = scene.copyDisks();
+    load();
+    Scene.Client reader = scene.new Client();
+    Snapshot pinned = reader.call(it -> open(it).latest());
+    scene.world.runFor(A_WHILE);
+    restartWith(old, durableDisks());
+    scene.world.runFor(A_WHILE);
+
+    CompletableFuture<?> read = reader.start(_ -> pinned.encode(Strings.of(List.of("1-1"))));
+    assertThat(((PermacodeException) scene.finish(read).exceptionNow()).kind())
+        .isEqualTo(Kind.HALTED);
   }
 
   @Test

@@ -179,14 +179,14 @@ record Plant(String name, String command, Edit... edits) {
               "R10 a node takes the id of whoever has its address",
               new Edit("server.leader.Admissions", "requireStillAsking(join);", ""),
               new Edit("server.leader.Admissions", "join.rack(), before)", "join.rack())"),
-              new Edit("server.leader.Admissions", "-> refuseIfRunning(member, join)", "-> {}"),
+              new Edit("server.leader.Admissions", "-> mustGiveWay(member, join)", "-> false"),
               new Edit("server.leader.Admissions", ".filter(now -> isUnchanged(now, join))", ""),
               new Edit("server.leader.Admissions", "now.id() == former.get().id()", "true"),
               new Edit(
                   "server.replica.Membership", "identity.node() >= 0 ? identity.node() :", "")),
           new Plant(
               "R10 a copy of a folder takes turns with the original",
-              new Edit("server.leader.Admissions", "-> refuseIfRunning(member, join)", "-> {}")),
+              new Edit("server.leader.Admissions", "-> mustGiveWay(member, join)", "-> false")),
           new Plant(
               "a late first Join ends a drain",
               new Edit("server.leader.Admissions", "requireStillAsking(join);", "")),

@@ -32,7 +32,7 @@ public final class RelayedCatalog {
     this.catalog = catalog;
   }
 
-  /** As {@link CatalogClient#call}, but the answer may be up to a second old. */
+  /** As {@link CatalogClient#call}, but the answer may be up to two seconds old. */
   public <R extends Reply> R call(
       Topology topology, OptionalInt relay, CatalogRequest<R> request, Duration timeout) {
     if (relay.isPresent() && isUsable(topology, relay.getAsInt())) {

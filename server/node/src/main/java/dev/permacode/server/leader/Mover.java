@@ -185,6 +185,7 @@ final class Mover {
    * Goes by one topology throughout, so that any change to it, such as a drain, voids the result.
    */
   private void replaceHolders(long dictionary, Chase chase) {
+    long mark = office.displacements.mark();
     Topology topology = office.catalog.topology();
     Layout layout = topology.layout(dictionary);
     Head head = office.catalog.head(dictionary);
@@ -214,6 +215,7 @@ final class Mover {
       }
     }
     if (unfinished.size() < layout.moves().size()) {
+      office.displacements.requireNoneSince(mark);
       place(
           topology,
           head,

@@ -30,6 +30,7 @@ final class Office {
   final Catalog catalog;
   final Consensus consensus;
   final Relays relays;
+  final Displacements displacements = new Displacements();
 
   /** The id of the era of every version that is committed from this office. */
   final long era;

@@ -10,9 +10,12 @@ import java.util.function.Supplier;
 
 /** Does work once for all who want the same: while it is under way, and for a moment after. */
 final class Shared<K, V> {
-  private record Result<V>(CompletableFuture<V> value, Deadline fresh) {
+  /** A relay that was paused may be about to read an answer from before a restore. */
+  private static final Duration JOINED_FOR = Duration.ofSeconds(2);
+
+  private record Result<V>(CompletableFuture<V> value, Deadline fresh, Deadline joinable) {
     boolean isSpent() {
-      return value.isCompletedExceptionally() || (value.isDone() && fresh.passed());
+      return value.isCompletedExceptionally() || (value.isDone() ? fresh : joinable).passed();
     }
   }
 
@@ -26,7 +29,11 @@ final class Shared<K, V> {
   }
 
   V get(K key, Supplier<V> work) {
-    Result<V> own = new Result<>(new CompletableFuture<>(), new Deadline(scheduler, freshFor));
+    Result<V> own =
+        new Result<>(
+            new CompletableFuture<>(),
+            new Deadline(scheduler, freshFor),
+            new Deadline(scheduler, JOINED_FOR));
     Result<V> earlier;
     synchronized (this) {
       results.values().removeIf(Result::isSpent);

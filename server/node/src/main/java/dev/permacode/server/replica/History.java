@@ -57,6 +57,11 @@ final class History {
     return lineage.contains(version);
   }
 
+  /** How many the newest version that this node has read has, without the retired codes. */
+  long strings(DictionarySpec spec) {
+    return lineage.count(spec);
+  }
+
   private synchronized List<Change> learn(Reply.Changes answer) {
     if (answer.lineage().contains(lineage.head())) {
       lineage = answer.lineage();

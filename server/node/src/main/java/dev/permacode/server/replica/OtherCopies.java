@@ -12,7 +12,7 @@ record OtherCopies(Shards shards, Head head) {
 
   /** Far longer than it takes to check or to copy one replica. */
   Duration patience() {
-    long strings = (head.size() - shards.spec.emptyHead().size()) / shards.spec.shards();
+    long strings = shards.history.strings(shards.spec) / shards.spec.shards();
     return PATIENCE.plus(PATIENCE_PER_STRING.multipliedBy(strings));
   }
 

@@ -177,8 +177,12 @@ final class Shards {
   }
 
   /** Notes a version that the leader says is committed, for shards that are behind to aim at. */
-  void aimAt(long version) {
-    announced = version;
+  synchronized void aimAt(Progress progress) {
+    announced = progress.head().version();
+    if (progress.inDoubt()) {
+      // That catalog may lack the later ones, and a repair that asked for them would get nothing.
+      confirmed = Math.min(confirmed, announced);
+    }
   }
 
   private synchronized void noteConfirmed(long version) {

@@ -12,6 +12,7 @@ import dev.permacode.records.Attempt;
 import dev.permacode.records.Command;
 import dev.permacode.server.ManualClock;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
@@ -60,7 +61,8 @@ class StalledServerTest {
             0,
             0,
             Optional.empty(),
-            0),
+            0,
+            List.of()),
         layout);
     Attempt attempt = new Attempt(1, 1, "id", 1);
     return new StageRound(office, new Signal(clock), attempt, roster, new long[] {7});

@@ -67,6 +67,16 @@ class MembershipTest {
     assertThat(dialled).contains(original);
   }
 
+  /** As when the answer of a lost history is read after the restored leader's first pulse. */
+  @Test
+  void aPlacementThatStaysAheadOfTheLeadersIsDoubted() {
+    Membership membership = startAndJoinAs(0);
+    membership.noteRevision(0);
+    assertThat(membership.doubtsTopology()).as("one pulse may be older").isFalse();
+    membership.noteRevision(0);
+    assertThat(membership.doubtsTopology()).isTrue();
+  }
+
   @Test
   void aFolderNamesAMovedClusterOnlyOnceThatIsKnownToBeCurrent() {
     startAndJoinAs(0, 1);

@@ -4,12 +4,9 @@ From independent testers and from those who wrote the fixes (all models). Each w
 
 ## Losses and wrong answers
 
-- Two restores from one backup use the same ids for attempts. A paused writer that meets its old id might commit without the strings that it found in the lost history.
-- A first load into a dictionary with one replica may commit between `bringsTheOnlyCopies` and the `Admit`.
-- A replay may clear the claim of a failed `--overwrite`, and a live part whose day is forgotten drops its claim.
-- In Spark, recursive CTEs and `inline(array(struct(…)))` keep only a union's first mark (seen once).
-- With no kind, hex of 8 digits whose leading zeros were dropped gets second codes (seen once).
-- A new export with an old time of change, under the names of a failed load's files, passes for that load's retry.
+- An `Admit` that is held up within a leader, until that has left office and taken it again, is past the guard of `Displacements`.
+- With restores that don't show, a load might exit with 1 and yet be committed once the newest folders are put back.
+- `Salvage.readUnconfirmed` passes over departed slabs that are still only staged.
 
 ## Crashes, hangs and untrue signals
 
@@ -21,8 +18,10 @@ From independent testers and from those who wrote the fixes (all models). Each w
 - Voters keep about 80 bytes a version.
 - A move of the whole cluster in which one voter keeps its address, and is not among the new seeds, gave it another identity than the rest (seen once).
 - A first-release cluster with a moved voter waited for `give-up` after the upgrade (seen once, before [a fix](move-in-a-full-stop-needs-give-up.md) that may cover it).
-- A relay's cache might hand a lost placement back to a node that has dropped it.
-- A merge may fail if all of its shards leave meanwhile. `OtherCopies.has` can hold up repairs for 30 s on a paused holder.
-- `Headroom` counts logs that were set aside, and a `catalog/` on another disk, against the data's disk.
-- If a load and its correction of options both fail, and are retried in order, the correction can need `--overwrite` (seen once).
-- Two loads that retry a failed batch file by file, at the same time, each leave its word. One more run clears it.
+- `OtherCopies.has` can hold up repairs for 30 s on a paused holder.
+- While a voter of a lost history runs with its gate open, its roster can keep restored voters from standing for election.
+- If restored voters catch up from one that was not restored, the halt enters the newest log, and putting the folders back doesn't lift it (seen once).
+- After a restore of `catalog/` alone, with replicas moved since the backup, reads of surviving versions failed for about 30 s (seen once, on overloaded cores).
+- In a staging copy with one stale folder, the advice to `give-up` named the original's address (seen once).
+- A Java load that is interrupted after its commit, as it reads its codes, may throw `UNAVAILABLE`, which means that nothing was committed.
+- With no kind, random ids in base 36 of one case, of 7 and 8 digits, were refused when one of 200,000 was all digits with a leading zero (seen once). `--as bytes` settles it.

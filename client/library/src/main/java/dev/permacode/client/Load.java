@@ -115,7 +115,7 @@ public final class Load implements AutoCloseable {
   }
 
   public RowStream newStream(Origin origin) {
-    return new RowStream(waves, intake, origin, batches::increment);
+    return new RowStream(waves, intake, origin, batches::increment, this::unfinished);
   }
 
   /**

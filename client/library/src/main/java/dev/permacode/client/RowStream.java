@@ -4,11 +4,13 @@ import dev.permacode.client.load.Chunk;
 import dev.permacode.client.load.ChunkBuilder;
 import dev.permacode.client.load.Waves;
 import dev.permacode.client.values.Intake;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ public final class RowStream {
 
   private final Waves waves;
   private final Runnable onBatch;
+  private final UnaryOperator<PermacodeException> unreadCodes;
   private final Intake.Source source;
   private final Queue<Chunk> chunks = new ArrayDeque<>();
 
@@ -37,12 +40,18 @@ public final class RowStream {
   private boolean ended;
 
   RowStream(Waves waves, Intake intake, Origin origin) {
-    this(waves, intake, origin, () -> {});
+    this(waves, intake, origin, () -> {}, UnaryOperator.identity());
   }
 
-  RowStream(Waves waves, Intake intake, Origin origin, Runnable onBatch) {
+  RowStream(
+      Waves waves,
+      Intake intake,
+      Origin origin,
+      Runnable onBatch,
+      UnaryOperator<PermacodeException> unreadCodes) {
     this.waves = waves;
     this.onBatch = onBatch;
+    this.unreadCodes = unreadCodes;
     waves.streamOpened();
     this.source = intake.open(origin);
   }
@@ -181,7 +190,7 @@ public final class RowStream {
     if (chunk == null) {
       return null;
     }
-    Chunk.Reader reading = reader != null ? reader : chunk.takeCodes();
+    Chunk.Reader reading = reader != null ? reader : takeCodes(chunk);
     int count = Math.min(most, chunk.rows() - rowsRead);
     long[] codes = lastCodes.length == count ? lastCodes : new long[count];
     reading.read(rowsRead, codes);
@@ -194,5 +203,13 @@ public final class RowStream {
     }
     lastCodes = chunks.isEmpty() ? new long[0] : codes;
     return new Codes(codes);
+  }
+
+  private Chunk.Reader takeCodes(Chunk chunk) {
+    try {
+      return chunk.takeCodes();
+    } catch (PermacodeException failure) {
+      throw unreadCodes.apply(failure);
+    }
   }
 }

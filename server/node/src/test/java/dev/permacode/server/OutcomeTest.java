@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -230,6 +231,24 @@ class OutcomeTest {
 
   @Test
   void codesThatCannotBeReadBackAreNoRefusal() {
+    assertUnreadCodesAreNoRefusal((users, values) -> users.load("hour", values));
+  }
+
+  @Test
+  void norAreThoseOfAStream() {
+    assertUnreadCodesAreNoRefusal(
+        (users, values) -> {
+          try (Load load = users.begin(new LoadOptions("hour", 0, 1, true))) {
+            RowStream stream = load.newStream();
+            stream.add(values);
+            stream.end();
+            load.commit();
+            stream.nextCodes(values.count());
+          }
+        });
+  }
+
+  private void assertUnreadCodesAreNoRefusal(BiConsumer<Dictionary, Strings> load) {
     Disk failingAfterTheCommit =
         new LocalDisk(folder) {
           @Override
@@ -242,11 +261,11 @@ class OutcomeTest {
     Strings values = Strings.of(IntStream.range(0, 200_000).mapToObj(id -> "user-" + id).toList());
 
     PermacodeException failure =
-        catchThrowableOfType(PermacodeException.class, () -> users.load("hour", values));
+        catchThrowableOfType(PermacodeException.class, () -> load.accept(users, values));
 
     assertThat(users.latest().size()).isEqualTo(200_000);
     assertThat(failure.kind()).isEqualTo(Kind.OUTCOME_UNKNOWN);
-    assertThat(failure).hasMessageContaining("did commit, as version 1");
+    assertThat(failure).message().containsOnlyOnce("did commit, as version 1");
   }
 
   private static final class UnreadableForCodes extends ForwardingFile {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.TestCluster;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -295,13 +296,57 @@ final class RestatingTest extends Workbench {
   @Test
   void anInputThatWasCompressedIsNotAddedAgain() throws Exception {
     load("old").succeeded();
-    try (OutputStream out =
-        new GZIPOutputStream(Files.newOutputStream(folder.resolve("old/a.txt.gz")))) {
-      Files.copy(folder.resolve("old/a.txt"), out);
-    }
-    delete("old/a.txt");
+    compress("old/a.txt");
     load("old").failed(1, "--append");
     load("old/a.txt.gz").failed(1, "--append");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"encode", "decode", "mark"})
+  void norIsItByAnotherCommand(String command) throws Exception {
+    load("old").succeeded();
+    List<String> rest =
+        List.of("--column", command.equals("decode") ? "id_code" : "id", "--out", "made");
+    String table = command.equals("encode") ? "id\nwithdrawn\n" : "id,id_code\nwithdrawn,1\n";
+    run(command, write("t/a.csv", table), rest).succeeded();
+    compress("t/a.csv");
+    run(command, "t/a.csv.gz", rest).failed(1, "t/a.csv", "--append", "--replace-partitions");
+    run(command, "t/a.csv.gz", rest, "--replace-partitions").succeeded();
+    run(command, "t/a.csv.gz", rest).succeeded();
+    run(command, write("t/b.csv", table), rest).succeeded();
+    assertThat(dataFilesIn("made")).containsExactly("a.csv.gz", "b.csv");
+    compress("t/b.csv");
+    run(command, "t/b.csv.gz", rest, "--append").succeeded();
+  }
+
+  private void compress(String name) throws Exception {
+    try (OutputStream out =
+        new GZIPOutputStream(Files.newOutputStream(folder.resolve(name + ".gz")))) {
+      Files.copy(folder.resolve(name), out);
+    }
+    delete(name);
+  }
+
+  @Test
+  void aLoadWithMoreFilesIsNoReplay() throws Exception {
+    load("old").succeeded();
+    write("old/c.txt", "more\n");
+    assertThat(load("old", "--json").json().get("replayed").asBoolean()).isFalse();
+    assertThat(load("old", "--json").json().get("replayed").asBoolean()).isTrue();
+  }
+
+  @Test
+  void aNewFileWithNoRowsDoesNotLetALateRunUndoACorrection() throws Exception {
+    write("t/a.csv", "id\nann\nguest\n");
+    load("t", "--column", "id").succeeded();
+    load("t", "--column", "id", "--null", "guest").succeeded();
+    List<String> corrected = lines("out/a.csv");
+    write("t/b.csv", "id\n");
+    load("t", "--column", "id");
+
+    List<String> now = lines("out/a.csv");
+    KnownIssue.expectFailure(
+        "new-file-undoes-corrected-options", () -> assertThat(now).isEqualTo(corrected));
   }
 
   @Test

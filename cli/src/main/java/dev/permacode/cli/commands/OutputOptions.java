@@ -41,7 +41,7 @@ final class OutputOptions {
 
   @Option(
       names = "--append",
-      description = "Add to earlier loads, even if their inputs have gone from these PATHs.")
+      description = "Add to earlier jobs, even if their inputs have gone from these PATHs.")
   boolean append;
 
   @Option(names = "--overwrite", description = "Remove the jobs and files that are in the way.")

@@ -51,6 +51,8 @@ final class Ancestry {
     }
     if (plan.job().isLoad()) {
       findLinksBelowPaths();
+    }
+    if (!plan.job().sumsUp()) {
       files.forEach(
           file ->
               foldersByStem.put(
@@ -81,6 +83,11 @@ final class Ancestry {
   boolean isSameKind(Job other) {
     return other.command().equals(plan.job().command())
         && other.dictionaryIdentity().equals(plan.job().dictionaryIdentity());
+  }
+
+  /** Whether the two make a file of each input in the same way, whatever their dictionaries. */
+  boolean mayRestate(Job other) {
+    return !other.sumsUp() && !other.isExport() && other.command().equals(plan.job().command());
   }
 
   /** Where the input was, if that is below a PATH, or beside an input that has its stem. */
@@ -199,12 +206,12 @@ final class Ancestry {
   }
 
   /**
-   * That job's files whose inputs lay where this load reads, and have gone. They may have been
+   * That job's files whose inputs lay where this run reads, and have gone. They may have been
    * exported again, or only cleared away.
    */
   Set<String> orphansOf(Manifest other) throws IOException {
     Set<String> orphans = new TreeSet<>();
-    if (plan.job().isLoad() && other.job().isLoad()) {
+    if (mayRestate(other.job())) {
       for (var file : inputsWithRows(other).entrySet()) {
         String was = file.getValue().path();
         for (String spelling : inputs.contains(was) ? List.<String>of() : spellingsOf(was, other)) {

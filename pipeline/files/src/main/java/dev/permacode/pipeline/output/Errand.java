@@ -157,7 +157,15 @@ record Errand(Set<Location> paths, String outputs) {
       return true;
     }
     try {
-      Set<String> come = textsOf(Arrivals.dataAt(Arrivals.destinationOf(out.resolve(absent))));
+      Location awaited = out.resolve(absent);
+      Location destination = Arrivals.destinationOf(awaited);
+      // More may yet come out of staging. A run that is given the whole folder has seen to that.
+      if (Arrivals.isStaging(awaited)
+          && !paths.contains(destination)
+          && !Arrivals.holdsNothing(awaited)) {
+        return false;
+      }
+      Set<String> come = textsOf(Arrivals.dataAt(destination));
       return (hasAnyBelow(read, absent) || !Collections.disjoint(read, come))
           && unreadOf(PathDigests.of(come), out, word, inputs).isEmpty();
     } catch (FileSystemException notThisUsers) {

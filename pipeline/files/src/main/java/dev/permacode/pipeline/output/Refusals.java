@@ -37,7 +37,7 @@ record Refusals(Location folder, Survey survey, Survey.Findings found) {
             + adviceToRestate(job));
   }
 
-  /** For files of an earlier load, whose inputs have gone from where this one reads. */
+  /** For files of an earlier job, whose inputs have gone from where this one reads. */
   PermacodeException ofOrphans(Manifest other, Set<String> orphans) throws IOException {
     String first = orphans.iterator().next();
     Set<String> going = survey.filesIn(found.folders()).keySet();
@@ -47,7 +47,7 @@ record Refusals(Location folder, Survey survey, Survey.Findings found) {
     String restating;
     if (!orphans.stream().allMatch(found::isInOwnFolders)) {
       restating =
-          deleting + ", as --replace-partitions leaves the folders that this load doesn't write to";
+          deleting + ", as --replace-partitions leaves the folders that this one doesn't write to";
     } else {
       restating = "give --replace-partitions, which removes " + describe(going);
       restating += other.names().containsAll(going) ? "" : ", or else " + deleting;
@@ -56,7 +56,7 @@ record Refusals(Location folder, Survey survey, Survey.Findings found) {
         first,
         "was made by %s from %s, which has gone from these PATHs, so this input may be the same rows again"
             .formatted(other.job(), other.inputOf(first).orElseThrow().path()),
-        "If it adds to that load, give --append. If it restates it, %s.".formatted(restating));
+        "If it adds to that job, give --append. If it restates it, %s.".formatted(restating));
   }
 
   String dropping(Claim claim) {

@@ -216,6 +216,11 @@ final class Seniority {
     return finishedNames.containsAll(survey.names);
   }
 
+  /** Whether it has more files than its earlier runs had, under whatever names. */
+  boolean hasGrown() {
+    return survey.names.size() > finishedNames.size();
+  }
+
   /** Whether that job's files must outlast the run's {@code --replace-partitions}. */
   boolean isLater(Account other) {
     if (outlet.has(OVERWRITE) && !job.sumsUp()) {

@@ -305,6 +305,18 @@ final class FailedHoursTest {
     assertThat(read("out")).hasSize(3);
   }
 
+  @Test
+  void theFirstFileOfAnHourThatIsStillStagedDoesNotMakeItGood() throws Exception {
+    write("h2/_temporary/0/3.txt", "cat");
+    fail("h2/_temporary", write("h2/2.txt", "bob"));
+    load("h2/2.txt");
+    assertMissed();
+    Files.move(folder.resolve("h2/_temporary/0/3.txt"), folder.resolve("h2/3.txt"));
+    assertMissed();
+    load("h2/2.txt", "h2/3.txt");
+    assertThat(read("out")).hasSize(3);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {".6eF5b5da", "_.gstmp"})
   void aRetryClearsTheFailureOfALoadThatMetADownload(String ending) throws Exception {

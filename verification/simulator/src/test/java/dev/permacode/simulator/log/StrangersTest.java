@@ -172,6 +172,35 @@ class StrangersTest {
         });
   }
 
+  /** It has heard nobody, so it runs, and is the whole of its own roster. */
+  @Test
+  void aFormerOnlyVoterThatHasGoneOnAloneShutsNoOtherGate() {
+    Stories.tell(
+        1,
+        2,
+        cluster -> {
+          cluster.withhold(0);
+          LogNode first = cluster.nodes.getFirst();
+          List<LogNode> later = cluster.nodes.subList(1, 3);
+          Drive.Image old = first.drive.imageAfterPowerLoss();
+          StandInsTest.grow(cluster, 3, List.of());
+          cluster.settle(3);
+          first.moveTo(first.address(), List.of(first.address()));
+          first.stopWith(old);
+          cluster.allowOtherHistoryAt(first);
+          cluster.nodes.forEach(cluster::cutOff);
+          first.start();
+          cluster.world.runFor(Stories.A_WHILE);
+          cluster.network.mendAll();
+          cluster.split(List.of(later.getFirst()), List.of(later.getLast()));
+          cluster.world.runFor(Stories.A_WHILE);
+
+          first.losePower();
+          cluster.network.mendAll();
+          cluster.commit(1);
+        });
+  }
+
   /** A name leads to a clone, while the original still runs and can call out. */
   @Test
   void aCloneAndItsOriginalNeverBothVote() {

@@ -9,8 +9,9 @@ Also padded-prefixed-hex-gets-second-codes, prefixed-hex-misses-other-padding an
 **Cause.** The scan noted one wrapping for each value: the innermost.
 
 **Fix.** That wrapping's detail also tells what is around it, with the width for hex and UUIDs, and two details are rivals. Noting both wrappings would have made a column's one spelling its own rival.
-Another tester (a model) found that the width was not enough: a space gave way to a CR, or changed sides. The detail now has the sort of padding on each side. Quotes are found
-inside invisible padding, and an id inside spaces between quotes.
+Another tester (a model) found that the width was not enough: a space gave way to a CR, or changed sides. The detail now has the sort of padding on each side, for quoted text too (quoted-text-takes-invisible-padding). Quotes are found
+inside invisible padding, and an id inside spaces between quotes. That changed stored details, so the scan's edition rose to 4: without that, a dictionary that an earlier
+build had scanned refused its own file (padded-ids-refused-after-an-earlier-build; `stringsThatAnEarlierEditionScannedAreReadAgain`).
 
 **Test.** `RulingTest.oneRowInASecondSpellingIsRefusedWhicheverCameFirst`, and the ordinary column "in quotes, before a CR".
 

@@ -17,7 +17,7 @@ public record Spelling(
   static final Spelling MANY_PREFIXES = new Spelling(Family.NUMBERED, Style.MANY, 0, "");
 
   /** Every value has it. Its size rises when the scan learns new spellings. */
-  static final Spelling SCAN_EDITION = new Spelling(Family.TEXT, Style.MANY, 3, "");
+  static final Spelling SCAN_EDITION = new Spelling(Family.TEXT, Style.MANY, 4, "");
 
   /** Below the 26 letters, so that a counter in base 62 has too many before it has two cases. */
   static final int MOST_PREFIXES = 16;

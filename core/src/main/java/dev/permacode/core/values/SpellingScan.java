@@ -284,8 +284,9 @@ public final class SpellingScan {
         from + prefix, end, classOf(from + prefix, end), braced ? Style.BRACED : Style.PREFIXED);
   }
 
+  /** The shortest hex after it may have lost a zero. */
   private int shortPrefixLength(int from, int to) {
-    return to - from >= SHORTEST_HEX + 2
+    return to - from >= SHORTEST_HEX + 1
             && (bytes[from] == '0' || bytes[from] == '\\')
             && (bytes[from + 1] == 'x' || bytes[from + 1] == 'X')
         ? 2
@@ -373,11 +374,9 @@ public final class SpellingScan {
   private void spellText(int from, int to, int classes, Style wrapping) {
     note(Family.TEXT, wrapping, 0);
     if (wrapping == Style.QUOTED) {
+      String padding = paddingAround(from, to);
       noteWithText(
-          Family.TEXT,
-          wrapping,
-          0,
-          paddingAround(from, to).isEmpty() ? "and no padding" : "and padding");
+          Family.TEXT, wrapping, 0, padding.isEmpty() ? "and no padding" : "and padding" + padding);
     }
     note(Family.TEXT, has(classes, DIGIT) ? Style.NOT_A_WORD : Style.WORD, 0);
     if (within(classes, LOWER | UPPER)) {

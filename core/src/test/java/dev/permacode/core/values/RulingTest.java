@@ -210,6 +210,13 @@ final class RulingTest {
             "Correct"),
         respelled("zeros", n -> "0a1" + hex(n).substring(0, 13), id -> id.substring(1), "Correct"),
         respelled("zeros", n -> "0a1" + hex(n).substring(0, 5), id -> id.substring(1), "Correct"),
+        respelled(
+            "zeros", n -> "0x0a1" + hex(n).substring(0, 5), id -> id.replace("x0", "x"), "Correct"),
+        respelled(
+            "padding",
+            n -> "'ann" + n + "'\r",
+            id -> id.strip() + Cells.ofText("\u00a0"),
+            "Correct"),
         respelled("zeros", n -> "0a1" + hex(n).substring(3), id -> id.substring(1), "Correct"),
         respelled("a prefix", n -> "a1" + hex(n).substring(0, 14), id -> "0x" + id, "Correct"),
         respelled("a comma", number, id -> id + ",0", "Correct"),
@@ -510,6 +517,7 @@ final class RulingTest {
             n -> (hex(n) + hex(~n)).substring(0, List.of(8, 16, 32, 40).get(n % 4))),
         column(
             "32 bits without zeros", n -> Integer.toHexString(new SplittableRandom(n).nextInt())),
+        column("32 bits after 0x", n -> "%#x".formatted(new SplittableRandom(n).nextInt())),
         column("32 bits with zeros", n -> "%08x".formatted(new SplittableRandom(n).nextInt())),
         column("commits, abridged", n -> hex(n).substring(0, n % 9 == 0 ? 8 : 7)),
         column(
@@ -592,6 +600,13 @@ final class RulingTest {
       assertThat(judge(RowTally.sum(files)).isEmpty()).as("%s", rows).isEqualTo(passes);
     }
     assertThat(refused).isBetween(400, 1_600);
+  }
+
+  /** Edition 3 had other words for padding, which would be rivals of today's, and no byte order. */
+  @Test
+  void stringsThatAnEarlierEditionScannedAreReadAgain() {
+    assertThat(new Spellings(List.of(new Spelling(Family.TEXT, Style.MANY, 3, "200"))).scanned())
+        .isZero();
   }
 
   /** The third release takes any {@code CODE} for an id in base 62, and then excuses any case. */

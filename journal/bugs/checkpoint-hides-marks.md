@@ -19,6 +19,7 @@ A second tester (a model) broke the first fix in these ways:
 | notes-run-the-driver-out-of-memory, running-totals-turn-quadratic | That fix at first kept the lists of files behind every column of integers, to read them later. | A checkpoint keeps marks alone. |
 | loop-evicts-a-checkpoints-marks | A column's oldest note of 256 was dropped, though its checkpoint was in use. | It is joined with the next. |
 | joined-checkpoint-loses-marks | A self-join gives one side new ids, which were matched only if the column showed a mark. Arrays got no note. | A leaf also has the notes of the plan's other leaves of its RDD. Arrays of integers are noted. |
+| self-join-takes-another-frames-marks, self-union-runs-jobs-by-the-square | That fix at first looked each id up by itself, so a new one still fell back on any note of its name, and footers were read for each pair of leaves. | A leaf looks all of its ids up together. |
 | stream-state-takes-last-batchs-mark | A batch's plan doesn't show what an aggregate has kept. | A stream with state adds each batch's marks to the last one's. |
 
 Spark plans each `Dataset` object once. If the last note is not from a checkpoint's own call, the frame was run before (by `collect`, say), and it gets the marks and files
@@ -35,6 +36,7 @@ of every earlier query of its column.
 
 Sound codes are refused if `createDataFrame` makes them of an RDD and a marked schema, and another frame of the session has that mark first, beside another history's
 (rdd-takes-another-frames-marks). The notes are then matched by name and mark. Without that, the RDD of the mixed frame itself would pass, which is worse.
+The same can happen to the right side of a self-join of a checkpoint whose frame was run before.
 
 **Test.** `MarkChecks`: those whose names begin with `aCheckpoint`, `aFrameThatHasBeenRunIsNotTakenForALaterQuery`, `eachBatchHasItsOwnMarksWhateverWasDoneWithTheOneBefore` and
 `aStreamsStateKeepsTheMarksOfEarlierBatches`; and `test_a_function_keeps_the_marks_of_all_of_a_union`. These are expected to fail:
@@ -43,7 +45,7 @@ Sound codes are refused if `createDataFrame` makes them of an RDD and a marked s
 - `aCheckpointFromBeforeADictionaryWasOpenedKeepsTheMarksOfAllItsParts`
 - `aStreamsStateKeepsItsMarksWhenItIsStartedAgain`
 - `aCheckpointOfAFrameThatHasBeenRunKeepsAMarkThatIsOnlyInFooters`, `aCheckpointKeepsAMarkThatIsOnlyInTheFootersOfAColumnOfAnyName` and `test_a_function_keeps_a_mark_that_is_only_in_footers`
-- `aCheckpointIsNotRefusedForThatOfAnotherThread` and `aFrameOfAnRddTakesNoMarksOfAnotherFrame`
+- `aCheckpointIsNotRefusedForThatOfAnotherThread`, `aCheckpointThatIsJoinedToItselfTakesNoMarksOfAnotherFrame` (its right side) and `aFrameOfAnRddTakesNoMarksOfAnotherFrame`
 
 **Cost.** A walk over each query's plan, and a second listing of the files behind a marked column. A job over the footers for each checkpoint or batch of such a column, even
 if it is `zip_code`. With 25 such columns in 400 files, a tester's write of ten rows went from 0.7 s to 5.3 s (plain-write-runs-a-job-for-each-column). A frame that was run before is refused if an earlier query of its column had other codes.

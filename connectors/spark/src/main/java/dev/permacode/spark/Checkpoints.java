@@ -150,13 +150,15 @@ final class Checkpoints {
   private static List<Note> before(Checkpoint checkpoint) {
     Attribute column = checkpoint.column();
     List<Note> own =
-        NOTES.getOrDefault(column.exprId(), List.of()).stream()
+        checkpoint.ids().stream()
+            .flatMap(id -> NOTES.getOrDefault(id, List.of()).stream())
             .filter(note -> note.nextRdd < checkpoint.rdd())
+            .sorted(Comparator.comparingInt(Note::nextRdd))
             .toList();
     if (!own.isEmpty() || !Marks.isOn(column)) {
       return own;
     }
-    // A self-join gives one side's columns new ids.
+    // The side of a self-join that kept its ids may be out of sight.
     return NOTES.values().stream()
         .flatMap(List::stream)
         .filter(note -> note.nextRdd < checkpoint.rdd())

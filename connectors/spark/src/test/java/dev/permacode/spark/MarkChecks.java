@@ -393,6 +393,26 @@ class MarkChecks extends Checks {
   }
 
   @Test
+  void aStoredStructKeepsItsMarkBesideOnesThatAreBuilt() {
+    Dataset<Row> bob = loaded("bob");
+    Dataset<Row> forked = copied("forked", theirs);
+    Function<Dataset<Row>, Dataset<Row>> built = codes -> codes.selectExpr("struct(id_code) AS s");
+    Function<Dataset<Row>, Dataset<Row>> besideOurs =
+        kept -> built.apply(ours).union(kept.select("s")).distinct().select("s.id_code");
+    List<Function<Dataset<Row>, Dataset<Row>>> ways =
+        List.of(
+            codes -> stored(UUID.randomUUID().toString(), List.of(built.apply(codes))),
+            codes -> built.apply(codes).localCheckpoint());
+
+    for (Function<Dataset<Row>, Dataset<Row>> keep : ways) {
+      Dataset<Row> sound = besideOurs.apply(keep.apply(bob));
+      assertThat(markOf(copied(UUID.randomUUID().toString(), sound))).isEqualTo(markOf(bob));
+      assertThatThrownBy(() -> decoded(besideOurs.apply(keep.apply(forked))))
+          .hasMessageContaining(FORKED);
+    }
+  }
+
+  @Test
   void aFieldTakesNoMarkFromThoseBesideIt() {
     ours.crossJoin(theirs.toDF("other")).createOrReplaceTempView("both");
     for (String query :
@@ -575,6 +595,21 @@ class MarkChecks extends Checks {
       assertThatThrownBy(() -> decoded(joined)).hasMessageContaining(FORKED);
       assertThat(markOf(copied(UUID.randomUUID().toString(), joined))).isEqualTo(markOf(theirs));
     }
+  }
+
+  @Test
+  void aCheckpointThatIsJoinedToItselfTakesNoMarksOfAnotherFrame() throws Exception {
+    Dataset<Row> lookedAt = ours.union(theirs);
+    lookedAt.collect();
+    Dataset<Row> sound = stored("sound", List.of(ours));
+    sound.collect();
+    Dataset<Row> kept = sound.localCheckpoint();
+    Dataset<Row> counts = kept.groupBy("hour").count();
+
+    assertThat(decoded(kept.join(counts, "hour"))).containsExactly("ann");
+    KnownIssue.expectFailure(
+        "checkpoint-hides-marks",
+        () -> assertThatCode(() -> decoded(counts.join(kept, "hour"))).doesNotThrowAnyException());
   }
 
   @Test
@@ -854,7 +889,8 @@ class MarkChecks extends Checks {
     Attribute column = (Attribute) days.queryExecution().analyzed().outputSet().head();
 
     List<Backing.Unread> noted =
-        Checkpoints.behind(new Checkpoint(Integer.MAX_VALUE, column)).unread();
+        Checkpoints.behind(new Checkpoint(Integer.MAX_VALUE, column, List.of(column.exprId())))
+            .unread();
     assertThat(noted).hasSize(3);
     assertThat(noted.stream().map(each -> each.files().hadoop()).distinct()).hasSize(1);
   }
@@ -868,7 +904,7 @@ class MarkChecks extends Checks {
     assertThat(leaf.outputSet().size()).isEqualTo(3);
     for (var columns = leaf.outputSet().iterator(); columns.hasNext(); ) {
       Attribute next = columns.next();
-      Checkpoint column = new Checkpoint(leaf.rdd().id(), next);
+      Checkpoint column = new Checkpoint(leaf.rdd().id(), next, List.of(next.exprId()));
       assertThat(Checkpoints.behind(column).unread()).isEmpty();
     }
   }

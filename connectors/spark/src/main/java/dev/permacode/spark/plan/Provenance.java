@@ -22,7 +22,10 @@ import org.apache.spark.sql.execution.adaptive.QueryStageExec;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
 import org.apache.spark.sql.execution.exchange.ReusedExchangeExec;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.Metadata;
+import org.apache.spark.sql.types.StructType;
 
 /**
  * Where a column's cells come from, as far back as a plan shows that they are passed on unchanged.
@@ -82,7 +85,7 @@ public final class Provenance {
       return;
     }
     List<Attribute> output = Catalyst.output(plan);
-    Attribute column = output.get(position);
+    Attribute column = withMetadataOf(fields, output.get(position));
     Optional<Lookup> lookup = Lookup.in(plan).filter(last -> position == output.size() - 1);
     columns.add(column);
     int known = ends();
@@ -108,11 +111,11 @@ public final class Provenance {
     } else if (children.isEmpty()) {
       hiddenIn(plan).ifPresent(inner -> trace(inner, position, fields));
       if (fields.isEmpty()) {
-        checkpoints.addAll(Checkpoint.at(plan, position, root));
+        Checkpoint.at(plan, position, root).ifPresent(checkpoints::add);
       }
     } else {
       Sources.of(plan, position, fields).forEach(source -> trace(source, children));
-      if (isFromAFunction(plan, column, children)) {
+      if (fields.isEmpty() && isFromAFunction(plan, column, children)) {
         origins.add(column.metadata());
         children.forEach(child -> traceLenders(child, column.metadata()));
       }
@@ -120,6 +123,23 @@ public final class Provenance {
     if (ends() == known && !column.metadata().equals(Metadata.empty())) {
       origins.add(column.metadata());
     }
+  }
+
+  /** A struct's column has no mark of its own, so it stands for the field that is followed. */
+  private static Attribute withMetadataOf(List<Integer> fields, Attribute column) {
+    DataType type = column.dataType();
+    Metadata metadata = Metadata.empty();
+    for (int place : fields) {
+      while (type instanceof ArrayType array) {
+        type = array.elementType();
+      }
+      if (!(type instanceof StructType struct) || place >= struct.size()) {
+        return column;
+      }
+      type = struct.fields()[place].dataType();
+      metadata = struct.fields()[place].metadata();
+    }
+    return fields.isEmpty() ? column : column.withMetadata(metadata);
   }
 
   /** As with {@code mapInPandas}, whose schema is mostly that of its input. */

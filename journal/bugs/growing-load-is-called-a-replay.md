@@ -8,6 +8,6 @@
 
 **Fix.** One that has more files than those jobs doesn't.
 
-**Test.** `RestatingTest.aLoadWithMoreFilesIsNoReplay`.
+**Test.** `RestatingTest.aLoadWithMoreFilesIsNoReplay`. `ReplaysTest.aLoadWithNoIdReplacesOnlyTheSameFiles` had expected `true` of such a load, against the manual, and now expects `false`.
 
 **Cost.** None.

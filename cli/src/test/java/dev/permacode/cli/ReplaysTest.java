@@ -95,7 +95,7 @@ final class ReplaysTest extends Workbench {
   void aLoadWithNoIdReplacesOnlyTheSameFiles() throws Exception {
     code("load").succeeded();
     write("in/c.csv", "user,n\ncat,4\n");
-    assertThat(code("load").json().get("replayed").asBoolean()).isTrue();
+    assertThat(code("load").json().get("replayed").asBoolean()).isFalse();
     assertThat(manifestsIn("out")).hasSize(1);
 
     rename("in", "loaded");

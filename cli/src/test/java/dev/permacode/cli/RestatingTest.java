@@ -328,6 +328,36 @@ final class RestatingTest extends Workbench {
   }
 
   @Test
+  void aForgottenRestatementIsNotRefusedForTheFileThatItKept() throws Exception {
+    write("in/day=1/a.txt", "ann\n");
+    load("in", "--id", "one").succeeded();
+    write("in/day=1/b.txt", "bob\n");
+    load("in", "--id", "two", "--replace-partitions").succeeded();
+    delete("out/day=1/a.txt", "out/day=1/b.txt");
+    cli.run("forget", "out/day=1").succeeded();
+    load("in", "--id", "two", "--overwrite").succeeded();
+  }
+
+  @Test
+  void aRetryDoesNotUndoARestatementAfterItsDayWasAwayForAnHour() throws Exception {
+    write("in/day=0/x.txt", "xena\n");
+    load("in").succeeded();
+    write("in/day=1/a.txt", "withdrawn\n");
+    assertThat(loadInOutage("in").status()).isNotZero();
+    write("fix/day=1/b.txt", "right\n");
+    load("fix", "--id", "fix", "--replace-partitions").succeeded();
+    Files.move(folder.resolve("in/day=1"), folder.resolve("held"));
+    write("in/day=2/c.txt", "cat\n");
+    load("in").succeeded();
+    Files.move(folder.resolve("held"), folder.resolve("in/day=1"));
+    load("in");
+
+    List<String> day = dataFilesIn("out/day=1");
+    KnownIssue.expectFailure(
+        "hour-between-frees-a-withdrawn-retry", () -> assertThat(day).containsExactly("b.txt"));
+  }
+
+  @Test
   void aLoadWithMoreFilesIsNoReplay() throws Exception {
     load("old").succeeded();
     write("old/c.txt", "more\n");

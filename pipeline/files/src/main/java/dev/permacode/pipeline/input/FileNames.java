@@ -71,7 +71,7 @@ public final class FileNames {
   }
 
   /** The name that {@code a.csv.part} and its like will have. Any other stays as it is. */
-  static String onceWhole(String name) {
+  public static String onceWhole(String name) {
     String shorter = name.replaceFirst("(_\\.gstmp|\\.[^.]*)$", "");
     return isUnfinished(name) && (hasKnownEnding(shorter) || name.endsWith("._COPYING_"))
         ? shorter

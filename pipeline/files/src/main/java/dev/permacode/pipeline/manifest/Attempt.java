@@ -26,7 +26,11 @@ public record Attempt(boolean overwrites, Set<String> stamps) {
     Set<String> found = new TreeSet<>();
     for (Location file : files) {
       Location.Status status = file.status();
-      String stamp = status == null ? "" : status.sizeBytes() + " " + status.changed();
+      if (status == null) {
+        // It is still arriving under another name, so no retry could have the same stamps.
+        return new Attempt(overwrites, Set.of());
+      }
+      String stamp = status.sizeBytes() + " " + status.changed();
       found.add(Job.digest(List.of(stamp)).substring(0, DIGITS));
     }
     return new Attempt(overwrites, found);

@@ -187,6 +187,20 @@ final class Ancestry {
     return known;
   }
 
+  /** Takes out the files that have only changed their endings since that job read them. */
+  static void dropConverted(Set<Location> files, Manifest other) {
+    List<Manifest.Input> read = new ArrayList<>(inputsOf(other).values());
+    Withdrawal withdrawal = other.withdrawal();
+    read.addAll(withdrawal == null ? List.of() : withdrawal.inputs().values());
+    Map<String, String> pathsByStem = new HashMap<>();
+    read.forEach(input -> pathsByStem.put(Formats.stem(input.path()), input.path()));
+    files.removeIf(
+        file -> {
+          String was = pathsByStem.get(Formats.stem(file.toString()));
+          return was != null && !was.equals(file.toString());
+        });
+  }
+
   private static Map<String, Manifest.Input> inputsOf(Manifest other) {
     Map<String, Manifest.Input> found = new HashMap<>();
     other.names().forEach(name -> other.inputOf(name).ifPresent(input -> found.put(name, input)));

@@ -24,12 +24,12 @@ record Arrears(
     Location folder, Survey survey, Survey.Findings found, Collection<Account> repeated) {
   /** Empty unless it matters, as some folder of theirs has been restated. */
   Set<String> of(Account failure, Set<String> finishedNames) throws IOException {
-    Set<String> listed = failure.soughtInputs();
     boolean isOwn =
         failure instanceof Claim claim
             && claim.isKnownByPaths()
             && repeated.contains(claim)
             && survey.isOwnCommand(claim);
+    Set<String> listed = isOwn && failedBeforeListing(failure) ? Set.of() : failure.soughtInputs();
     if (!isOwn && !(survey.plan.unnamed() && failure.job().isLoad() && !listed.isEmpty())) {
       return Set.of();
     }
@@ -50,6 +50,12 @@ record Arrears(
     return owed;
   }
 
+  /** The files that it found afterwards lack any that were still in staging. */
+  private static boolean failedBeforeListing(Account failure) {
+    return failure instanceof Claim claim
+        && claim.sought().filter(sought -> sought.outputs().isEmpty()).isPresent();
+  }
+
   /** Of a folder that is to get one of those files. */
   @Nullable Withdrawal restatementSince(Account failure, Set<String> names) {
     Withdrawal how = failure instanceof Manifest tombstone ? tombstone.withdrawal() : null;
@@ -58,15 +64,26 @@ record Arrears(
     } else if (how != null && how.restated()) {
       return how;
     }
-    Set<String> folders = names.stream().map(Account::folderOf).collect(toSet());
     return found.view().accounts().stream()
         .filter(
             other -> other.standing().restates() && other.standing().comesAfter(failure.standing()))
-        .filter(other -> !repeated.contains(other) && !survey.isOfOwnJob(other))
-        .filter(other -> other.namesEverHad().map(Account::folderOf).anyMatch(folders::contains))
+        .filter(other -> !survey.isOfOwnJob(other) && excludesAny(other, names))
         .map(other -> Withdrawal.restatedBy(other.job()))
         .findFirst()
         .orElse(null);
+  }
+
+  /** One with an id, whose files the run makes again, may have been just to leave some out. */
+  private boolean excludesAny(Account restatement, Set<String> names) {
+    Set<String> others = new HashSet<>(names);
+    if (repeated.contains(restatement)) {
+      if (!(restatement instanceof Manifest && restatement.hasGivenId())) {
+        return false;
+      }
+      restatement.names().forEach(others::remove);
+    }
+    Set<String> folders = restatement.namesEverHad().map(Account::folderOf).collect(toSet());
+    return others.stream().map(Account::folderOf).anyMatch(folders::contains);
   }
 
   /** An hourly job over a growing folder brings new hours along with the withdrawn one. */

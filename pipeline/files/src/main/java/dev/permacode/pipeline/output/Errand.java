@@ -2,6 +2,7 @@ package dev.permacode.pipeline.output;
 
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.Arrivals;
+import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Ledger;
@@ -131,16 +132,21 @@ record Errand(Set<Location> paths, String outputs) {
         }
       }
       return hasPathsOf(sought) && (isLater || !sought.absent().isEmpty());
-    } else if (!PathDigests.mayShare(word.listed(), textsOf(inputs))) {
+    }
+    return (isLater && hasPathsOf(sought) && PathDigests.mayShare(word.listed(), textsOf(inputs)))
+        || leaveNoneOf(out, word, inputs);
+  }
+
+  /** Whether these files are among those that the run had listed, and the rest are in or gone. */
+  static boolean leaveNoneOf(Location out, Claim word, Set<Location> inputs) throws IOException {
+    if (word.listed().isEmpty() || !PathDigests.mayShare(word.listed(), textsOf(inputs))) {
       return false;
-    } else if (isLater && hasPathsOf(sought)) {
-      return true;
     }
     Set<String> unread = unreadOf(word.listed(), out, word, inputs);
     // A glob gives other PATHs once the file that it failed on has been renamed or deleted.
     for (Location folder : foldersOf(inputs)) {
       Set<Location> beside = new HashSet<>();
-      folder.names().forEach(name -> beside.add(folder.resolve(name)));
+      folder.names().forEach(name -> beside.add(folder.resolve(FileNames.onceWhole(name))));
       if (!Collections.disjoint(unread, PathDigests.of(textsOf(beside)))) {
         return false;
       }

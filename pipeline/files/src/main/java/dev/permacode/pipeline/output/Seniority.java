@@ -6,6 +6,7 @@ import static java.util.function.Predicate.not;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +131,11 @@ final class Seniority {
   /** An hourly job over a growing folder brings new hours along with those that are refused. */
   private void stayMissedBeside(Set<String> refused) throws IOException, InterruptedException {
     if (survey.plan.unnamed()) {
-      outlet.stayMissedFor(survey.inputsOf(newBeside(refused)));
+      Set<Location> fresh = new HashSet<>(survey.inputsOf(newBeside(refused)));
+      for (Manifest other : found.view().manifests().values()) {
+        Ancestry.dropConverted(fresh, other);
+      }
+      outlet.stayMissedFor(fresh);
     }
   }
 
@@ -355,7 +361,9 @@ final class Seniority {
     for (Manifest other : found.view().manifests().values()) {
       for (String name : survey.ancestry.revivedOf(other, outlet.has(REPLACE_PARTITIONS))) {
         Withdrawal how = Objects.requireNonNull(other.withdrawal());
-        revived.merge(name, how, (one, two) -> one.restated() ? one : two);
+        if (!isOwnDoing(how)) {
+          revived.merge(name, how, (one, two) -> one.restated() ? one : two);
+        }
       }
     }
     revived.keySet().removeAll(own);
@@ -371,6 +379,12 @@ final class Seniority {
                 .formatted(file.getKey(), survey.plan.unnamed() ? "an" : "a new"));
       }
     }
+  }
+
+  /** A restatement may have kept some of the bytes that it replaced. */
+  private boolean isOwnDoing(Withdrawal how) {
+    return IntStream.range(0, job.parts())
+        .anyMatch(places -> how.by().equals(job.partAfter(places).toString()));
   }
 
   /**

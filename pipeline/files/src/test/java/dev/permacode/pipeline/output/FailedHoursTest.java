@@ -345,6 +345,128 @@ final class FailedHoursTest {
     assertThat(folder.resolve("lake/" + day + "a.txt")).doesNotExist();
   }
 
+  private void restateWithId(String path) throws Exception {
+    Selection files = select(path);
+    try (FolderOutlet outlet =
+        new FolderOutlet(new LocalFile(folder.resolve(out)), REPLACE_PARTITIONS)) {
+      outlet.announce(Job.announced("load", "d", path, Part.WHOLE), path, files.paths());
+      Plan plan = Work.planOf(path, false, Part.WHOLE, Inputs.ofValues(files, Part.WHOLE));
+      try (Output output = outlet.open(plan, Work.CORES)) {
+        output.write(output.commit(() -> Work.MARK), (_, _) -> 1);
+      }
+    }
+  }
+
+  @Test
+  void aRetryDoesNotUndoTheRestatementOfADayThatWasStillStaged() throws Exception {
+    write("raw/d1/a.txt", "amy");
+    write("raw/d2/_temporary/0/p.txt", "bots");
+    fail("raw");
+    Files.move(folder.resolve("raw/d2/_temporary"), folder.resolve("moved"));
+    write("raw/d2/p.txt", "bots");
+    write("fix/d2/b.txt", "right");
+    restateWithId("fix");
+    assertThatThrownBy(() -> load("raw")).hasMessageContaining("has replaced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneThatOnlyLeftAFileOut(boolean foundNothing) throws Exception {
+    if (foundNothing) {
+      fail("raw");
+    }
+    write("raw/d1/a.txt", "amy");
+    write("raw/d1/bots.txt", "bots");
+    if (!foundNothing) {
+      failOnceListed("raw");
+    }
+    write("fix/d1/a.txt", "amy");
+    restateWithId("fix");
+    if (foundNothing) {
+      forgetClaims();
+    }
+    assertThatThrownBy(() -> load("raw")).hasMessageContaining("--overwrite");
+  }
+
+  private Output openPart(String path, int index) throws Exception {
+    Inputs inputs = Inputs.ofValues(select(path), Part.WHOLE);
+    return new FolderOutlet(new LocalFile(folder.resolve(out)))
+        .open(Work.planOf("day", false, new Part(index, 2), inputs), Work.CORES);
+  }
+
+  @Test
+  void aKilledPartStaysOutOfADayThatWasOnlyEmptied() throws Exception {
+    write("p0/d1/h0/a.txt", "amy");
+    write("p1/d1/h1/b.txt", "bob");
+    var _ = openPart("p1", 1).commit(() -> Work.MARK);
+    try (Output output = openPart("p0", 0)) {
+      output.write(output.commit(() -> Work.MARK), (_, _) -> 1);
+    }
+    Files.move(folder.resolve("out/d1/h0"), folder.resolve("expired"));
+    assertThat(Forgetting.forgetMissing(new LocalFile(folder.resolve("out/d1")))).isOne();
+    assertThatThrownBy(() -> openPart("p1", 1)).hasMessageContaining("has removed");
+  }
+
+  private String[] exportNight(int night, int files) throws IOException {
+    String[] glob = new String[files];
+    for (int file = 0; file < 4; file++) {
+      String name = "export/part-" + file + ".txt";
+      Files.deleteIfExists(folder.resolve(name));
+      if (file < files) {
+        glob[file] = write(name, night + "-" + file);
+      }
+    }
+    return glob;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void aKilledNightDoesNotStopAGlobOverFreshExports(int filesOfNextNight) throws Exception {
+    options = new Option[] {REPLACE_PARTITIONS};
+    String[] killed = exportNight(0, 3);
+    announce(killed).checkApart(Inputs.ofValues(select(killed), Part.WHOLE));
+    int night = 1;
+    for (int files : List.of(filesOfNextNight, 1, 2, 4, 3)) {
+      load(exportNight(night++, files));
+      assertThat(read("out")).hasSize(files);
+    }
+  }
+
+  @Test
+  void aRefusedReplayLeavesNoWordOfAFileThatHasOnlyChangedItsEnding() throws Exception {
+    write("raw/d1/a.txt", "withdrawn");
+    write("raw/d2/c.txt", "cat");
+    load("raw");
+    write("fix/d1/b.txt", "right");
+    restateWithId("fix");
+    Files.delete(folder.resolve("raw/d2/c.txt"));
+    write("raw/d2/c.csv", "user\ncat");
+    fail("raw");
+    assertThat(read("out")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".6eF5b5da", ".part"})
+  void aFileThatIsStillArrivingDoesNotPassForDeleted(String ending) throws Exception {
+    fail(write("h2/a.txt", "amy"), write("h2/b.txt" + ending, "b"));
+    load("h2/a.txt");
+    assertMissed();
+  }
+
+  @Test
+  void aDownloadThatIsOnlyRenamedGivesTheSameInput() throws Exception {
+    options = new Option[] {REPLACE_PARTITIONS};
+    Path download = folder.resolve(write("h2/a.txt.part", "amy"));
+    Files.setLastModifiedTime(download, FileTime.fromMillis(1000));
+    fail("h2");
+    Files.move(download, folder.resolve("h2/a.txt"));
+    options = new Option[] {Option.APPEND};
+    load(write("h3/3.txt", "cat"));
+    options = new Option[] {REPLACE_PARTITIONS};
+    load("h2");
+    assertThat(read("out")).containsExactlyInAnyOrder("a.txt", "3.txt");
+  }
+
   @Test
   void aCorrectedCommandMayFollowAForgottenFailure() throws Exception {
     fail(write("h2/2.txt", "bob"), write("h2/junk.txt", BAD));

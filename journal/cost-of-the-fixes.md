@@ -14,5 +14,11 @@
 | Core-seconds | 97.3, 67.0, 67.8 | 82.7, 66.6, 69.0 |
 | Seconds writing the output | 0.54, 0.23, 0.22 | 0.66, 0.33, 0.33 |
 
+| The last series | 80d4565d | e196f911 |
+|---|---|---|
+| Seconds | 3.85, 3.14, 2.90 | 3.44, 3.38, 3.20 |
+| Core-seconds | 76.4, 65.4, 60.9 | 68.0, 68.1, 66.0 |
+| Seconds writing the output | 0.52, 0.26, 0.23 | 0.33, 0.32, 0.31 |
+
 Only the flushing of outputs stands out of the noise. Small loads, which now take one more round and two syncs, and text files, were not timed.
 In an earlier series 80d4565d took 3.08 s and 67 core-seconds, and the second release 2.92 s and 64 (six runs each).

@@ -350,11 +350,22 @@ final class RestatingTest extends Workbench {
     write("in/day=2/c.txt", "cat\n");
     load("in").succeeded();
     Files.move(folder.resolve("held"), folder.resolve("in/day=1"));
-    load("in");
+    load("in").failed(1, "load fix", "has replaced");
+    assertThat(dataFilesIn("out/day=1")).containsExactly("b.txt");
+    cli.run("bitmap", "out", "--out", "b").succeeded();
+  }
 
-    List<String> day = dataFilesIn("out/day=1");
-    KnownIssue.expectFailure(
-        "hour-between-frees-a-withdrawn-retry", () -> assertThat(day).containsExactly("b.txt"));
+  @Test
+  void aRefusedReplayLeavesNoWordOfALateFileWhoseRowsTheRestatementHas() throws Exception {
+    write("in/day=1/a.txt", "withdrawn\n");
+    load("in").succeeded();
+    write("in/day=1/late.txt", "late\n");
+    write("fix/day=1/all.txt", "right\nlate\n");
+    load("fix", "--id", "fix", "--replace-partitions").succeeded();
+    load("in").failed(1, "has replaced");
+
+    Cli.Result reader = cli.run("bitmap", "out", "--out", "b");
+    KnownIssue.expectFailure("fixes-for-failed-hours-went-wrong", reader::succeeded);
   }
 
   @Test
@@ -372,11 +383,24 @@ final class RestatingTest extends Workbench {
     load("t", "--column", "id", "--null", "guest").succeeded();
     List<String> corrected = lines("out/a.csv");
     write("t/b.csv", "id\n");
-    load("t", "--column", "id");
+    load("t", "--column", "id").failed(1, "a.csv", "other options", "--overwrite");
+    assertThat(lines("out/a.csv")).isEqualTo(corrected);
+  }
 
-    List<String> now = lines("out/a.csv");
-    KnownIssue.expectFailure(
-        "new-file-undoes-corrected-options", () -> assertThat(now).isEqualTo(corrected));
+  @ParameterizedTest
+  @ValueSource(strings = {"--null=guest", "--overwrite"})
+  void anHourThatComesWithCorrectedOptionsIsMissedUntilOneOfThemIsChosen(String choice)
+      throws Exception {
+    write("in/a.txt", "ann\nguest\n");
+    load("in").succeeded();
+    load("in", "--null", "guest").succeeded();
+    write("in/b.txt", "bob\n");
+    load("in").failed(1, "a.txt", "--overwrite");
+    cli.run("bitmap", "out", "--out", "b").failed(1, "incomplete");
+    load("in", choice).succeeded();
+    cli.run("bitmap", "out", "--out", "b").succeeded();
+    write("in/c.txt", "cat\n");
+    load("in", choice.equals("--overwrite") ? List.of() : choice).succeeded();
   }
 
   @Test

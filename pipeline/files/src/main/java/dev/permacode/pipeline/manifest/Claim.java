@@ -251,10 +251,16 @@ public record Claim(
   /** The same, where only those of its {@linkplain #listed listed} files must not come back. */
   public Manifest withdrawn(Withdrawal how, String withdrawersRequest, Set<String> unwanted) {
     boolean unread = sources.isEmpty() && !hasGivenId() && !isFor(withdrawersRequest);
-    return Manifest.withNoFiles(
-        job.id().isEmpty() ? job.withId(run) : job,
-        standing,
-        unread ? how.ofUnread(request, unwanted) : how.of(sources, Map.of()));
+    return tombstone(unread ? how.ofUnread(request, unwanted) : how.of(sources, Map.of()));
+  }
+
+  /** The same, where its command goes on, and those files need only stay out of restated folders. */
+  public Manifest leaving(Withdrawal how, Set<String> unread) {
+    return tombstone(how.ofUnread("", unread));
+  }
+
+  private Manifest tombstone(Withdrawal how) {
+    return Manifest.withNoFiles(job.id().isEmpty() ? job.withId(run) : job, standing, how);
   }
 
   public static boolean isClaim(String name) {

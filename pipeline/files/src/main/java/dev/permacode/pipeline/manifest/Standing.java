@@ -17,6 +17,8 @@ import java.util.TreeSet;
  * @param version that its first run to finish had, or 0. Each replay with no id commits another.
  * @param outgrown for each load whose files it made again among more, a digest of their names
  * @param manner a load's, which each of its runs has for itself
+ * @param shape a digest of the names and sizes of the files that a load has listed. It outlasts
+ *     their being fetched again to another folder.
  */
 public record Standing(
     String name,
@@ -24,7 +26,8 @@ public record Standing(
     boolean restates,
     long version,
     Optional<Set<String>> outgrown,
-    Optional<Manner> manner) {
+    Optional<Manner> manner,
+    Optional<String> shape) {
   public Standing {
     follows = new TreeSet<>(follows);
     outgrown = Optional.of(new TreeSet<>(outgrown.orElse(Set.of())));
@@ -32,7 +35,7 @@ public record Standing(
 
   /** Of a job of which nothing more is known. */
   public static Standing of(Job job) {
-    return new Standing(job.id(), Set.of(), false, 0, Optional.empty(), Optional.empty());
+    return after(List.of(), job.id(), false);
   }
 
   /** Of a job that begins beside these claims. */
@@ -40,7 +43,7 @@ public record Standing(
     Set<String> follows = new TreeSet<>();
     unfinished.forEach(claim -> follows.add(claim.standing().name()));
     follows.remove("");
-    return new Standing(name, follows, restates, 0, Optional.empty(), Optional.empty());
+    return new Standing(name, follows, restates, 0, Optional.empty(), Optional.empty(), Optional.empty());
   }
 
   /** A retry stands where the first of its job's unfinished runs did. */
@@ -49,7 +52,7 @@ public record Standing(
     return all.stream()
         .filter(one -> all.stream().noneMatch(one::comesAfterAnother))
         .min(Comparator.comparingInt(one -> one.follows.size()))
-        .map(first -> first.restating(restates).in(manner))
+        .map(first -> first.restating(restates).in(manner).shaped(shape))
         .orElse(this);
   }
 
@@ -62,15 +65,28 @@ public record Standing(
   }
 
   public Standing restating(boolean now) {
-    return new Standing(name, follows, now, version, outgrown, manner);
+    return new Standing(name, follows, now, version, outgrown, manner, shape);
   }
 
   public Standing in(Optional<Manner> other) {
-    return new Standing(name, follows, restates, version, outgrown, other);
+    return new Standing(name, follows, restates, version, outgrown, other, shape);
+  }
+
+  public Standing shaped(Optional<String> other) {
+    return new Standing(name, follows, restates, version, outgrown, manner, other);
+  }
+
+  public boolean hasShapeOf(Standing other) {
+    return shape.isPresent() && shape.equals(other.shape);
+  }
+
+  /** Whether it was to replace what that job, then unfinished, had for its folders. */
+  public boolean overtakes(Standing other) {
+    return restates && comesAfter(other);
   }
 
   public Standing finishedAt(long committed) {
-    return version == 0 ? new Standing(name, follows, restates, committed, outgrown, manner) : this;
+    return version == 0 ? new Standing(name, follows, restates, committed, outgrown, manner, shape) : this;
   }
 
   /** For a job that makes all of that one's files again, and has these. */
@@ -80,7 +96,7 @@ public record Standing(
     if (!earlier.names().isEmpty() && earlier.names().size() < own.size()) {
       all.add(digestOf(earlier.names()));
     }
-    return new Standing(name, follows, restates, version, Optional.of(all), manner);
+    return new Standing(name, follows, restates, version, Optional.of(all), manner, shape);
   }
 
   public boolean hasOutgrown(Collection<String> names) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
+import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Withdrawal;
@@ -29,7 +30,7 @@ record Arrears(
             && claim.isKnownByPaths()
             && repeated.contains(claim)
             && survey.isOwnCommand(claim);
-    Set<String> listed = isOwn && failedBeforeListing(failure) ? Set.of() : failure.soughtInputs();
+    Set<String> listed = isOwn && failedBeforeListing(failure) ? Set.of() : soughtBy(failure);
     if (!isOwn && !(survey.plan.unnamed() && failure.job().isLoad() && !listed.isEmpty())) {
       return Set.of();
     }
@@ -50,6 +51,46 @@ record Arrears(
     return owed;
   }
 
+  /**
+   * A retry may have fetched the files to another folder. Their names and sizes don't show that if
+   * another job here has them too, as each export of some tables does.
+   */
+  private Set<String> soughtBy(Account failure) {
+    boolean refetched =
+        survey.hasShapeOf(failure)
+            && found.view().accounts().stream()
+                .filter(other -> !other.equals(failure) && !other.names().isEmpty())
+                .noneMatch(other -> other.standing().hasShapeOf(failure.standing()));
+    return refetched ? PathDigests.of(survey.inputs) : failure.soughtInputs();
+  }
+
+  /**
+   * For a failure whose claim the run takes over without some of its files. Should they come back,
+   * they must still meet the restatements since. Null if there are no such files or restatements.
+   */
+  @Nullable Manifest tombstoneOf(Claim failure, boolean restates) throws IOException {
+    Set<String> away = new HashSet<>(failure.soughtInputs());
+    away.removeAll(PathDigests.of(survey.inputs));
+    if (restates) {
+      // The next export may have those names again, and this run's restatement must not stop it.
+      for (Location beside : Errand.foldersOf(survey.inputFiles)) {
+        away.removeIf(digest -> PathDigests.isIn(beside.toString(), digest));
+      }
+    }
+    Set<String> missed = lacking(away);
+    return missed.isEmpty() || !isOvertaken(failure)
+        ? null
+        : failure.leaving(Withdrawal.removedBy(survey.plan.job().toString()), missed);
+  }
+
+  /** A look passes over the restatements of folders that the run doesn't write to. */
+  private boolean isOvertaken(Claim failure) throws IOException {
+    Ledger later = new Ledger(folder, (head, _) -> head.standing().overtakes(failure.standing()));
+    return later.readOrFail(true).accounts().stream()
+        .filter(other -> other instanceof Manifest || found.view().claims().contains(other))
+        .anyMatch(other -> other.standing().overtakes(failure.standing()));
+  }
+
   /** The files that it found afterwards lack any that were still in staging. */
   private static boolean failedBeforeListing(Account failure) {
     return failure instanceof Claim claim
@@ -65,8 +106,7 @@ record Arrears(
       return how;
     }
     return found.view().accounts().stream()
-        .filter(
-            other -> other.standing().restates() && other.standing().comesAfter(failure.standing()))
+        .filter(other -> other.standing().overtakes(failure.standing()))
         .filter(other -> !survey.isOfOwnJob(other) && excludesAny(other, names))
         .map(other -> Withdrawal.restatedBy(other.job()))
         .findFirst()

@@ -205,7 +205,7 @@ record Errand(Set<Location> paths, String outputs) {
     return files.contains(path) || files.stream().anyMatch(file -> file.startsWith(path + "/"));
   }
 
-  private static Set<Location> foldersOf(Set<Location> files) {
+  static Set<Location> foldersOf(Set<Location> files) {
     return files.stream()
         .map(file -> Objects.requireNonNull(file.parent()))
         .collect(Collectors.toSet());

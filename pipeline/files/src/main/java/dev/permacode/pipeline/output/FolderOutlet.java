@@ -317,12 +317,22 @@ public final class FolderOutlet implements Outlet, Closeable {
           files.isEmpty()
               ? errand
               : errand.writing(inputs.files().stream().map(InputFile::name).toList());
+      Claim claim = notice.claim();
+      Optional<String> shape = files.isEmpty() ? Optional.empty() : Optional.of(shapeOf(inputs));
       try {
-        notice.put(notice.claim().havingListed(files));
+        notice.put(claim.havingListed(files).standingAt(claim.standing().shaped(shape)));
       } catch (IOException e) {
         throw unwritable(e);
       }
     }
+  }
+
+  private static String shapeOf(Inputs inputs) {
+    return Job.digest(
+        inputs.files().stream()
+            .map(file -> file.source().sizeBytes() + " " + file.name())
+            .sorted()
+            .toList());
   }
 
   /** Whether that run had found the same files as this one. */

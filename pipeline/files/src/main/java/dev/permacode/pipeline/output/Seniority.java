@@ -40,12 +40,13 @@ final class Seniority {
   /** The tombstones that the run was told to overrule, by their files' names. */
   final Map<String, Manifest> overruled = new TreeMap<>();
 
+  final Arrears arrears;
+
   private final Survey survey;
   private final Survey.Findings found;
   private final FolderOutlet outlet;
   private final Refusals refusals;
   private final Job job;
-  private final Arrears arrears;
 
   /** The manifests of the run's earlier runs. */
   private final List<Manifest> finished;
@@ -184,11 +185,12 @@ final class Seniority {
       Manner theirs = other.standing().manner().filter(not(own::equals)).orElse(null);
       String shared = theirs == null ? null : survey.ancestry.sharedWith(other).orElse(null);
       if (theirs != null && shared != null) {
+        Withdrawal how = Withdrawal.removedBy("a later run with other options");
         if (theirs.hasCorrected(own)
-            && (survey.plan.unnamed() ? newBeside(Set.of()).isEmpty() : other.job().isRunOf(job))) {
-          checkMayGoBack(
-              Withdrawal.removedBy("a later run with other options"),
-              "had this command's " + shared);
+            && (survey.plan.unnamed() || other.job().isRunOf(job))
+            && !mayGoBack(how)) {
+          stayMissedBeside(Set.of());
+          checkMayGoBack(how, "had this command's " + shared);
         }
         earlier.add(theirs);
       }
@@ -206,6 +208,16 @@ final class Seniority {
       }
     }
     return own.after(earlier);
+  }
+
+  /** For the run's manifest. Options that gave these very files have not been corrected. */
+  Standing standingWith(Map<String, Manifest.Entry> files) {
+    List<Manner> alike =
+        found.view().manifests().values().stream()
+            .filter(other -> other.hasContentsOf(files))
+            .flatMap(other -> other.standing().manner().stream())
+            .toList();
+    return standing.in(standing.manner().map(own -> own.sparing(alike)));
   }
 
   private boolean hasAll(Manifest own) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loads with no id that fail beside other output, on a real disk. */
@@ -386,6 +387,69 @@ final class FailedHoursTest {
       forgetClaims();
     }
     assertThatThrownBy(() -> load("raw")).hasMessageContaining("--overwrite");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anHourBetweenKeepsAFailedDayOutOnlyIfThatWasRestated(boolean restates) throws Exception {
+    options = new Option[] {restates ? REPLACE_PARTITIONS : Option.APPEND};
+    write("raw/d0/x.txt", "xena");
+    write("raw/d1/a.txt", "withdrawn");
+    write("raw/d2/c.txt", "cat");
+    failOnceListed("raw");
+    write("fix/d1/b.txt", "right");
+    restateWithId("fix");
+    Files.move(folder.resolve("raw/d1"), folder.resolve("held1"));
+    Files.move(folder.resolve("raw/d2"), folder.resolve("held2"));
+    write("raw/d3/d.txt", "dog");
+    load("raw");
+    Files.move(folder.resolve("held2"), folder.resolve("raw/d2"));
+    load("raw");
+    Files.move(folder.resolve("held1"), folder.resolve("raw/d1"));
+    assertThatThrownBy(() -> load("raw")).hasMessageContaining("has replaced");
+    assertThat(read("out"))
+        .containsExactlyInAnyOrder("1.txt", "d0/x.txt", "d1/b.txt", "d2/c.txt", "d3/d.txt");
+  }
+
+  @Test
+  void aNightWithFewerFilesThanAFailedOneDoesNotStopTheNext() throws Exception {
+    options = new Option[] {REPLACE_PARTITIONS};
+    write("raw/d1/a.txt", "first a");
+    write("raw/d1/b.txt", "first b");
+    failOnceListed("raw");
+    write("fix/d2/c.txt", "cat");
+    restateWithId("fix");
+    Files.delete(folder.resolve("raw/d1/b.txt"));
+    write("raw/d1/c.txt", "second c");
+    load("raw");
+    write("raw/d1/b.txt", "third b");
+    load("raw");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', APPEND", "'', REPLACE_PARTITIONS", "d1/, APPEND", "d1/, REPLACE_PARTITIONS"})
+  void aRetryFromAnotherFolderDoesNotUndoARestatement(String day, Option option) throws Exception {
+    options = new Option[] {option};
+    write("first/" + day + "a.txt", "withdrawn");
+    failOnceListed("first");
+    write("fix/" + day + "b.txt", "right");
+    restateWithId("fix");
+    write("second/" + day + "a.txt", "withdrawn");
+    assertThatThrownBy(() -> load("second")).hasMessageContaining("has replaced");
+    forgetClaims();
+    assertThatThrownBy(() -> load("second")).hasMessageContaining("--overwrite");
+    assertThat(read("out")).contains(day + "b.txt").doesNotContain(day + "a.txt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "+"})
+  void aFailedNightDoesNotStopExportsToNewFolders(String growth) throws Exception {
+    options = new Option[] {REPLACE_PARTITIONS};
+    failOnceListed(write("night0/all.txt", "0"));
+    for (int night = 1; night < 4; night++) {
+      load(write("night" + night + "/all.txt", night + growth.repeat(night)));
+    }
+    assertThat(read("out")).containsExactly("all.txt");
   }
 
   private Output openPart(String path, int index) throws Exception {

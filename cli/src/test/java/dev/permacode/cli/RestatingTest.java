@@ -319,6 +319,36 @@ final class RestatingTest extends Workbench {
     run(command, "t/b.csv.gz", rest, "--append").succeeded();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"encode", "decode", "mark"})
+  void norIsAnExportThatALinkNowLeadsTo(String command) throws Exception {
+    load("old").succeeded();
+    List<String> rest =
+        List.of("--column", command.equals("decode") ? "id_code" : "id", "--out", "made");
+    String table = command.equals("encode") ? "id\nwithdrawn\n" : "id,id_code\nwithdrawn,1\n";
+    write("v1/a.csv", table);
+    write("v2/b.csv", table);
+    Files.createSymbolicLink(folder.resolve("current"), Path.of("v1"));
+    run(command, "current", rest).succeeded();
+    delete("current");
+    Files.createSymbolicLink(folder.resolve("current"), Path.of("v2"));
+    run(command, "current", rest).failed(1, "v1/a.csv", "--append", "--replace-partitions");
+    run(command, "current", rest, "--replace-partitions").succeeded();
+    run(command, "current", rest).succeeded();
+    assertThat(dataFilesIn("made")).containsExactly("b.csv");
+  }
+
+  @Test
+  void aFailedEncodeCannotUndoOneThatAddedToItsFiles() throws Exception {
+    List<String> rest = List.of("--out", "made", "--replace-partitions");
+    run("encode", "old", rest).failed(1);
+    run("load", "old", "new").succeeded();
+    run("encode", "old", "new", rest).succeeded();
+    run("encode", "old", rest).failed(1, "has since added to them", "--overwrite");
+    assertThat(dataFilesIn("made")).containsExactly("a.txt", "b.txt");
+    run("encode", "old", rest, "--overwrite").succeeded();
+  }
+
   private void compress(String name) throws Exception {
     try (OutputStream out =
         new GZIPOutputStream(Files.newOutputStream(folder.resolve(name + ".gz")))) {

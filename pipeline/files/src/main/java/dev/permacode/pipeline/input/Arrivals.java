@@ -71,6 +71,19 @@ public final class Arrivals {
     return FileNames.isUnfinished(FileNames.onceWhole(path.name()));
   }
 
+  /** Whether data at or below the PATH has yet to be given its name. */
+  public static boolean holdsUnfinished(Location path) throws IOException {
+    for (String name : path.isFolder() ? path.names() : List.<String>of()) {
+      Location below = path.resolve(name);
+      if (FileNames.isUnfinished(name)
+          ? !holdsNothing(below)
+          : FileNames.isPlain(name) && holdsUnfinished(below)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Where the data that is awaited at a PATH will be found. */
   public static Location destinationOf(Location path) {
     return isStaging(path) ? Objects.requireNonNull(path.parent()) : path;

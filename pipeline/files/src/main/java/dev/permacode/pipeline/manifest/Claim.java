@@ -254,7 +254,9 @@ public record Claim(
     return tombstone(unread ? how.ofUnread(request, unwanted) : how.of(sources, Map.of()));
   }
 
-  /** The same, where its command goes on, and those files need only stay out of restated folders. */
+  /**
+   * The same, where its command goes on, and those files need only stay out of restated folders.
+   */
   public Manifest leaving(Withdrawal how, Set<String> unread) {
     return tombstone(how.ofUnread("", unread));
   }
@@ -331,6 +333,11 @@ public record Claim(
   /** Whether its rows are missed if it fails, and it has no id to be retried by. */
   public boolean isKnownByPaths() {
     return job.addsCodes() && !hasGivenId();
+  }
+
+  /** The files that it found afterwards lack any that were still in staging. */
+  public boolean failedBeforeListing() {
+    return sought.filter(paths -> paths.outputs().isEmpty()).isPresent();
   }
 
   /** Whether its run was given what it takes to bring back files that were so withdrawn. */

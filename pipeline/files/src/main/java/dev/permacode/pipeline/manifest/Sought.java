@@ -28,6 +28,10 @@ public record Sought(Set<String> paths, Set<String> absent, boolean passedOver, 
     return new Sought(present, realPaths, false, outputs);
   }
 
+  public boolean hasPath(String realPath) {
+    return paths.containsAll(PathDigests.of(Set.of(realPath)));
+  }
+
   public Sought asPassedOver() {
     return new Sought(paths, absent, true, outputs);
   }

@@ -15,7 +15,8 @@ import java.util.TreeSet;
  * @param follows the names of the jobs that had begun, and not finished, when this one began
  * @param restates whether it takes the place of all earlier jobs in the folders that it writes to
  * @param version that its first run to finish had, or 0. Each replay with no id commits another.
- * @param outgrown for each load whose files it made again among more, a digest of their names
+ * @param outgrown for each load whose files it made again among more, a digest of their names. For
+ *     a restatement that had read none of them, its shape and a digest of its stamps.
  * @param manner a load's, which each of its runs has for itself
  * @param shape a digest of the names and sizes of the files that a load has listed. It outlasts
  *     their being fetched again to another folder.
@@ -43,7 +44,8 @@ public record Standing(
     Set<String> follows = new TreeSet<>();
     unfinished.forEach(claim -> follows.add(claim.standing().name()));
     follows.remove("");
-    return new Standing(name, follows, restates, 0, Optional.empty(), Optional.empty(), Optional.empty());
+    return new Standing(
+        name, follows, restates, 0, Optional.empty(), Optional.empty(), Optional.empty());
   }
 
   /** A retry stands where the first of its job's unfinished runs did. */
@@ -86,21 +88,44 @@ public record Standing(
   }
 
   public Standing finishedAt(long committed) {
-    return version == 0 ? new Standing(name, follows, restates, committed, outgrown, manner, shape) : this;
+    return version == 0
+        ? new Standing(name, follows, restates, committed, outgrown, manner, shape)
+        : this;
   }
 
   /** For a job that makes all of that one's files again, and has these. */
   public Standing repeating(Account earlier, Collection<String> own) {
-    Set<String> all = new TreeSet<>(outgrown.orElseThrow());
-    all.addAll(earlier.standing().outgrown.orElseThrow());
+    Set<String> theirs = new TreeSet<>(earlier.standing().outgrown.orElseThrow());
     if (!earlier.names().isEmpty() && earlier.names().size() < own.size()) {
-      all.add(digestOf(earlier.names()));
+      theirs.add(digestOf(earlier.names()));
     }
+    return outgrowing(theirs);
+  }
+
+  /** For a job that has added to the files which that run had only listed. */
+  public Standing addingTo(Claim unread) {
+    Set<String> theirs = new TreeSet<>(unread.standing().shape.stream().toList());
+    if (!unread.attempt().stamps().isEmpty()) {
+      theirs.add(digestOf(unread.attempt().stamps()));
+    }
+    return outgrowing(theirs);
+  }
+
+  private Standing outgrowing(Set<String> digests) {
+    Set<String> all = new TreeSet<>(outgrown.orElseThrow());
+    all.addAll(digests);
     return new Standing(name, follows, restates, version, Optional.of(all), manner, shape);
   }
 
-  public boolean hasOutgrown(Collection<String> names) {
-    return outgrown.orElseThrow().contains(digestOf(names));
+  /** Whether it has added to a load's files that had those names, or that one's shape. */
+  public boolean hasOutgrown(Collection<String> names, Standing other) {
+    Set<String> all = outgrown.orElseThrow();
+    return all.contains(digestOf(names)) || other.shape.filter(all::contains).isPresent();
+  }
+
+  /** Whether it has added to the very files, unchanged, that this run has found. */
+  public boolean hasOutgrown(Attempt run) {
+    return outgrown.orElseThrow().contains(digestOf(run.stamps()));
   }
 
   private static String digestOf(Collection<String> names) {

@@ -6,6 +6,7 @@ import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.Standing;
 import dev.permacode.pipeline.manifest.Withdrawal;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -49,10 +50,8 @@ final class Ancestry {
         links.put(given, real.toString());
       }
     }
-    if (plan.job().isLoad()) {
-      findLinksBelowPaths();
-    }
     if (!plan.job().sumsUp()) {
+      findLinksBelowPaths();
       files.forEach(
           file ->
               foldersByStem.put(
@@ -165,10 +164,10 @@ final class Ancestry {
   }
 
   /** Whether this is an earlier load with no id, to whose files that one has added. */
-  boolean isOutgrownBy(Manifest other) throws IOException, InterruptedException {
+  boolean isOutgrownBy(Manifest other, Standing own) throws IOException, InterruptedException {
     List<String> names = plan.names();
     return plan.unnamed()
-        && other.standing().hasOutgrown(names)
+        && other.standing().hasOutgrown(names, own)
         && madeAgain(inputsOf(other), false).containsAll(names);
   }
 
@@ -188,7 +187,7 @@ final class Ancestry {
   }
 
   /** Takes out the files that have only changed their endings since that job read them. */
-  static void dropConverted(Set<Location> files, Manifest other) {
+  void dropConverted(Set<Location> files, Manifest other) {
     List<Manifest.Input> read = new ArrayList<>(inputsOf(other).values());
     Withdrawal withdrawal = other.withdrawal();
     read.addAll(withdrawal == null ? List.of() : withdrawal.inputs().values());
@@ -197,7 +196,7 @@ final class Ancestry {
     files.removeIf(
         file -> {
           String was = pathsByStem.get(Formats.stem(file.toString()));
-          return was != null && !was.equals(file.toString());
+          return was != null && !inputs.contains(was);
         });
   }
 

@@ -30,7 +30,10 @@ record Arrears(
             && claim.isKnownByPaths()
             && repeated.contains(claim)
             && survey.isOwnCommand(claim);
-    Set<String> listed = isOwn && failedBeforeListing(failure) ? Set.of() : soughtBy(failure);
+    Set<String> listed =
+        isOwn && failure instanceof Claim claim && claim.failedBeforeListing()
+            ? Set.of()
+            : soughtBy(failure);
     if (!isOwn && !(survey.plan.unnamed() && failure.job().isLoad() && !listed.isEmpty())) {
       return Set.of();
     }
@@ -89,12 +92,6 @@ record Arrears(
     return later.readOrFail(true).accounts().stream()
         .filter(other -> other instanceof Manifest || found.view().claims().contains(other))
         .anyMatch(other -> other.standing().overtakes(failure.standing()));
-  }
-
-  /** The files that it found afterwards lack any that were still in staging. */
-  private static boolean failedBeforeListing(Account failure) {
-    return failure instanceof Claim claim
-        && claim.sought().filter(sought -> sought.outputs().isEmpty()).isPresent();
   }
 
   /** Of a folder that is to get one of those files. */

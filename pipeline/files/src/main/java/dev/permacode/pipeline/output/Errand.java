@@ -139,12 +139,21 @@ record Errand(Set<Location> paths, String outputs) {
 
   /** Whether these files are among those that the run had listed, and the rest are in or gone. */
   static boolean leaveNoneOf(Location out, Claim word, Set<Location> inputs) throws IOException {
-    if (word.listed().isEmpty() || !PathDigests.mayShare(word.listed(), textsOf(inputs))) {
+    Set<Location> unlisted = unlistedAbove(inputs, word);
+    boolean shares = PathDigests.mayShare(word.listed(), textsOf(inputs));
+    if (word.listed().isEmpty() || (!shares && unlisted.isEmpty())) {
       return false;
     }
-    Set<String> unread = unreadOf(word.listed(), out, word, inputs);
+    Set<String> owed = new HashSet<>(word.listed());
+    for (Location path : unlisted) {
+      if (Arrivals.holdsUnfinished(path)) {
+        return false;
+      }
+      owed.addAll(PathDigests.of(textsOf(Arrivals.dataAt(path))));
+    }
+    Set<String> unread = unreadOf(owed, out, word, inputs);
     // A glob gives other PATHs once the file that it failed on has been renamed or deleted.
-    for (Location folder : foldersOf(inputs)) {
+    for (Location folder : shares ? foldersOf(inputs) : Set.<Location>of()) {
       Set<Location> beside = new HashSet<>();
       folder.names().forEach(name -> beside.add(folder.resolve(FileNames.onceWhole(name))));
       if (!Collections.disjoint(unread, PathDigests.of(textsOf(beside)))) {
@@ -153,6 +162,19 @@ record Errand(Set<Location> paths, String outputs) {
       unread.removeIf(digest -> PathDigests.isIn(folder.toString(), digest));
     }
     return unread.isEmpty();
+  }
+
+  /** Those of the failed run's PATHs that hold these files, if it never got to list them. */
+  private static Set<Location> unlistedAbove(Set<Location> inputs, Claim word) {
+    Set<Location> above = new HashSet<>();
+    for (Location folder : word.failedBeforeListing() ? foldersOf(inputs) : Set.<Location>of()) {
+      for (Location path = folder; path != null; path = path.parent()) {
+        if (word.sought().orElseThrow().hasPath(path.toString())) {
+          above.add(path);
+        }
+      }
+    }
+    return above;
   }
 
   /** Whether the run reads what has come to a PATH that held nothing, or the last of that. */

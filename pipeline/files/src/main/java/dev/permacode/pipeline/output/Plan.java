@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files that a run is to write.
  *
- * @param paths a load's
+ * @param paths those of a job that makes a file of each input
  * @param unnamed whether it is a load that was given no id
  * @param sharedOut the files of all the job's parts, if they share them out
  */
@@ -89,7 +89,11 @@ public record Plan(
   }
 
   public Plan(Job job, List<File> files) {
-    this(job, List.of(), false, null, files);
+    this(job, List.of(), files);
+  }
+
+  public Plan(Job job, List<Location> paths, List<File> files) {
+    this(job, paths, false, null, files);
   }
 
   /** Whether it may take the place of another job that made the same files from the same bytes. */

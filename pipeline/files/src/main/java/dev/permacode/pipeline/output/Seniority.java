@@ -12,6 +12,7 @@ import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Manner;
+import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Standing;
 import dev.permacode.pipeline.manifest.Withdrawal;
 import java.io.IOException;
@@ -97,6 +98,9 @@ final class Seniority {
     for (Account earlier : survey.plan.unnamed() ? repeated : List.<Account>of()) {
       place = place.repeating(earlier, survey.names);
     }
+    for (Claim earlier : found.view().claims()) {
+      place = addsToUnread(earlier) ? place.addingTo(earlier) : place;
+    }
     boolean goesBack = checkTombstones();
     // Its own tombstone doesn't say what became of the files once another load had taken them over.
     if (survey.plan.unnamed() || (goesBack && job.isLoad())) {
@@ -119,6 +123,21 @@ final class Seniority {
     checkSureToSpare(repeated);
   }
 
+  /**
+   * Whether the run has more than the files of a restatement with no id that had read none. A
+   * tombstone of that one's paths would stop the next export to them.
+   */
+  private boolean addsToUnread(Claim other) {
+    Set<String> listed = other.soughtInputs();
+    return !job.sumsUp()
+        && !listed.isEmpty()
+        && other.sources().isEmpty()
+        && other.standing().restates()
+        && survey.standing.comesAfter(other.standing())
+        && PathDigests.mayShare(listed, survey.inputs)
+        && !PathDigests.hasAll(listed, survey.inputs);
+  }
+
   /** With more files or other PATHs a run is a new job, but it still has a failed one's. */
   private void checkNotRestatedSince(Account failure) throws IOException, InterruptedException {
     Set<String> owed = arrears.of(failure, finishedNames);
@@ -134,7 +153,7 @@ final class Seniority {
     if (survey.plan.unnamed()) {
       Set<Location> fresh = new HashSet<>(survey.inputsOf(newBeside(refused)));
       for (Manifest other : found.view().manifests().values()) {
-        Ancestry.dropConverted(fresh, other);
+        survey.ancestry.dropConverted(fresh, other);
       }
       outlet.stayMissedFor(fresh);
     }
@@ -281,12 +300,15 @@ final class Seniority {
     if (!(other instanceof Manifest manifest) || outlet.has(OVERWRITE)) {
       return;
     }
-    if (survey.ancestry.isOutgrownBy(manifest)) {
+    if (manifest.standing().hasOutgrown(outlet.attempt())
+        || survey.ancestry.isOutgrownBy(manifest, survey.standing)) {
       survey.withdrawn = true;
       throw refusals.of(
           "",
           "has had these same files, and %s has since added to them".formatted(other.job()),
-          "If this input restates that load, give an --id.");
+          job.isLoad()
+              ? "If this input restates that load, give an --id."
+              : "To remove that job's files, add --overwrite.");
     } else if (finished.isEmpty()
         && !standing.comesAfter(standingOf(other))
         && isNewer(manifest, survey.committed)) {

@@ -71,7 +71,8 @@ public record DecodeTask(
     Provenance.ofCodes(columns, options).checkMixesWith(snapshot);
     List<Plan.File> files =
         columns.stream().map(column -> column.output(NewColumn.VALUE, layout, null)).toList();
-    try (Output out = outlet.open(new Plan(job, files), means.cores())) {
+    try (Output out =
+        outlet.open(new Plan(job, inputs.selection().paths(), files), means.cores())) {
       means
           .progress()
           .show("Decoding", () -> Column.bytesRead(columns), Column.totalBytes(columns));
@@ -109,7 +110,8 @@ public record DecodeTask(
                     new Plan.File(
                         file.name(), List.of(file), Plan.NewColumns.exportedTo(file.name())))
             .toList();
-    try (Output out = outlet.open(new Plan(job, files), means.cores())) {
+    try (Output out =
+        outlet.open(new Plan(job, inputs.selection().paths(), files), means.cores())) {
       out.write(
           snapshot.mark(),
           (file, to) -> {

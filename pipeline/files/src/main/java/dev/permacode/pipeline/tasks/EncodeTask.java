@@ -49,7 +49,10 @@ public record EncodeTask(
     Job job =
         Job.encode(dictionary, coding.selection().request(coding.target().column(), missesAt));
     Plan plan =
-        new Plan(job, coding.outputsOf(columns, dictionary, Objects.toString(missesAt, "")));
+        new Plan(
+            job,
+            inputs.selection().paths(),
+            coding.outputsOf(columns, dictionary, Objects.toString(missesAt, "")));
     try (Output out = outlet.open(plan, means.cores());
         BulkEncoder encoder = snapshot.bulkEncoder();
         Spool spool = means.spoolFor(missesAreNull ? outlet : null)) {

@@ -452,6 +452,58 @@ final class FailedHoursTest {
     assertThat(read("out")).containsExactly("all.txt");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void aRetryDoesNotUndoARestatementThatAddedToItsFiles(boolean killed, boolean named)
+      throws Exception {
+    options = new Option[] {REPLACE_PARTITIONS};
+    String first = write("raw/a.txt", "amy");
+    if (killed) {
+      announce(first).checkApart(Inputs.ofValues(select(first), Part.WHOLE));
+    } else {
+      failOnceListed(first);
+    }
+    write("raw/b.txt", "bob");
+    if (named) {
+      restateWithId("raw");
+    } else {
+      load(first, "raw/b.txt");
+    }
+    fail(first);
+    fail(write("fetched/a.txt", "amy"));
+    assertThat(read("out")).containsExactly("a.txt", "b.txt");
+    if (!named) {
+      load(write(first, "the next export"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_temporary/0/3.txt", ".3.txt.Ab12Cd"})
+  void theFirstFileOfAFolderThatIsStillStagedDoesNotMakeItGood(String staged) throws Exception {
+    write("h2/2.txt", "bob");
+    write("h2/" + staged, "cat");
+    fail("h2");
+    load("h2/2.txt");
+    assertMissed();
+    Files.move(folder.resolve("h2/" + staged), folder.resolve("h2/3.txt"));
+    load("h2/2.txt");
+    assertMissed();
+    load("h2/3.txt");
+    assertThat(read("out")).hasSize(3);
+  }
+
+  @Test
+  void aRefusedReplayLeavesWordOfANewFileBesideOneWithItsStem() throws Exception {
+    write("raw/d1/a.txt", "withdrawn");
+    write("raw/d2/c.txt", "cat");
+    load("raw");
+    write("fix/d1/b.txt", "right");
+    restateWithId("fix");
+    write("raw/d2/c.csv", "user\ndog");
+    fail("raw");
+    assertMissed();
+  }
+
   private Output openPart(String path, int index) throws Exception {
     Inputs inputs = Inputs.ofValues(select(path), Part.WHOLE);
     return new FolderOutlet(new LocalFile(folder.resolve(out)))

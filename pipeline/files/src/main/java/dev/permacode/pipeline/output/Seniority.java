@@ -151,7 +151,7 @@ final class Seniority {
   /** An hourly job over a growing folder brings new hours along with those that are refused. */
   private void stayMissedBeside(Set<String> refused) throws IOException, InterruptedException {
     if (survey.plan.unnamed()) {
-      Set<Location> fresh = new HashSet<>(survey.inputsOf(newBeside(refused)));
+      Set<Location> fresh = new HashSet<>(survey.filledInputsOf(newBeside(refused)));
       for (Manifest other : found.view().manifests().values()) {
         survey.ancestry.dropConverted(fresh, other);
       }

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -79,14 +81,37 @@ final class Expectations {
     return done.stream().noneMatch(earlier -> earlier.work.files().containsValue(rows));
   }
 
-  boolean bringsNewRows(Work work) {
-    return withRows(work.files()).values().stream().anyMatch(this::isNew);
+  /** Rows from another PATH and under another name are other rows, whatever their bytes. */
+  Set<String> inputsNeverSeen(Work work) {
+    return inputsWithRows(
+        work, (name, rows) -> readersOf(rows).noneMatch(one -> hadThere(one, work, name)));
   }
 
-  /** All empty files have the same bytes, and rows that came from another PATH may be others. */
-  boolean mayBringNewRows(Work work) {
-    return work.files().values().stream()
-        .anyMatch(rows -> rows.isEmpty() || !wasReadFrom(work.path(), rows));
+  /** Those too that have also had another PATH and name, which may be all that is remembered. */
+  Set<String> inputsThatMayBeNew(Work work) {
+    return inputsWithRows(
+        work,
+        (name, rows) ->
+            isNew(rows)
+                || readersOf(rows)
+                    .anyMatch(
+                        one -> !hadThere(one, work, name) || wasDroppedByItsOwnId(one, rows)));
+  }
+
+  private static boolean hadThere(Work reader, Work work, String name) {
+    return reader.path().equals(work.path())
+        || work.files().get(name).equals(reader.files().get(name));
+  }
+
+  private static Set<String> inputsWithRows(Work work, BiPredicate<String, String> wanted) {
+    return withRows(work.files()).entrySet().stream()
+        .filter(file -> wanted.test(file.getKey(), file.getValue()))
+        .map(file -> work.path() + "/" + file.getKey())
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<Work> readersOf(String rows) {
+    return done.stream().map(Done::work).filter(work -> work.files().containsValue(rows));
   }
 
   boolean mayRefuse(Work work) {
@@ -249,8 +274,7 @@ final class Expectations {
   }
 
   private boolean wasReadFrom(String path, String rows) {
-    List<Work> readers =
-        done.stream().map(Done::work).filter(work -> work.files().containsValue(rows)).toList();
+    List<Work> readers = readersOf(rows).toList();
     return !readers.isEmpty()
         && readers.stream()
             .allMatch(work -> work.path().equals(path) && !wasDroppedByItsOwnId(work, rows));

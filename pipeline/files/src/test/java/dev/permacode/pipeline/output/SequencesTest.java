@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Mark;
 import dev.permacode.pipeline.manifest.Account;
+import dev.permacode.pipeline.manifest.Claim;
+import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -86,12 +91,18 @@ final class SequencesTest {
   /** Those that came with withdrawn ones. It then takes that word away, to look at the rest. */
   private static void checkNewRowsMissed(
       ObjectStore store, Expectations user, Work work, String story) throws Exception {
-    if (user.bringsNewRows(work)) {
-      assertThat(Work.read(store, "", UNDISTURBED)).as("%s left no word", story).isNull();
+    List<Claim> words = new Ledger(store.at("/out", UNDISTURBED)).claims();
+    Set<String> missed = new HashSet<>();
+    for (Claim word : words) {
+      assertThat(word.listed()).as("%s left word of no file", story).isNotEmpty();
+      assertThat(Work.read(store, "", UNDISTURBED)).as("%s stops no reader", story).isNull();
+      missed.addAll(word.listed());
     }
-    if (user.mayBringNewRows(work)) {
-      store.objects.keySet().removeIf(key -> key.endsWith(".claim"));
-    }
+    assertThat(missed)
+        .as("%s left word of the wrong files", story)
+        .containsAll(PathDigests.of(user.inputsNeverSeen(work)))
+        .isSubsetOf(PathDigests.of(user.inputsThatMayBeNew(work)));
+    words.forEach(word -> store.objects.remove("/out/" + word.fileName()));
   }
 
   private Mark newVersion() {

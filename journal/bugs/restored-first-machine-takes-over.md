@@ -12,6 +12,22 @@
 
 **Cost.** An only voter restarts up to 1.2 s later, except under `cluster start`.
 
-**Still open.** A second tester (a model) kept the later voters out of its reach for its first seconds. Once they hear it they follow its catalog, for as long as it runs: later dictionaries are not found, and `status` offers
-to delete their files. Loads are stopped, and all is well once it is switched off. No fix has been tried. A node takes up an older catalog on purpose, so that `resume` can go on after a restore; a voter would have to tell that
-its own voters still run. `GrownClusterTest` is expected to fail.
+## Out of reach at its start
+
+**Found by** a second tester (a model), who kept the later voters out of its reach for its first seconds.
+
+**How it showed.** Once they heard it, they followed its catalog for as long as it ran. Later dictionaries were not found, and `status` offered to delete their files, which held confirmed strings.
+
+**Cause.** Its election gave it the latest term, so the later voters took its roster for the newest, and stood no more. And the advice trusted a catalog that it had itself just called old.
+
+**Fix.**
+
+- No message advises deleting a dictionary's files or emptying a folder. `verify`, which two of them named as the test, knows only the dictionaries of the catalog that runs. They now say to move the files away, and keep them.
+- An only voter whose dictionaries are all stopped asks those who have called it. If most voters of a larger roster run with commits that it lacks, it stops and shuts its gate (`Abdication`). The others already disregard a forked log that is shut.
+
+The rule only takes a voter away, and no rule for votes or logs has changed. It doesn't apply after a `resume`, which the later voters would otherwise undo.
+
+**Test.** `GrownClusterTest`.
+
+**Cost.** Until it gives way, which takes about a second, callers may still be told that a later dictionary doesn't exist. If the restore doesn't show and it has committed something alone, its node tells the later voters, and their loads wait for `resume`.
+Later voters that have restarted meanwhile wait at their gates, and say that the histories differ.

@@ -52,6 +52,10 @@ final class Applier {
     return machine.doubt();
   }
 
+  boolean mayBePutAside() {
+    return machine.mayBePutAside();
+  }
+
   Roster roster() {
     return needsRestore() ? Roster.NONE : roster;
   }

@@ -29,6 +29,11 @@ public interface StateMachine {
    */
   byte[] doubt();
 
+  /** Whether it is stopped, so that a newer log may still take its place. Any thread may ask. */
+  default boolean mayBePutAside() {
+    return false;
+  }
+
   /** Whether it can no longer read part of its state. The log then restores it and replays. */
   default boolean isDamaged() {
     return false;

@@ -155,8 +155,7 @@ final class Witnesses {
         .filter(dictionary -> !catalog.has(dictionary))
         .map(
             dictionary ->
-                ("The catalog has lost dictionary %1$016x, whose files some nodes keep.%2$s Without its catalog, its codes can't be read any more: to give"
-                        + " it up for good, delete the files data/%1$016x-* on every node.")
+                "The catalog has lost dictionary %1$016x, whose files some nodes keep. Don't delete them: a newer catalog may still run, or turn up.%2$s Without its catalog, its codes can't be read. Only to go on without it, move the files data/%1$016x-* out of every node's folder, and keep them."
                     .formatted(dictionary, catalog.adviceOnGoingBack()))
         .toList();
   }

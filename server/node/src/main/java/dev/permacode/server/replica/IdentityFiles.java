@@ -100,7 +100,7 @@ final class IdentityFiles {
     }
     if (Arrays.stream(matches).anyMatch(count -> count > matches[id])) {
       throw PermacodeException.invalid(
-          "This node's folder has no identity, and its strings are not those that are now placed at this address. Start it at the address that it had, or put its 'identity' back. Or, once 'permacode verify' passes without it, empty the folder.");
+          "This node's folder has no identity, and its strings are not those that are now placed at this address. Start it at the address that it had, or put its 'identity' back. Or start it with an empty folder, and keep this one: it may have the only copies.");
     }
   }
 

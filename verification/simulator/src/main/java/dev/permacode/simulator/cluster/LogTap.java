@@ -94,6 +94,11 @@ public final class LogTap {
       }
 
       @Override
+      public boolean mayBePutAside() {
+        return machine.mayBePutAside();
+      }
+
+      @Override
       public boolean isDamaged() {
         return machine.isDamaged();
       }

@@ -11,4 +11,7 @@ The empty node was then refused, with the only copy of those strings.
 
 **Test.** `MovedShardsTest.norDoesALoadCommitOnItWhileItGivesWay`.
 
-**Cost.** Two more questions, during which commits wait. The guard is in the leader's memory, since earlier releases' voters must apply `Admit` alike. It doesn't cover an `Admit` that is held up within the leader until that has left office and taken it again.
+**Cost.** Two more questions, during which commits wait. The guard is in the leader's memory, since earlier releases' voters must apply `Admit` alike.
+
+**A gap,** which the fix's author (a model) had suspected, was reproduced in the simulator. The thread with the `Admit` stalled until its node had lost the lead and won it again. A load was confirmed meanwhile, and its only copy was then refused.
+Such an `Admit` now enters the log only in the term of its checks, and a node's offices share one `Displacements`, since one term can see several. Test: `MovedShardsTest.norWhileTheWordToGiveWayIsHeldUpInAFormerLeader`, which covers the change of term.

@@ -10,6 +10,6 @@
 
 Nodes that run through the restore [need no restart](unnamed-running-node-blocks-resume.md).
 
-**Test.** `MovedShardsTest.resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup`.
+**Test.** `MovedShardsTest.resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup`. `resumeNeedsNoHolderThatWasReplacedSinceTheBackup` asserts that no such step is needed, and is expected to fail.
 
 **Cost.** None.

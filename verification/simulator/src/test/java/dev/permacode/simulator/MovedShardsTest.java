@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.Wiretap;
@@ -20,8 +21,11 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -33,6 +37,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MovedShardsTest {
   private static final String NAME = "few";
   private static final Duration A_WHILE = Duration.ofSeconds(10);
+  private static final DictionaryOptions SINGLE =
+      DictionaryOptions.defaults().withShards(16).withReplicas(1);
 
   private final Scene scene = new Scene(1, 4, 1, 64 << 20);
   private final Host odd = scene.host(3);
@@ -71,16 +77,38 @@ class MovedShardsTest {
     scene.world.runFor(A_WHILE.multipliedBy(3));
   }
 
-  private CompletableFuture<Strings> readAfterAMove(boolean emptyNodeIsFirst) {
+  private void drain(Host host) {
+    scene.new Client()
+        .call(
+            it -> {
+              it.drain(host.address());
+              return true;
+            });
+  }
+
+  /** Returns the odd node's folder, which has the only copies of some shards. */
+  private Drive.Image takeAwayTheFolder(boolean startsEmpty) {
     create(1);
     load(100);
     Drive.Image folder = odd.drive().durableImage();
     odd.stopWith(Drive.Image.EMPTY);
-    if (emptyNodeIsFirst) {
+    if (startsEmpty) {
       odd.startIfDown();
     }
     scene.world.runFor(A_WHILE);
-    scene.cluster.addHost(folder);
+    return folder;
+  }
+
+  /** Returns the disks, whose catalogs are to be restored. */
+  private List<Drive.Image> loadAndBackUp(int count) {
+    scene.world.allowLoggedErrors(true);
+    create(1);
+    load(count);
+    return scene.copyDisks();
+  }
+
+  private CompletableFuture<Strings> readAfterAMove(boolean emptyNodeIsFirst) {
+    scene.cluster.addHost(takeAwayTheFolder(emptyNodeIsFirst));
     scene.world.runFor(A_WHILE);
     odd.startIfDown();
     scene.world.runFor(A_WHILE);
@@ -101,14 +129,8 @@ class MovedShardsTest {
 
   @Test
   void butNotOnceThatHasTheOnlyCopyOfSomethingElse() {
-    create(1);
-    load(100);
-    Drive.Image folder = odd.drive().durableImage();
-    odd.stopWith(Drive.Image.EMPTY);
-    odd.startIfDown();
-    scene.world.runFor(A_WHILE);
-    DictionaryOptions single = DictionaryOptions.defaults().withShards(16).withReplicas(1);
-    scene.new Client().call(it -> scene.load(it.create("later", single)));
+    Drive.Image folder = takeAwayTheFolder(true);
+    scene.new Client().call(it -> scene.load(it.create("later", SINGLE)));
     assertThat(odd.drive().packs()).isNotEmpty();
 
     Host real = scene.cluster.addHost(folder);
@@ -122,15 +144,9 @@ class MovedShardsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void norDoesALoadCommitOnItWhileItGivesWay(int slowAnswer) {
-    create(1);
-    load(100);
-    Drive.Image folder = odd.drive().durableImage();
-    odd.stopWith(Drive.Image.EMPTY);
-    odd.startIfDown();
-    scene.world.runFor(A_WHILE);
-    DictionaryOptions single = DictionaryOptions.defaults().withShards(16).withReplicas(1);
+    Drive.Image folder = takeAwayTheFolder(true);
     Scene.Client writer = scene.new Client();
-    Dictionary later = writer.call(it -> it.create("later", single));
+    Dictionary later = writer.call(it -> it.create("later", SINGLE));
     scene.world.runFor(A_WHILE);
     Host real = scene.cluster.addHost(folder);
     AtomicInteger asked = new AtomicInteger();
@@ -154,6 +170,87 @@ class MovedShardsTest {
     writer.call(_ -> later.latest().decode(confirmed));
   }
 
+  /** The leader stalls with the command in hand, and is elected again before it goes on. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norWhileTheWordToGiveWayIsHeldUpInAFormerLeader(boolean loadsUnderAnother) {
+    Drive.Image folder = takeAwayTheFolder(true);
+    Scene.Client writer = scene.new Client();
+    Dictionary later = writer.call(it -> it.create("later", SINGLE));
+    scene.world.runFor(A_WHILE);
+    Host first = scene.cluster.leader().orElseThrow();
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    AtomicInteger admits = new AtomicInteger();
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void proposed(Command command) {
+            if (command instanceof Command.Admit && admits.incrementAndGet() == 1) {
+              first.process().join(released);
+            }
+          }
+        });
+    Host real = scene.cluster.addHost(folder);
+    assertThat(scene.world.runUntil(() -> admits.get() > 0, A_WHILE)).isTrue();
+    real.process().pause();
+
+    handOverUntil(leader -> !leader.equals(first));
+    handOverUntil(leader -> leader.equals(first) != loadsUnderAnother);
+    CompletableFuture<?> load = writer.start(_ -> scene.load(later));
+    scene.world.runFor(Duration.ofSeconds(3));
+    handOverUntil(first::equals);
+    released.complete(true);
+    real.process().resume();
+    scene.world.runFor(A_WHILE.multipliedBy(2));
+
+    assertThat(load).isCompleted();
+    Codes confirmed = new Codes(LongStream.rangeClosed(1, 40).toArray());
+    writer.call(_ -> later.latest().decode(confirmed));
+  }
+
+  private void handOverUntil(Predicate<Host> wanted) {
+    for (int tries = 0; scene.cluster.leader().filter(wanted).isEmpty(); tries++) {
+      assertThat(tries).isLessThan(20);
+      scene.cluster.leader().ifPresent(Host::handOverLead);
+      scene.world.runFor(Duration.ofSeconds(2));
+    }
+  }
+
+  /** The odd node's last act was to hand a shard on, whose new holder then loses its files. */
+  private Host loseAShardThatHasJustMoved() {
+    scene.world.allowLoggedErrors(true);
+    create(1);
+    load(100);
+    List<Drive.Image> before = scene.copyDisks();
+    drain(odd);
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+    Host holder = scene.host(2);
+    holder.stopWith(OldCatalogTest.mix(holder.drive().durableImage(), before.get(2)));
+    odd.stopWith(before.get(3));
+    scene.cluster.hosts().forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE.multipliedBy(6));
+    return holder;
+  }
+
+  @Test
+  void aShardThatHasLeftServesARepairBeforeItsFilesAreMerged() throws Exception {
+    loseAShardThatHasJustMoved();
+    KnownIssue.expectFailure("departed-shards-are-lost", () -> assertThat(readAll()).isCompleted());
+  }
+
+  @Test
+  void itsFilesAreKeptAndNamedAndACopyOfThemMendsTheHolder() {
+    Host holder = loseAShardThatHasJustMoved();
+    assertThat(scene.new Client().call(Permacode::status).toString()).contains("copy its files");
+
+    SortedMap<String, byte[]> files = new TreeMap<>(holder.drive().durableImage().files());
+    odd.drive().packs().forEach(it -> files.put(it, odd.drive().durableImage().files().get(it)));
+    holder.stopWith(new Drive.Image(files, holder.drive().durableImage().births()));
+    holder.startIfDown();
+    scene.world.runFor(A_WHILE);
+    assertThat(readAll()).isCompleted();
+  }
+
   /** Stops the voters, and starts them with these catalogs beside the data that they have. */
   private void restartVotersWith(List<Drive.Image> catalogs) {
     for (int node = 0; node < 3; node++) {
@@ -166,10 +263,7 @@ class MovedShardsTest {
 
   @Test
   void aNodeThatRanOnUnderAnOldCatalogServesItsShardsOnceTheNewestIsBack() {
-    scene.world.allowLoggedErrors(true);
-    create(1);
-    load(100);
-    List<Drive.Image> old = scene.copyDisks();
+    List<Drive.Image> old = loadAndBackUp(100);
     addNodes(1);
     load(100);
     List<Drive.Image> newest = scene.copyDisks();
@@ -184,10 +278,7 @@ class MovedShardsTest {
 
   @Test
   void aMoveThatTheCatalogHasForgottenNeedsNoCopyingByHand() {
-    scene.world.allowLoggedErrors(true);
-    create(1);
-    load(8000);
-    List<Drive.Image> old = scene.copyDisks();
+    List<Drive.Image> old = loadAndBackUp(8000);
     addNodes(4);
     scene.cluster.hosts().forEach(Host::losePower);
 
@@ -205,10 +296,7 @@ class MovedShardsTest {
   /** One has seen a lost version and given shards away, and the others have those shards. */
   @Test
   void norAnyRestartOfTheNodesThatRanOn() {
-    scene.world.allowLoggedErrors(true);
-    create(1);
-    load(8000);
-    List<Drive.Image> old = scene.copyDisks();
+    List<Drive.Image> old = loadAndBackUp(8000);
     addNodes(4);
     load(1);
     restartVotersWith(old);
@@ -219,24 +307,30 @@ class MovedShardsTest {
     assertThat(readAll()).isCompleted();
   }
 
-  @Test
-  void resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup() {
-    scene.world.allowLoggedErrors(true);
-    create(1);
-    load(100);
-    List<Drive.Image> old = scene.copyDisks();
-    scene.new Client()
-        .call(
-            it -> {
-              it.drain(odd.address());
-              return true;
-            });
+  /** Running nodes have every string, and the restored catalog names a holder that is gone. */
+  private CompletableFuture<?> resumeFromBeforeAHolderWasReplaced() {
+    List<Drive.Image> old = loadAndBackUp(100);
+    drain(odd);
     scene.world.runFor(A_WHILE.multipliedBy(3));
     odd.retire();
     restartVotersWith(old);
-    CompletableFuture<?> refused =
-        scene.finish(scene.new Client().start(it -> it.resume(NAME, strings)));
-    assertThat(refused.exceptionNow())
+    return scene.finish(scene.new Client().start(it -> it.resume(NAME, strings)));
+  }
+
+  @Test
+  void resumeNeedsNoHolderThatWasReplacedSinceTheBackup() throws Exception {
+    CompletableFuture<?> resumed = resumeFromBeforeAHolderWasReplaced();
+    KnownIssue.expectFailure(
+        "resume-needs-nodes-that-are-gone",
+        () -> {
+          assertThat(resumed).isCompleted();
+          assertThat(readAll()).isCompleted();
+        });
+  }
+
+  @Test
+  void resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup() {
+    assertThat(resumeFromBeforeAHolderWasReplaced().exceptionNow())
         .hasMessageContaining("Start its nodes: " + odd.address())
         .hasMessageContaining("Restart those")
         .hasMessageContaining("an empty node");
@@ -267,17 +361,9 @@ class MovedShardsTest {
 
   /** Only the voters are restarted. Returns the disks that they had. */
   private List<Drive.Image> restoreFromBeforeADrain() {
-    scene.world.allowLoggedErrors(true);
-    create(1);
-    load(100);
-    List<Drive.Image> old = scene.copyDisks();
+    List<Drive.Image> old = loadAndBackUp(100);
     addNodes(1);
-    scene.new Client()
-        .call(
-            it -> {
-              it.drain(odd.address());
-              return true;
-            });
+    drain(odd);
     scene.world.runFor(A_WHILE.multipliedBy(3));
     load(1);
     List<Drive.Image> newest = scene.copyDisks();
@@ -300,12 +386,7 @@ class MovedShardsTest {
     scene.cluster.network.setDetainer(
         (request, _, _) ->
             Wiretap.kindOf(request).equals("Verify") && checks.incrementAndGet() == 1);
-    scene.new Client()
-        .call(
-            it -> {
-              it.drain(holder.address());
-              return true;
-            });
+    drain(holder);
     scene.world.runFor(A_WHILE.multipliedBy(6));
     assertThat(checks).as("the first got no answer").hasValueGreaterThan(1);
     assertThat(holder.drive().packs()).isEmpty();
@@ -313,11 +394,7 @@ class MovedShardsTest {
 
   @Test
   void aClusterIsReadyAgainOnceALostDictionaryHasASuccessor() throws Exception {
-    create(1);
-    load(100);
-    odd.stopWith(Drive.Image.EMPTY);
-    odd.startIfDown();
-    scene.world.runFor(A_WHILE);
+    takeAwayTheFolder(true);
     scene.new Client().call(it -> scene.load(it.create("successor")));
     scene.world.runFor(A_WHILE);
     boolean isReady = scene.new Client().call(Permacode::status).ready();
@@ -444,12 +521,7 @@ class MovedShardsTest {
     scene.cluster.hosts().forEach(host -> host.drive().leaveRoomFor(stored / 4));
     scene.world.runFor(A_WHILE.multipliedBy(2));
     odd.losePower();
-    scene.new Client()
-        .call(
-            it -> {
-              it.drain(odd.address());
-              return true;
-            });
+    drain(odd);
     scene.world.runFor(A_WHILE.multipliedBy(3));
 
     load(100);

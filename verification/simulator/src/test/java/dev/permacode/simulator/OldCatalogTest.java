@@ -16,6 +16,7 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Wiretap;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -176,6 +177,26 @@ class OldCatalogTest {
 
     assertThat(((PermacodeException) scene.finish(load).exceptionNow()).kind())
         .isEqualTo(Kind.OUTCOME_UNKNOWN);
+  }
+
+  /** Writer and nodes see just what they would if the power had failed before the commit. */
+  @Test
+  void norAfterARestoreThatNothingShows() throws Exception {
+    List<Drive.Image> old = scene.copyDisks();
+    scene.cluster.network.setDetainer(
+        (request, isReply, _) -> isReply && Wiretap.kindOf(request).equals("Report"));
+    CompletableFuture<?> load = scene.new Client().start(it -> scene.load(open(it)));
+    scene.awaitStatus(status -> status.dictionaries().getFirst().version() == 2);
+    List<Drive.Image> newest = durableDisks();
+    restartWith(old, old);
+    scene.cluster.network.setDetainer((request, _, _) -> Wiretap.kindOf(request).equals("Offer"));
+    Kind told = ((PermacodeException) scene.finish(load).exceptionNow()).kind();
+
+    restartWith(newest, newest);
+    scene.awaitStatus(status -> status.dictionaries().getFirst().version() == 2);
+    KnownIssue.expectFailure(
+        "committed-load-exits-1-after-a-restore",
+        () -> assertThat(told).isEqualTo(Kind.OUTCOME_UNKNOWN));
   }
 
   @Test

@@ -8,9 +8,10 @@ import java.util.function.Supplier;
 /**
  * Keeps a commit or a move from resting on a running node while another folder takes its place
  * (R10). What the node acknowledged before a displacement began is in its files, where the
- * displacement sees it. What it acknowledged later must be asked again.
+ * displacement sees it. What it acknowledged later must be asked again. A node has one for all of
+ * its offices, since a term can see several.
  */
-final class Displacements {
+public final class Displacements {
   private final AtomicLong begun = new AtomicLong();
   private final AtomicLong ended = new AtomicLong();
 

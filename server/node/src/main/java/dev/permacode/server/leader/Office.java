@@ -30,7 +30,7 @@ final class Office {
   final Catalog catalog;
   final Consensus consensus;
   final Relays relays;
-  final Displacements displacements = new Displacements();
+  final Displacements displacements;
 
   /** The id of the era of every version that is committed from this office. */
   final long era;
@@ -48,7 +48,9 @@ final class Office {
       Catalog catalog,
       Consensus consensus,
       long term,
-      int fanOut) {
+      int fanOut,
+      Displacements displacements) {
+    this.displacements = displacements;
     this.scheduler = scheduler;
     this.transport = transport;
     this.catalog = catalog;
@@ -90,6 +92,13 @@ final class Office {
 
   CompletableFuture<byte[]> submit(Command command) {
     return consensus.submit(encode(command));
+  }
+
+  /**
+   * For a command that is right only if no other leader has come between its checks and the log.
+   */
+  CompletableFuture<byte[]> submitInThisTerm(Command command) {
+    return consensus.submit(encode(command), term);
   }
 
   byte[] encode(Command command) {

@@ -36,7 +36,13 @@ final class FakeNodes {
                 () -> Codec.encode(Reply.class, answers.apply(to, Envelope.decode(request))),
                 Runnable::run);
     return new Office(
-        clock, transport, catalog, new SoloConsensus(address(0), catalog), 1, Tree.FAN_OUT);
+        clock,
+        transport,
+        catalog,
+        new SoloConsensus(address(0), catalog),
+        1,
+        Tree.FAN_OUT,
+        new Displacements());
   }
 
   /** Admits three nodes, and gives them dictionary 1. */

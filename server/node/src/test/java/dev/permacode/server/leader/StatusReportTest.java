@@ -44,7 +44,14 @@ class StatusReportTest {
         new Catalog(() -> new Spool(scheduler, new LocalDisk(folder), new AtomicLong()));
     SoloConsensus log = new SoloConsensus(FIRST, catalog);
     office =
-        new Office(scheduler, (_, _) -> new CompletableFuture<>(), catalog, log, 1, Tree.FAN_OUT);
+        new Office(
+            scheduler,
+            (_, _) -> new CompletableFuture<>(),
+            catalog,
+            log,
+            1,
+            Tree.FAN_OUT,
+            new Displacements());
     pulses = new Pulses(office);
     loads = new Loads(office, pulses);
     mover = new Mover(office, pulses, loads, Scheduler.FOREVER);

@@ -77,7 +77,8 @@ class TreeTest implements Poll.Listener<Reply.Rebased> {
     Catalog catalog =
         new Catalog(() -> new Spool(scheduler, new LocalDisk(folder), new AtomicLong()));
     SoloConsensus log = new SoloConsensus(new Address("leader", 1), catalog);
-    Office office = new Office(scheduler, (_, m) -> call(LEADER, m), catalog, log, 1, 32);
+    Office office =
+        new Office(scheduler, (_, m) -> call(LEADER, m), catalog, log, 1, 32, new Displacements());
     for (int port = 1; port <= nodes; port++) {
       office.propose(new Command.Admit(-1, new Address("node", port), ""));
     }

@@ -63,6 +63,40 @@ class StrangersTest {
         });
   }
 
+  /** Too few of its own voters run to tell it, and its roster has the latest term. */
+  @Test
+  void norOneWhoseFellowVoterWasSeatedAfterTheBackupToo() {
+    Stories.tell(
+        3,
+        2,
+        cluster -> {
+          cluster.withhold(0);
+          List<LogNode> voters = cluster.nodes.subList(0, 3);
+          LogNode fellow = cluster.nodes.get(3);
+          LogNode sleeper = cluster.nodes.getLast();
+          cluster.world.runFor(Stories.A_WHILE);
+          List<Drive.Image> backup = voters.stream().map(it -> it.drive.currentImage()).toList();
+          int kept = cluster.history().size();
+          cluster.replace(voters.get(1), fellow);
+          cluster.settle(3);
+          cluster.replace(voters.get(2), sleeper);
+          sleepThroughARestore(cluster, sleeper, false, backup, kept);
+          fellow.wipe();
+          voters.forEach(LogNode::start);
+          cluster.commit(3);
+
+          sleeper.process().resume();
+          cluster.world.runFor(Stories.A_WHILE);
+          Stories.awaitAdvice(cluster, sleeper, "from another history than the one that runs");
+          // So that they look around before they can elect each other.
+          cluster.split(voters.subList(1, 2), voters.subList(2, 3));
+          voters.getFirst().losePower();
+          cluster.world.runFor(Stories.A_WHILE);
+          cluster.network.mendAll();
+          cluster.commit(1);
+        });
+  }
+
   /** The lost history has leapt further, so the term that should shut this voter out is too low. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -6,7 +6,10 @@
 - **Cause:** `Holdings` judged such a file by the placed shards alone, and nothing read departed slabs.
 - **Fix:** While a file can't be read, every shard that is not placed here counts as departed until a holder proves it. A shard that returns
   takes its slabs back. A repair that has been stuck for 5 s asks every node for merged slabs, and checks them against the catalog's digests
-  as always. Staged slabs of a departed shard are not offered, since they have no codes.
+  as always.
+- **A gap,** suspected from the code and then reproduced in the simulator: staged slabs hold no codes, so they were not offered. Their node kept and named
+  them, but the shard could not be read until an operator had copied them. A node that finds all of a departed shard's holders behind now takes its
+  slabs through the catalog, apart from its own shards (`Holdings.retrace`), and offers them too.
 - **Test:** `OnlyCopyTest`: `aFileThatCannotBeReadOutlastsTheShardsThatHaveLeft`, `aShardThatComesBackHasWhatItLeft`,
-  `aShardThatHasLeftStillServesARepair`.
+  `aShardThatHasLeftStillServesARepair`. `MovedShardsTest.aShardThatHasLeftServesARepairBeforeItsFilesAreMerged`.
 - **Cost:** A stuck repair asks every node once in 5 s.

@@ -51,6 +51,9 @@ public final class Holdings implements AutoCloseable {
   /** By shard, the slabs of those that have left this node and are not yet released. */
   private final Map<Integer, List<Slab>> departed = new TreeMap<>();
 
+  /** See {@link #retrace}. */
+  private final Map<Integer, ShardHolding> retraced = new TreeMap<>();
+
   private volatile Map<Integer, ShardHolding> shards = Map.of();
 
   private record Retired(PackFile file, long number, Deadline linger) {}
@@ -121,7 +124,7 @@ public final class Holdings implements AutoCloseable {
       List<Slab> left = departed.get(shard);
       if (left != null && shards.containsKey(shard)) {
         takeInSlabs(left);
-        departed.remove(shard);
+        release(shard);
       }
     }
   }
@@ -181,6 +184,7 @@ public final class Holdings implements AutoCloseable {
   private void keepIfDeparted(Slab slab) {
     if (!shards.containsKey(slab.header().shard())) {
       departed.computeIfAbsent(slab.header().shard(), _ -> new ArrayList<>()).add(slab);
+      retraced.remove(slab.header().shard());
     }
   }
 
@@ -191,6 +195,26 @@ public final class Holdings implements AutoCloseable {
   /** Lets go of what a shard left here, since one of its holders has it whole. */
   public synchronized void release(int shard) {
     departed.remove(shard);
+    retraced.remove(shard);
+  }
+
+  /**
+   * What a shard has left here, to be taken through the catalog again, since a staged slab holds no
+   * codes. It serves only other nodes' repairs.
+   */
+  public synchronized ShardHolding retrace(int shard) {
+    return retraced.computeIfAbsent(shard, this::holdingOfDeparted);
+  }
+
+  private ShardHolding holdingOfDeparted(int shard) {
+    ShardHolding holding = new ShardHolding(shard, spec.emptyHead());
+    for (Slab slab : departed.getOrDefault(shard, List.of())) {
+      switch (slab.header().origin()) {
+        case SlabHeader.Staged _ -> holding.addStaged(StagedSegment.of(spec, slab));
+        case SlabHeader.Merged _ -> holding.add(Link.merged(slab));
+      }
+    }
+    return holding;
   }
 
   public Collection<ShardHolding> shards() {
@@ -228,13 +252,18 @@ public final class Holdings implements AutoCloseable {
     unconfirmed.removeIf(slab -> chosen.test(slab.header()));
   }
 
-  /** Merged slabs that the catalog has not vouched for, such as those of a shard that has left. */
+  /** Slabs that the catalog has not vouched for, and those of a shard that has left. */
   synchronized List<Link> unconfirmedOf(int shard) {
-    return Stream.concat(unconfirmed.stream(), departed.getOrDefault(shard, List.of()).stream())
-        .filter(slab -> slab.header().shard() == shard)
-        .filter(slab -> slab.header().origin() instanceof SlabHeader.Merged)
-        .map(Link::merged)
-        .toList();
+    Stream<Link> staged =
+        Stream.ofNullable(retraced.get(shard))
+            .flatMap(holding -> holding.committed().stream())
+            .filter(link -> link.adopted() != null);
+    Stream<Link> merged =
+        Stream.concat(unconfirmed.stream(), departed.getOrDefault(shard, List.of()).stream())
+            .filter(slab -> slab.header().shard() == shard)
+            .filter(slab -> slab.header().origin() instanceof SlabHeader.Merged)
+            .map(Link::merged);
+    return Stream.concat(staged, merged).toList();
   }
 
   /** Takes in staged segments, once the file that holds them, if there is one, is durable. */

@@ -21,8 +21,6 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -216,12 +214,15 @@ class MovedShardsTest {
     }
   }
 
-  /** The odd node's last act was to hand a shard on, whose new holder then loses its files. */
-  private Host loseAShardThatHasJustMoved() {
-    scene.world.allowLoggedErrors(true);
-    create(1);
-    load(100);
-    List<Drive.Image> before = scene.copyDisks();
+  /** The odd node stops before it lets go, and the new holder then loses its files. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 40})
+  void aShardThatHasLeftServesARepairBeforeItsFilesAreMerged(int loads) {
+    List<Drive.Image> before = loadAndBackUp(100);
+    for (int load = 1; load < loads; load++) {
+      load(100);
+      before = scene.copyDisks();
+    }
     drain(odd);
     scene.world.runFor(A_WHILE.multipliedBy(3));
     Host holder = scene.host(2);
@@ -229,26 +230,9 @@ class MovedShardsTest {
     odd.stopWith(before.get(3));
     scene.cluster.hosts().forEach(Host::startIfDown);
     scene.world.runFor(A_WHILE.multipliedBy(6));
-    return holder;
-  }
 
-  @Test
-  void aShardThatHasLeftServesARepairBeforeItsFilesAreMerged() throws Exception {
-    loseAShardThatHasJustMoved();
-    KnownIssue.expectFailure("departed-shards-are-lost", () -> assertThat(readAll()).isCompleted());
-  }
-
-  @Test
-  void itsFilesAreKeptAndNamedAndACopyOfThemMendsTheHolder() {
-    Host holder = loseAShardThatHasJustMoved();
-    assertThat(scene.new Client().call(Permacode::status).toString()).contains("copy its files");
-
-    SortedMap<String, byte[]> files = new TreeMap<>(holder.drive().durableImage().files());
-    odd.drive().packs().forEach(it -> files.put(it, odd.drive().durableImage().files().get(it)));
-    holder.stopWith(new Drive.Image(files, holder.drive().durableImage().births()));
-    holder.startIfDown();
-    scene.world.runFor(A_WHILE);
     assertThat(readAll()).isCompleted();
+    assertThat(odd.drive().packs()).isEmpty();
   }
 
   /** Stops the voters, and starts them with these catalogs beside the data that they have. */

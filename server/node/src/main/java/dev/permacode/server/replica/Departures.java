@@ -55,6 +55,11 @@ final class Departures {
           }
         });
     if (!lacked.isEmpty()) {
+      try {
+        shards.retrace(lacked, head.version());
+      } catch (PermacodeException nextTime) {
+        // The operator is told of the files all the same.
+      }
       throw PermacodeException.unavailable(
           "It may have the only copy of shard %d of '%s', whose holders lack version %d. They fetch it by themselves. Only if they stay as far behind for minutes, copy its files data/%s-* to one of them, and restart that one."
               .formatted(

@@ -271,9 +271,20 @@ final class Shards {
     advanced.raise();
   }
 
-  /** Looks no further ahead than it has just come, so a shard that is stuck costs little. */
+  /**
+   * Works out the codes of what these shards have left here, so that their holders can fetch it.
+   */
+  void retrace(Collection<Integer> departed, long version) {
+    follow(departed.stream().map(holdings::retrace).toList(), version);
+  }
+
   private void follow(Predicate<ShardHolding> chosen, long version) {
-    List<ShardHolding> shards = holdings.shards().stream().filter(chosen).toList();
+    follow(holdings.shards().stream().filter(chosen).toList(), version);
+  }
+
+  /** Looks no further ahead than it has just come, so a shard that is stuck costs little. */
+  private void follow(List<ShardHolding> chosen, long version) {
+    List<ShardHolding> shards = chosen;
     for (long reached = -1, start = 0; !shards.isEmpty(); ) {
       Head from = earliest(shards);
       start = from.version() == reached ? start : from.version();

@@ -349,6 +349,26 @@ final class RestatingTest extends Workbench {
     run("encode", "old", rest, "--overwrite").succeeded();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "day=1/"})
+  void norOneThatRestatedIt(String day) throws Exception {
+    write("first/" + day + "a.txt", "withdrawn\n");
+    write("second/" + day + "b.txt", "right\n");
+    run("encode", "first", "--out", "made").failed(1);
+    run("load", "old", "new").succeeded();
+    run("encode", "second", "--out", "made", "--replace-partitions").succeeded();
+    for (String name : filesIn("made")) {
+      if (name.endsWith(".claim")) {
+        cli.run("forget", "made/" + name).succeeded();
+      }
+    }
+    run("encode", "first", "--out", "made").failed(1, "--overwrite");
+    run("decode", "made", "--out", "-").succeeded();
+    assertThat(dataFilesIn("made/" + day)).containsExactly("b.txt");
+    run("encode", "first", "--out", "made", "--overwrite", "--replace-partitions").succeeded();
+    run("encode", "first", "--out", "made").succeeded();
+  }
+
   private void compress(String name) throws Exception {
     try (OutputStream out =
         new GZIPOutputStream(Files.newOutputStream(folder.resolve(name + ".gz")))) {

@@ -146,9 +146,14 @@ public record Claim(
     return names.isEmpty() ? inputs : PathDigests.of(inputs);
   }
 
+  /** The same, or else those of the files that it found beside staged ones. */
+  public Set<String> seen() {
+    return listed().isEmpty() ? sought.flatMap(Sought::found).orElse(Set.of()) : listed();
+  }
+
   @Override
   public Set<String> soughtInputs() {
-    return isKnownByPaths() ? listed() : Set.of();
+    return isKnownByPaths() ? seen() : Set.of();
   }
 
   public Claim seeking(Sought paths) {
@@ -245,7 +250,7 @@ public record Claim(
    * @param withdrawersRequest must stay free to run
    */
   public Manifest withdrawn(Withdrawal how, String withdrawersRequest) {
-    return withdrawn(how, withdrawersRequest, listed());
+    return withdrawn(how, withdrawersRequest, seen());
   }
 
   /** The same, where only those of its {@linkplain #listed listed} files must not come back. */

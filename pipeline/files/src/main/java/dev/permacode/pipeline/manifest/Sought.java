@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.manifest;
 
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -11,21 +12,29 @@ import java.util.TreeSet;
  * @param passedOver whether a job has since finished without them. They may have been mistyped, so
  *     its rows are then missed only once one of them holds something.
  * @param outputs a digest of the names of the files that it was to write, or else empty
+ * @param found the digests of the files at the other PATHs, if one was a program's staging folder.
+ *     A glob gave that, and will give other PATHs to the retry.
  */
-public record Sought(Set<String> paths, Set<String> absent, boolean passedOver, String outputs) {
+public record Sought(
+    Set<String> paths,
+    Set<String> absent,
+    boolean passedOver,
+    String outputs,
+    Optional<Set<String>> found) {
   public Sought {
     paths = new TreeSet<>(paths);
     absent = new TreeSet<>(absent);
+    found = Optional.of(new TreeSet<>(found.orElse(Set.of())));
   }
 
   public static Sought of(Set<String> realPaths, String outputs) {
-    return new Sought(PathDigests.of(realPaths), Set.of(), false, outputs);
+    return new Sought(PathDigests.of(realPaths), Set.of(), false, outputs, Optional.empty());
   }
 
-  public Sought lacking(Set<String> realPaths) {
+  public Sought lacking(Set<String> realPaths, Set<String> filesBeside) {
     Set<String> present = new TreeSet<>(paths);
     present.removeAll(PathDigests.of(realPaths));
-    return new Sought(present, realPaths, false, outputs);
+    return new Sought(present, realPaths, false, outputs, Optional.of(PathDigests.of(filesBeside)));
   }
 
   public boolean hasPath(String realPath) {
@@ -33,6 +42,6 @@ public record Sought(Set<String> paths, Set<String> absent, boolean passedOver, 
   }
 
   public Sought asPassedOver() {
-    return new Sought(paths, absent, true, outputs);
+    return new Sought(paths, absent, true, outputs, found);
   }
 }

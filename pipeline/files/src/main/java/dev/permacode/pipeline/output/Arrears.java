@@ -81,9 +81,13 @@ record Arrears(
       }
     }
     Set<String> missed = lacking(away);
-    return missed.isEmpty() || !isOvertaken(failure)
-        ? null
-        : failure.leaving(Withdrawal.removedBy(survey.plan.job().toString()), missed);
+    // Staged files are known only by the command, which a restating one would stop for good.
+    boolean hadStaged = !restates && failure.failedBeforeListing() && !failure.listed().isEmpty();
+    if ((missed.isEmpty() && !hadStaged) || !isOvertaken(failure)) {
+      return null;
+    }
+    Withdrawal how = Withdrawal.removedBy(survey.plan.job().toString());
+    return missed.isEmpty() ? failure.withdrawn(how, "", missed) : failure.leaving(how, missed);
   }
 
   /** A look passes over the restatements of folders that the run doesn't write to. */
@@ -110,11 +114,11 @@ record Arrears(
         .orElse(null);
   }
 
-  /** One with an id, whose files the run makes again, may have been just to leave some out. */
+  /** A finished one, whose files the run makes again, may have been just to leave some out. */
   private boolean excludesAny(Account restatement, Set<String> names) {
     Set<String> others = new HashSet<>(names);
     if (repeated.contains(restatement)) {
-      if (!(restatement instanceof Manifest && restatement.hasGivenId())) {
+      if (restatement instanceof Claim) {
         return false;
       }
       restatement.names().forEach(others::remove);

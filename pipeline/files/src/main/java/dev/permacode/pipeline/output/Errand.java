@@ -61,7 +61,8 @@ record Errand(Set<Location> paths, String outputs) {
         absent.isEmpty() && !found.isEmpty() && claim.names().isEmpty()
             ? claim.havingListed(found)
             : claim;
-    return listed.asFailed().seeking(sought().lacking(textsOf(absent)));
+    Set<Location> beside = absent.stream().anyMatch(Arrivals::isStaging) ? found : Set.of();
+    return listed.asFailed().seeking(sought().lacking(textsOf(absent), textsOf(beside)));
   }
 
   /**

@@ -328,6 +328,8 @@ final class Seniority {
    */
   private boolean checkTombstones() throws IOException {
     boolean goesBack = false;
+    Set<String> unwritten = new HashSet<>(survey.names);
+    unwritten.removeAll(finishedNames);
     boolean stands =
         found.view().manifests().values().stream()
             .anyMatch(own -> own.job().isSamePartAs(job) && own.withdrawal() == null);
@@ -346,7 +348,7 @@ final class Seniority {
                   && !(owesRows && lostOnlyOtherFolders(manifest) && !mayGoBack(withdrawal)))
               || (survey.isOwnRequest(withdrawal)
                   && (!withdrawal.listed().isEmpty()
-                      || arrears.restatementSince(manifest, survey.names) != null)))) {
+                      || arrears.restatementSince(manifest, unwritten) != null)))) {
         if (survey.isOwnRequest(withdrawal)
             ? arrears.hasFilesBeyondTombstones()
             : !survey.opening && !mayGoBack(withdrawal) && isOwedBesideLossOf(manifest)) {

@@ -504,6 +504,64 @@ final class FailedHoursTest {
     assertMissed();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStagedDayStaysOutOnceItsFailureIsForgottenOrTakenOver(boolean forgotten) throws Exception {
+    write("raw/d1/a.txt", "amy");
+    load("raw");
+    write("raw/d2/_temporary/0/p.txt", "bots");
+    fail("raw");
+    Files.move(folder.resolve("raw/d2"), folder.resolve("moved"));
+    write("fix/d2/b.txt", "right");
+    restateWithId("fix");
+    if (forgotten) {
+      forgetClaims();
+    }
+    load("raw");
+    write("raw/d2/p.txt", "bots");
+    assertThatThrownBy(() -> load("raw")).hasMessageContaining("--overwrite");
+    Files.delete(folder.resolve("raw/d2/p.txt"));
+    write("raw/d2/b.txt", "right");
+    for (String hour : List.of("cat", "dog")) {
+      write("raw/d3/" + hour + ".txt", hour);
+      load("raw");
+    }
+    assertThat(read("out/d2")).containsExactly("b.txt");
+  }
+
+  @Test
+  void aGlobThatMetStagedFilesDoesNotUndoItsRestatement() throws Exception {
+    write("h2/_temporary/0/3.txt", "cat");
+    fail("h2/_temporary", write("h2/2.txt", "bob"));
+    Files.move(folder.resolve("h2/_temporary/0/3.txt"), folder.resolve("h2/3.txt"));
+    write("fix/b.txt", "right");
+    restateWithId("fix");
+    assertThatThrownBy(() -> load("h2/2.txt", "h2/3.txt")).hasMessageContaining("has replaced");
+    assertThat(folder.resolve("out/2.txt")).doesNotExist();
+  }
+
+  @Test
+  void aRetryDoesNotUndoARestatementWithNoIdThatOnlyLeftAFileOut() throws Exception {
+    write("raw/d1/a.txt", "amy");
+    write("raw/d1/bots.txt", "bots");
+    failOnceListed("raw");
+    write("fix/d1/a.txt", "amy");
+    options = new Option[] {REPLACE_PARTITIONS};
+    load("fix");
+    options = new Option[] {Option.APPEND};
+    assertThatThrownBy(() -> load("raw")).hasMessageContaining("has replaced");
+  }
+
+  @Test
+  void theNextHoursGlobClearsTheClaimOfOneThatWasKilled() throws Exception {
+    String[] killed = {"in/1.txt", write("in/2.txt", "bob")};
+    announce(killed).checkApart(Inputs.ofValues(select(killed), Part.WHOLE));
+    load("in/1.txt", write("in/3.txt", "cat"));
+    assertThatThrownBy(() -> read("out")).hasMessageContaining("permacode forget");
+    load("in/1.txt", "in/2.txt", "in/3.txt");
+    assertThat(read("out")).hasSize(3);
+  }
+
   private Output openPart(String path, int index) throws Exception {
     Inputs inputs = Inputs.ofValues(select(path), Part.WHOLE);
     return new FolderOutlet(new LocalFile(folder.resolve(out)))

@@ -1,15 +1,14 @@
 # A late run with a new file undoes a correction of its options
 
-Open.
-
 **Found by** an independent tester (a model), reading the fix of [late-run-undoes-corrected-options](late-run-undoes-corrected-options.md).
 
-**Shows as** 101 users for 100, with exit status 0, after `load in`, `load in --null guest`, and a late `load in` once a file with only a header has come. The correction is then refused until it is given `--overwrite`. It takes loads with no `--id`.
+**Showed as** 101 users for 100, with exit status 0, after `load in`, `load in --null guest`, and a late `load in` once a file with only a header had come. It takes loads with no `--id`.
 
-**Cause.** A load with a new file is a new job, whose options hold for all of its files. Otherwise one run by hand would stop an hourly job. The folder lets a run in before it has read any row, so a file with none counts too.
+**Cause.** A load with a new file was a new job, whose options held for all of its files. That was so that one run by hand would not stop an hourly job.
 
-**Not fixed.** The good use is the same command on the same files: an hourly job whose newest hour is empty. To refuse only that hour would put the undoing off until the next.
+**Fix.** Nothing tells which of the two sets of options is wanted, so the run is refused, and leaves word of its new files. Either the corrected options or `--overwrite` clears that, and later hours then run.
+A run by hand whose files come out the same, by size and checksum, has corrected nothing, and still stops no job (`Seniority.standingWith`).
 
-**Meanwhile** change the hourly command along with the correction, or give loads an `--id`. Run the correction again with `--overwrite`.
+**Test.** `RestatingTest`: `aNewFileWithNoRowsDoesNotLetALateRunUndoACorrection`, `anHourThatComesWithCorrectedOptionsIsMissedUntilOneOfThemIsChosen` and `oneRunByHandDoesNotStopTheHourlyJob`.
 
-**Test.** `RestatingTest.aNewFileWithNoRowsDoesNotLetALateRunUndoACorrection`, expected to fail.
+**Cost.** An hourly job over a growing folder stops after a run by hand with other options, if that changed or added a file. Parquet has the version's mark in its footer, so it always changes.

@@ -305,9 +305,8 @@ final class RestatingTest extends Workbench {
   @ValueSource(strings = {"encode", "decode", "mark"})
   void norIsItByAnotherCommand(String command) throws Exception {
     load("old").succeeded();
-    List<String> rest =
-        List.of("--column", command.equals("decode") ? "id_code" : "id", "--out", "made");
-    String table = command.equals("encode") ? "id\nwithdrawn\n" : "id,id_code\nwithdrawn,1\n";
+    List<String> rest = optionsOf(command);
+    String table = tableFor(command);
     run(command, write("t/a.csv", table), rest).succeeded();
     compress("t/a.csv");
     run(command, "t/a.csv.gz", rest).failed(1, "t/a.csv", "--append", "--replace-partitions");
@@ -323,9 +322,8 @@ final class RestatingTest extends Workbench {
   @ValueSource(strings = {"encode", "decode", "mark"})
   void norIsAnExportThatALinkNowLeadsTo(String command) throws Exception {
     load("old").succeeded();
-    List<String> rest =
-        List.of("--column", command.equals("decode") ? "id_code" : "id", "--out", "made");
-    String table = command.equals("encode") ? "id\nwithdrawn\n" : "id,id_code\nwithdrawn,1\n";
+    List<String> rest = optionsOf(command);
+    String table = tableFor(command);
     write("v1/a.csv", table);
     write("v2/b.csv", table);
     Files.createSymbolicLink(folder.resolve("current"), Path.of("v1"));
@@ -367,6 +365,14 @@ final class RestatingTest extends Workbench {
     assertThat(dataFilesIn("made/" + day)).containsExactly("b.txt");
     run("encode", "first", "--out", "made", "--overwrite", "--replace-partitions").succeeded();
     run("encode", "first", "--out", "made").succeeded();
+  }
+
+  private static List<String> optionsOf(String command) {
+    return List.of("--column", command.equals("decode") ? "id_code" : "id", "--out", "made");
+  }
+
+  private static String tableFor(String command) {
+    return command.equals("encode") ? "id\nwithdrawn\n" : "id,id_code\nwithdrawn,1\n";
   }
 
   private void compress(String name) throws Exception {

@@ -108,37 +108,18 @@ public record Claim(
 
   /** For one with no names, once its run has found the files at these real paths. */
   public Claim havingListed(Set<Location> files) throws IOException {
-    return new Claim(
-        job,
+    return copy(
         standing,
-        run,
-        request,
-        names,
         removes,
-        codeColumns,
         PathDigests.of(files.stream().map(Location::toString).collect(toSet())),
         sources,
-        failed,
         madeFolders,
         sought,
         isKnownByPaths() ? attempt.over(files) : attempt);
   }
 
   public Claim in(Attempt own) {
-    return new Claim(
-        job,
-        standing,
-        run,
-        request,
-        names,
-        removes,
-        codeColumns,
-        inputs,
-        sources,
-        failed,
-        madeFolders,
-        sought,
-        own);
+    return copy(standing, removes, inputs, sources, madeFolders, sought, own);
   }
 
   /** The digests of its inputs' real paths, as far as they are known. */
@@ -159,57 +140,30 @@ public record Claim(
   public Claim seeking(Sought paths) {
     // By the time that it is passed over, the folders have been shut.
     int unshut = paths.passedOver() ? 0 : madeFolders;
-    return new Claim(
-        job,
-        standing,
-        run,
-        request,
-        names,
-        removes,
-        codeColumns,
-        inputs,
-        sources,
-        failed,
-        unshut,
-        Optional.of(paths),
-        attempt);
+    return copy(standing, removes, inputs, sources, unshut, Optional.of(paths), attempt);
   }
 
   public Claim removing(Set<String> others) {
-    return new Claim(
-        job,
-        standing,
-        run,
-        request,
-        names,
-        others,
-        codeColumns,
-        inputs,
-        sources,
-        failed,
-        madeFolders,
-        sought,
-        attempt);
+    return copy(standing, others, inputs, sources, madeFolders, sought, attempt);
   }
 
   public Claim standingAt(Standing first) {
-    return new Claim(
-        job,
-        first,
-        run,
-        request,
-        names,
-        removes,
-        codeColumns,
-        inputs,
-        sources,
-        failed,
-        madeFolders,
-        sought,
-        attempt);
+    return copy(first, removes, inputs, sources, madeFolders, sought, attempt);
   }
 
   public Claim havingRead(Map<String, Manifest.Input> read) {
+    return copy(standing, removes, inputs, read, madeFolders, sought, attempt);
+  }
+
+  /** With all that can change while it holds its names. */
+  private Claim copy(
+      Standing standing,
+      Set<String> removes,
+      Set<String> inputs,
+      Map<String, Manifest.Input> sources,
+      int madeFolders,
+      Optional<Sought> sought,
+      Attempt attempt) {
     return new Claim(
         job,
         standing,
@@ -219,7 +173,7 @@ public record Claim(
         removes,
         codeColumns,
         inputs,
-        read,
+        sources,
         failed,
         madeFolders,
         sought,

@@ -1,0 +1,23 @@
+# More retries of failed jobs undo their restatements
+
+**Found by** independent testers (models), reading [fixes-for-failed-hours-went-wrong](fixes-for-failed-hours-went-wrong.md). The first case was a suspicion that had been seen once. That fix caused the second. None of the failed jobs had an `--id`.
+
+**Showed as** withdrawn rows that came back, or 100 of 1,100 users, with exit status 0. The last case only refused a sound folder.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A retry from files that were fetched again to another folder | A load that had read nothing was known only by its paths | It is known by its *shape* too, a digest of all of its files' names and sizes. That counts for nothing if a job in the folder has the same one, as each export of some tables does |
+| retry-of-killed-load-deletes-larger-restatement, retry-of-failed-load-deletes-restatement-that-kept-its-files | A job that had all of a restatement's listed files, and more, left no trace of it, as a tombstone of those paths would stop the next export | It records that one as outgrown, by its files' sizes and times, and by its shape. The shape refuses only the same bytes |
+| retry-undoes-no-id-restatement-that-dropped-a-file | A restatement whose files the retry made again counted only if it had an id | Any finished one counts |
+| retry-of-failed-encode-undoes-restatement | An `encode` or `mark` that had not named its files got no tombstone | It gets one as a load does, and from `forget` if a restatement has followed |
+| killed-glob-blocks-readers-for-good | Only the same words cleared a killed run's claim, and a glob's change each hour | A later run of that command and dictionary clears it if it has all of the listed files, unless the killed one was to replace any |
+
+**Test.** `FailedHoursTest`: `aRetryFromAnotherFolderDoesNotUndoARestatement` and those after it. `RestatingTest`: `aFailedEncodeCannotUndoOneThatAddedToItsFiles` and `norOneThatRestatedIt`.
+
+**Cost.** A new export with exactly the names and sizes of a failed one that was restated needs an `--id`, if the export before it had others. Each manifest and claim has one more digest.
+
+**No fix** for a retry from another folder whose names or sizes have changed, or that has a shape which the folder's present job has too. The failed run had read no bytes, so the folder is the same whichever rows it had.
+The good run is the next night's export to a new folder (`aFailedNightDoesNotStopExportsToNewFolders`).
+
+**`SequencesTest`** had deleted a refused load's claim unseen if any of its files was empty or came from another PATH. Without that allowance 3 of 400 seeds failed. In two, a file of no bytes left word, which it no longer does.
+In the third, known rows came from another PATH under another name, and so are other rows by the manual. The test now checks which files the claim lists. It must have each file whose rows never had that PATH or name, and none that is empty or whose rows always had one of them.

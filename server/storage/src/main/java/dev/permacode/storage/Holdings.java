@@ -255,7 +255,7 @@ public final class Holdings implements AutoCloseable {
   /** Slabs that the catalog has not vouched for, and those of a shard that has left. */
   synchronized List<Link> unconfirmedOf(int shard) {
     Stream<Link> staged =
-        Stream.ofNullable(retraced.get(shard))
+        Optional.ofNullable(retraced.get(shard)).stream()
             .flatMap(holding -> holding.committed().stream())
             .filter(link -> link.adopted() != null);
     Stream<Link> merged =

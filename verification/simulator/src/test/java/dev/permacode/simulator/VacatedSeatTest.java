@@ -8,16 +8,18 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A voter moves while another waits for a node to take its vote. */
+/** A voter's seat waits for a node to take it. */
 class VacatedSeatTest {
   @ParameterizedTest
   @CsvSource({"1,false", "2,false", "3,false", "1,true", "2,true"})
@@ -60,5 +62,36 @@ class VacatedSeatTest {
         .filteredOn(node -> node.voter() && node.up())
         .extracting(ClusterStatus.NodeStatus::address)
         .hasSize(5);
+  }
+
+  @Test
+  void aSeatThatAVoterFromBeforeAResumeCannotTakeIsTold() {
+    Scene scene = new Scene(1, 3, 4, 64 << 20);
+    scene.world.allowLoggedErrors(true);
+    Scene.Client operator = scene.new Client();
+    Duration aWhile = Duration.ofSeconds(20);
+    Host returning = scene.host(0);
+    scene.world.runFor(aWhile);
+    scene.host(2).losePower();
+    operator.call(it -> scene.load(it.dictionary(Cluster.DICTIONARY)));
+    scene.world.runFor(aWhile);
+    returning.losePower();
+    scene.host(1).stopWith(Drive.Image.EMPTY);
+    List.of(scene.host(1), scene.host(2)).forEach(Host::startIfDown);
+    scene.world.runFor(aWhile);
+    operator.call(it -> it.giveUp(returning.address(), scene.host(1).address()));
+    operator.call(it -> it.resume(Cluster.DICTIONARY, 100));
+    returning.startIfDown();
+    scene.world.runFor(aWhile);
+
+    ClusterStatus told = operator.call(Permacode::status);
+    assertThat(told.problems()).anyMatch(it -> it.contains("fewer voters than its seeds"));
+    assertThat(told.absentVoters()).containsExactly(returning.address().toString());
+
+    returning.stopWith(OldCatalogTest.mix(Drive.Image.EMPTY, returning.drive().durableImage()));
+    returning.startIfDown();
+    scene.awaitStatus(
+        status ->
+            status.problems().isEmpty() && status.nodes().stream().allMatch(it -> it.voter()));
   }
 }

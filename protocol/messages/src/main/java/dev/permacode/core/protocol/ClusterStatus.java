@@ -12,7 +12,8 @@ import java.util.Locale;
  * @param ready whether loads can commit in every dictionary
  * @param problems sentences that say what is wrong and what to do
  * @param formatLevel says which records and requests the cluster may use; 0 if there is no leader
- * @param absentVoters those that take no part in the catalog, whether or not a node has the address
+ * @param absentVoters those that take no part in the catalog, whether or not a node has the
+ *     address, and nodes that have yet to take an empty seat
  */
 @Tag(20)
 public record ClusterStatus(

@@ -123,10 +123,7 @@ final class Seats {
     Optional<Member> successor =
         choose(
             members.stream().filter(it -> staying.contains(it.address())).toList(),
-            members.stream()
-                .filter(it -> !it.draining() && !voters.contains(it.address()))
-                .filter(it -> pulses.isUp(it.id()))
-                .toList(),
+            candidates(members, voters),
             member -> timesAsked.getOrDefault(member.address(), 0));
     if (successor.isEmpty()) {
       return Optional.empty();
@@ -136,6 +133,22 @@ final class Seats {
     staying.add(address);
     change = office.consensus.changeVoters(voters, staying);
     return Optional.of(change);
+  }
+
+  private List<Member> candidates(List<Member> members, List<Address> voters) {
+    return members.stream()
+        .filter(it -> !it.draining() && !voters.contains(it.address()))
+        .filter(it -> pulses.isUp(it.id()))
+        .toList();
+  }
+
+  /** A node for each seat that is empty, though one runs that should take it. */
+  List<Address> unseated() {
+    List<Address> voters = office.consensus.voters();
+    return candidates(office.catalog.topology().members(), voters).stream()
+        .map(Member::address)
+        .limit(Math.max(0, wantedCount - voters.size()))
+        .toList();
   }
 
   /** A node of the rack with the fewest votes, so that no rack's loss stops the catalog. */

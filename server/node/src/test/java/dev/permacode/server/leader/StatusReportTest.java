@@ -72,7 +72,7 @@ class StatusReportTest {
 
   private ClusterStatus status() {
     members().forEach(member -> pulses.answered(member.id(), sound()));
-    return new StatusReport(office, pulses, mover).build(loads, FIRST, List.of(FIRST));
+    return new StatusReport(office, pulses, mover).build(loads, FIRST, List.of(FIRST), List.of());
   }
 
   private static Reply.Health sound() {
@@ -129,7 +129,10 @@ class StatusReportTest {
     office.propose(new Command.Admit(0, members().get(2).address(), ""));
     members().subList(0, 2).forEach(member -> pulses.answered(member.id(), sound()));
 
-    assertThat(new StatusReport(office, pulses, mover).build(loads, FIRST, List.of()).problems())
+    assertThat(
+            new StatusReport(office, pulses, mover)
+                .build(loads, FIRST, List.of(), List.of())
+                .problems())
         .anyMatch(problem -> problem.contains("node:0") && problem.contains("has no address"));
   }
 

@@ -30,4 +30,4 @@ The rule only takes a voter away, and no rule for votes or logs has changed. It 
 **Test.** `GrownClusterTest`.
 
 **Cost.** Until it gives way, which takes about a second, callers may still be told that a later dictionary doesn't exist. If the restore doesn't show and it has committed something alone, its node tells the later voters, and their loads wait for `resume`.
-Later voters that have restarted meanwhile wait at their gates, and say that the histories differ.
+It doesn't give way to later voters that have restarted, since those look just like voters that an operator has left behind. Loads then stay stopped, as after any restore. To go on with the later voters, start it with all of the seeds and no `catalog/`, and run `give-up` for it.

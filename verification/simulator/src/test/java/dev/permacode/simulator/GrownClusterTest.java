@@ -56,6 +56,11 @@ class GrownClusterTest {
       scene.world.runFor(A_WHILE);
     }
 
+    void startTheFirstWithNoCatalog() {
+      Drive.Image data = OldCatalogTest.mix(Drive.Image.EMPTY, first.drive().durableImage());
+      first = restart(first, data, seeds);
+    }
+
     long load(String name) {
       return scene.new Client().call(it -> scene.load(it.dictionary(name)));
     }
@@ -70,7 +75,7 @@ class GrownClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  @ValueSource(longs = {1, 2, 3, 4, 9, 28})
   void theFirstGivesWayToTheLaterVotersOnceTheyAreInReach(long seed) {
     Restore restore = new Restore(seed, seed % 2 == 0);
     Scene scene = restore.scene;
@@ -84,10 +89,24 @@ class GrownClusterTest {
     scene.world.runFor(A_WHILE);
     assertThat(restore.load("later")).isEqualTo(3);
 
-    Drive.Image data = restore.first.drive().durableImage();
-    restore.restart(restore.first, OldCatalogTest.mix(Drive.Image.EMPTY, data), restore.seeds);
+    restore.startTheFirstWithNoCatalog();
     scene.awaitStatus(status -> voters(status) == 3 && status.problems().isEmpty());
     assertThat(restore.load("later")).isEqualTo(4);
+  }
+
+  /** They are at their gates, which they can't pass without the first. */
+  @Test
+  void laterVotersThatHaveRestartedKeepTheirHistoryForAnOperator() {
+    Restore restore = new Restore(1, true);
+    restore.later.forEach(Host::losePower);
+    restore.later.forEach(Host::startIfDown);
+    restore.scene.world.runFor(A_WHILE);
+    assertThat(restore.problems()).contains("are stopped", "Don't delete them");
+
+    restore.startTheFirstWithNoCatalog();
+    restore.scene.world.runFor(A_WHILE);
+    restore.scene.new Client().call(it -> it.giveUp(restore.first.address()));
+    assertThat(restore.load("later")).isEqualTo(2);
   }
 
   /** A restore that doesn't show lets it commit alone, and its node then tells the later voters. */

@@ -7,6 +7,7 @@ import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
@@ -42,6 +43,11 @@ final class Scene {
 
     Client(ClientOptions options) {
       permacode = cluster.connect(process, options.withTimeout(LIMIT.dividedBy(3)));
+    }
+
+    Client(Address address) {
+      ClientOptions options = ClientOptions.defaults().withTimeout(LIMIT.dividedBy(3));
+      permacode = cluster.connect(process, options, List.of(address));
     }
 
     <T> CompletableFuture<T> start(Function<Permacode, T> work) {

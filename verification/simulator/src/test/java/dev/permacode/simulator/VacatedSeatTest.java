@@ -64,6 +64,25 @@ class VacatedSeatTest {
         .hasSize(5);
   }
 
+  /** Its seed, and so every pulse, names only the address that it has left. */
+  @Test
+  void anOnlyVoterThatHasMovedJoinsItself() {
+    Scene scene = new Scene(1, 3, 1, 4, 64 << 20);
+    Host old = scene.host(0);
+    Drive.Image folder = old.drive().durableImage();
+    old.retire();
+    Host moved = scene.cluster.addHost(folder);
+    Scene.Client operator = scene.new Client(moved.address());
+    scene.world.runFor(Duration.ofSeconds(10));
+    operator.call(it -> it.giveUp(old.address()));
+    scene.world.runFor(Duration.ofSeconds(20));
+
+    ClusterStatus status = operator.call(Permacode::status);
+    assertThat(status.nodes()).hasSize(3).allMatch(it -> it.up());
+    assertThat(status.problems()).singleElement().asString().contains("left at the seeds");
+    operator.call(it -> scene.load(it.dictionary(Cluster.DICTIONARY)));
+  }
+
   @Test
   void aSeatThatAVoterFromBeforeAResumeCannotTakeIsTold() {
     Scene scene = new Scene(1, 3, 4, 64 << 20);

@@ -168,7 +168,11 @@ public final class Drive {
       files.put(name, other);
       // The process can't know of it if the damage is in a part that it no longer uses.
       open.removeIf(inode::equals);
-      syncedFiles.replace(name, inode, other);
+      Consumer<Map<String, Inode>> replacing = names -> names.replace(name, inode, other);
+      replacing.accept(syncedFiles);
+      // A rename that is yet to be synced must not bring the first file back.
+      unsyncedChanges.replaceAll(
+          each -> new NameChange(each.folder, each.change.andThen(replacing)));
     } else {
       inode.damage(damage::applyTo, damage.shape() == Damage.Shape.BIT_FLIPS);
     }

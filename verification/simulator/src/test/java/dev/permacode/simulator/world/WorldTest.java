@@ -84,4 +84,17 @@ class WorldTest {
     }
     assertThat(fates).containsExactlyInAnyOrder("gone", "short", "whole", "torn");
   }
+
+  @Test
+  void aFileThatIsReplacedBeforeItsNameIsSyncedStaysReplaced() {
+    Drive drive = new Drive(world);
+    Disk disk = drive.mount(process);
+    Disk.File file = disk.create("record.tmp");
+    file.write(0, new byte[1], 0, 1);
+    file.sync();
+    disk.rename("record.tmp", "record");
+    drive.damage("record", new Damage(Damage.Shape.REPLACED, 0, 1));
+    disk.syncDirectory();
+    assertThat(drive.imageAfterPowerLoss().files().get("record")).containsExactly(1);
+  }
 }

@@ -29,7 +29,7 @@ public interface StateMachine {
    */
   byte[] doubt();
 
-  /** Whether it is stopped, so that a newer log may still take its place. Any thread may ask. */
+  /** Whether it is stopped, and nobody has chosen it over another history. Any thread may ask. */
   default boolean mayBePutAside() {
     return false;
   }

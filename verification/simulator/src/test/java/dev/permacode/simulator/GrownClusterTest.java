@@ -9,8 +9,10 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,8 +29,15 @@ class GrownClusterTest {
     Host first;
 
     Restore(long seed, boolean isCopy) {
+      this(seed, isCopy, false);
+    }
+
+    Restore(long seed, boolean isCopy, boolean wasResumed) {
       scene = new Scene(seed, 3, 1, 4, 64 << 20);
       scene.world.allowLoggedErrors(true);
+      if (wasResumed) {
+        scene.new Client().call(it -> it.resume(Cluster.DICTIONARY, 10));
+      }
       scene.world.runFor(A_WHILE);
       Drive.Image backup = scene.host(0).drive().imageAfterPowerLoss();
       seeds = scene.cluster.hosts().stream().map(Host::address).toList();
@@ -38,6 +47,7 @@ class GrownClusterTest {
               .toList();
       scene.awaitStatus(status -> voters(status) == 3);
       scene.new Client().call(it -> scene.load(it.create("later")));
+      scene.new Client().call(it -> scene.load(it.dictionary(Cluster.DICTIONARY)));
       scene.world.runFor(A_WHILE);
 
       later = grown.subList(1, 3);
@@ -131,5 +141,29 @@ class GrownClusterTest {
 
     assertThat(restore.load(Cluster.DICTIONARY)).isEqualTo(2);
     assertThat(restore.problems()).contains("Don't delete them").doesNotContain("delete the files");
+  }
+
+  @Test
+  void norIfTheirWordThenStopsItAgain() {
+    Restore restore = new Restore(1, true);
+    Scene.Client operator = restore.scene.new Client();
+    operator.call(it -> it.resume(Cluster.DICTIONARY, 10));
+    restore.wakeTheLaterVoters();
+
+    assertThat(restore.problems()).contains("are stopped").doesNotContain("catalog/ away");
+    operator.call(it -> it.resume(Cluster.DICTIONARY, 1000));
+    assertThat(restore.load(Cluster.DICTIONARY)).isEqualTo(3);
+  }
+
+  /** Nothing tells it whether the later voters' history has that resume too. */
+  @Test
+  void aResumeFromBeforeTheBackupDoesNotKeepItInTheLead() throws Exception {
+    Restore restore = new Restore(1, true, true);
+    restore.wakeTheLaterVoters();
+
+    CompletableFuture<?> opened =
+        restore.scene.finish(restore.scene.new Client().start(it -> it.dictionary("later")));
+    KnownIssue.expectFailure(
+        "restored-first-machine-takes-over", () -> assertThat(opened).isCompleted());
   }
 }

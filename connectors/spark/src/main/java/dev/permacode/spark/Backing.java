@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.types.Metadata;
 
 /**
@@ -69,6 +70,15 @@ record Backing(List<Finding> marks, List<Backing.Unread> unread) {
     return union(parts);
   }
 
+  /** For a checkpoint's column whose plan was never seen, so that its mark may be one part's. */
+  static Backing ofUnseen(Attribute column) {
+    String holder = "column '" + column.name() + "'";
+    return of(
+        Marks.in(column.metadata())
+            .map(mark -> new Finding(mark, holder, Finding.UNSEEN))
+            .toList());
+  }
+
   private static Backing of(List<Finding> marks) {
     return new Backing(marks, List.of());
   }
@@ -118,6 +128,7 @@ record Backing(List<Finding> marks, List<Backing.Unread> unread) {
     Comparator<Finding> order = Comparator.comparing(Finding::mark, Mark.ORDER);
     for (Finding next : marks.stream().sorted(order.reversed()).toList()) {
       if (next.isBeyondItsMark()
+          || next.isUnseen()
           || kept.stream().noneMatch(it -> it.mark().mixesWith(next.mark()))) {
         kept.add(next);
       }

@@ -39,14 +39,25 @@ final class Checkpoints {
   /** Checkpoints that have been planned, and may have yet to make their RDDs. */
   private static final List<Making> MAKING = new ArrayList<>();
 
+  /** RDDs below this id may be older than the notes. */
+  private static int firstSeenRdd;
+
   private Checkpoints() {}
+
+  /** For a session that began without the {@link Extension}. */
+  static synchronized void beginLate() {
+    firstSeenRdd = SparkContext.getOrCreate().newRddId();
+  }
 
   static void note(Result result) {
     Use use = result.use();
     boolean makesAnRdd = use == Use.CHECKPOINT || use == Use.FOREACH_BATCH;
     boolean mayHideAMark = makesAnRdd || (use == Use.OTHER && result.hasAnywhere(Marks::isOn));
     boolean keepsState = use == Use.FOREACH_BATCH && result.keepsState();
-    List<Attribute> columns = use == Use.OTHER_STREAM ? List.of() : result.columns();
+    // A session that has opened no dictionary is refused nothing.
+    boolean isLeftAlone =
+        use == Use.OTHER_STREAM || (use == Use.STREAM_TO_FILES && !Marks.isAnyOpened());
+    List<Attribute> columns = isLeftAlone ? List.of() : result.columns();
     for (int position = 0; position < columns.size(); position++) {
       Attribute column = columns.get(position);
       if (!Marks.isOn(column) && !(mayHideAMark && hasIntegers(column.dataType()))) {
@@ -129,9 +140,12 @@ final class Checkpoints {
     }
   }
 
-  /** Nothing, if the checkpoint was planned before a dictionary was opened. */
+  /** Nothing, if no marks were noted for it. */
   static synchronized Backing behind(Checkpoint checkpoint) {
     List<Note> notes = before(checkpoint);
+    if (notes.isEmpty() && checkpoint.isSaved() && checkpoint.rdd() < firstSeenRdd) {
+      return Backing.ofUnseen(checkpoint.column());
+    }
     String stream = Result.streamOfThisThread();
     // Streams of one frame run side by side.
     Note last =

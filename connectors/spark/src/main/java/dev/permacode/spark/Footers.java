@@ -45,9 +45,16 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
   /**
    * A mark, and a file that has it.
    *
-   * @param highestCode of those that the mark must vouch for, or 0
+   * @param highestCode of those that the mark must vouch for, or 0, or {@link #UNSEEN}
    */
   record Finding(Mark mark, String file, long highestCode) implements Serializable {
+    /** Nothing is known of the codes, not even that they all had this mark. */
+    static final long UNSEEN = -1;
+
+    boolean isUnseen() {
+      return highestCode == UNSEEN;
+    }
+
     boolean isBeyondItsMark() {
       return highestCode > mark.vouchesUpTo();
     }

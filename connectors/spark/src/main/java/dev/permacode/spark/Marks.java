@@ -36,6 +36,10 @@ final class Marks {
     OPENED.put(dictionary, latest);
   }
 
+  static boolean isAnyOpened() {
+    return !OPENED.isEmpty();
+  }
+
   static Metadata asMetadata(Mark mark) {
     return new MetadataBuilder().putString(Mark.KEY, mark.toString()).build();
   }
@@ -66,6 +70,14 @@ final class Marks {
   }
 
   private static void checkVouches(Finding found) {
+    if (found.isUnseen()) {
+      throw PermacodeException.invalid(
+          ("The codes in %s come from a checkpoint that was made before a dictionary was opened, so"
+                  + " its mark may be that of only some of them. Open the dictionary first, or start"
+                  + " Spark with spark.sql.extensions=%s. If you know that they are of one history,"
+                  + " set spark.permacode.assumeSame to true.")
+              .formatted(found.file(), Extension.class.getName()));
+    }
     Codes highest = new Codes(new long[] {found.highestCode()});
     found.mark().checkVouchesFor(highest, found.file(), TO_VOUCH);
   }
@@ -88,7 +100,7 @@ final class Marks {
     Map<Mark, String> holders = new LinkedHashMap<>();
     in(column.metadata()).forEach(mark -> holders.put(mark, "the stream's schema"));
     batch.forEach(found -> holders.putIfAbsent(found.mark(), found.file()));
-    if (!Target.isOn(SparkSession.active(), "assumeSame")) {
+    if (!isAssumedSame()) {
       batch.forEach(Marks::checkVouches);
     }
     try {
@@ -100,12 +112,19 @@ final class Marks {
     }
   }
 
+  private static boolean isAssumedSame() {
+    return Target.isOn(SparkSession.active(), "assumeSame");
+  }
+
   /** With a mark that vouches for no more than the codes' own marks did, if they have any. */
   static Metadata toWrite(Metadata chosen, Provenance codes) {
     if (!looksLikeCodes(codes)) {
       return chosen;
     }
     List<Finding> findings = Backing.of(codes).read().marks();
+    findings.stream()
+        .filter(found -> found.isUnseen() && !isAssumedSame())
+        .forEach(Marks::checkVouches);
     List<Mark> marks = findings.stream().map(Finding::mark).toList();
     long maxSize =
         findings.stream()

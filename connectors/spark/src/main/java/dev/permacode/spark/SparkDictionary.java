@@ -34,7 +34,9 @@ public final class SparkDictionary {
     Marks.remember(target.dictionary().identity(), () -> target.dictionary().latest().mark());
     Planner.join(spark);
     Planner.join(spark, new WrittenColumns(Marks::toWrite));
-    Planner.join(spark, new Results(Checkpoints::note));
+    if (Planner.join(spark, new Results(Checkpoints::note))) {
+      Checkpoints.beginLate();
+    }
     return new SparkDictionary(target, Target.reading(spark));
   }
 

@@ -17,7 +17,6 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.spark.plan.Catalyst;
 import dev.permacode.spark.plan.Checkpoint;
-import dev.permacode.spark.plan.Results;
 import dev.permacode.testkit.KnownIssue;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -55,10 +54,12 @@ import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.function.FilterFunction;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.execution.LogicalRDD;
@@ -598,7 +599,64 @@ class MarkChecks extends Checks {
   }
 
   @Test
-  void aCheckpointThatIsJoinedToItselfTakesNoMarksOfAnotherFrame() throws Exception {
+  void aCheckpointKeepsItsMarksIfTheOtherSideOfItsJoinIsCachedOrPruned() {
+    Dataset<Row> events = copied("events", theirs).withColumn("event", lit(1));
+    List<Function<Dataset<Row>, Dataset<Row>>> joins =
+        List.of(
+            kept -> kept.groupBy("event").count().join(kept, "event").cache(),
+            kept -> kept.groupBy("event").count().cache().join(kept, "event"),
+            kept -> kept.select("event").distinct().join(kept, new String[] {"event"}, "right"),
+            kept -> kept.where("false").union(kept),
+            kept ->
+                kept.select("event").where("false").join(kept, new String[] {"event"}, "right"));
+    List<Executable> checks = new ArrayList<>();
+    for (int i = 0; i < joins.size(); i++) {
+      Dataset<Row> kept = events.selectExpr("event", "int(id_code) AS id_code").localCheckpoint();
+      Dataset<Row> joined = joins.get(i).apply(kept);
+      String name = "join" + i;
+      checks.add(
+          () -> assertThatThrownBy(() -> decoded(joined), name).hasMessageContaining(FORKED));
+      checks.add(
+          () ->
+              assertThatThrownBy(() -> decoded(copied(name, joined)), "a copy of %s", name)
+                  .hasMessageContaining(FORKED));
+      checks.add(
+          () ->
+              assertThatThrownBy(
+                      () -> decoded(joined.select("*").localCheckpoint()),
+                      "a checkpoint of %s",
+                      name)
+                  .hasMessageContaining(FORKED));
+    }
+    assertAll(checks);
+  }
+
+  /** How many jobs it takes to decode a union of so many uses of a checkpoint. */
+  private int jobsToDecode(Dataset<Row> kept, int uses) throws Exception {
+    SparkContext context = spark.sparkContext();
+    String group = UUID.randomUUID().toString();
+    context.setJobGroup(group, "", false);
+    try {
+      decoded(Stream.generate(() -> kept).limit(uses).reduce(Dataset::union).orElseThrow());
+    } finally {
+      context.clearJobGroup();
+    }
+    context.listenerBus().waitUntilEmpty(60_000);
+    return context.statusTracker().getJobIdsForGroup(group).length;
+  }
+
+  @Test
+  void aCheckpointThatIsUsedManyTimesTakesJobsInProportion() throws Exception {
+    Dataset<Row> table = stored("days", List.of(ours));
+    // The footers of a frame that was run before are not read until they are asked for.
+    table.collect();
+    Dataset<Row> kept = table.localCheckpoint();
+
+    assertThat(jobsToDecode(kept, 8)).isBetween(2, 4 * jobsToDecode(kept, 2));
+  }
+
+  @Test
+  void aCheckpointThatIsJoinedToItselfTakesNoMarksOfAnotherFrame() {
     Dataset<Row> lookedAt = ours.union(theirs);
     lookedAt.collect();
     Dataset<Row> sound = stored("sound", List.of(ours));
@@ -607,9 +665,7 @@ class MarkChecks extends Checks {
     Dataset<Row> counts = kept.groupBy("hour").count();
 
     assertThat(decoded(kept.join(counts, "hour"))).containsExactly("ann");
-    KnownIssue.expectFailure(
-        "checkpoint-hides-marks",
-        () -> assertThatCode(() -> decoded(counts.join(kept, "hour"))).doesNotThrowAnyException());
+    assertThat(decoded(counts.join(kept, "hour"))).containsExactly("ann");
   }
 
   @Test
@@ -626,14 +682,60 @@ class MarkChecks extends Checks {
         () -> assertThatThrownBy(() -> decoded(codes)).hasMessageContaining(FORKED));
   }
 
-  @Test
-  void aCheckpointFromBeforeADictionaryWasOpenedKeepsTheMarksOfAllItsParts() throws Exception {
-    // Opening adds the rule to every session, so this one is told to go without it.
-    spark.conf().set("spark.sql.optimizer.excludedRules", Results.class.getName());
-    Dataset<Row> kept = ours.union(theirs).localCheckpoint();
-    spark.conf().unset("spark.sql.optimizer.excludedRules");
+  /** A session that has opened no dictionary, and finds its extensions through this loader. */
+  private SparkSession begunWith(ClassLoader jars) {
+    Thread thread = Thread.currentThread();
+    ClassLoader own = thread.getContextClassLoader();
+    SparkSession first = SparkSession.active();
+    SparkSession.clearActiveSession();
+    SparkSession.clearDefaultSession();
+    thread.setContextClassLoader(jars);
+    try {
+      return SparkSession.builder().getOrCreate();
+    } finally {
+      thread.setContextClassLoader(own);
+      SparkSession.setDefaultSession(first);
+      SparkSession.setActiveSession(first);
+    }
+  }
 
-    assertRefusalIsAKnownIssue(kept);
+  @Test
+  void aCheckpointFromBeforeADictionaryWasOpenedKeepsTheMarksOfAllItsParts() {
+    stored("days", List.of(ours, theirs));
+    SparkSession fresh = begunWith(Thread.currentThread().getContextClassLoader());
+    Dataset<Row> days = fresh.read().parquet(folder + "/days");
+    Dataset<Row> mixed = days.localCheckpoint();
+    Dataset<Row> sound = days.where("hour = 0").localCheckpoint();
+    snapshot = SparkDictionary.open(fresh, plain.name()).latest();
+
+    assertThatThrownBy(() -> decoded(mixed)).hasMessageContaining(FORKED);
+    assertThatThrownBy(() -> decoded(copied("mixed", mixed))).hasMessageContaining("assumeSame");
+    assertThat(decoded(sound)).containsExactly("ann");
+    assertThat(decoded(copied("sound", sound))).containsExactly("ann");
+  }
+
+  @Test
+  void aCheckpointThatTheConnectorDidNotSeeIsTakenOnlyOnTheUsersWord() {
+    stored("days", List.of(ours));
+    SparkSession fresh = begunWith(SparkSession.class.getClassLoader());
+    Dataset<Row> days = fresh.read().parquet(folder + "/days");
+    Dataset<Row> early = days.localCheckpoint();
+    Dataset<Row> ofRdd = fresh.createDataFrame(days.select("*").javaRDD(), days.schema());
+    Dataset<Row> values = fresh.sql("SELECT 'ann' AS id, 7 AS zip_code").localCheckpoint();
+    snapshot = SparkDictionary.open(fresh, plain.name()).latest();
+
+    for (Dataset<Row> codes : List.of(early, early.where("hour = 0").localCheckpoint())) {
+      assertThatThrownBy(() -> decoded(codes)).hasMessageContainingAll("checkpoint", "assumeSame");
+      assertThatThrownBy(() -> copied("refused", codes)).hasMessageContaining("checkpoint");
+    }
+    assertThat(decoded(days.select("*").localCheckpoint())).containsExactly("ann");
+    assertThat(decoded(ofRdd)).containsExactly("ann");
+    assertThat(decoded(stored("values", List.of(snapshot.encode(values, "id")))))
+        .containsExactly("ann");
+    fresh.conf().set("spark.permacode.assumeSame", true);
+    snapshot = SparkDictionary.open(fresh, plain.name()).latest();
+    assertThat(decoded(early)).containsExactly("ann");
+    assertThat(decoded(copied("taken", early))).containsExactly("ann");
   }
 
   @Test
@@ -889,7 +991,8 @@ class MarkChecks extends Checks {
     Attribute column = (Attribute) days.queryExecution().analyzed().outputSet().head();
 
     List<Backing.Unread> noted =
-        Checkpoints.behind(new Checkpoint(Integer.MAX_VALUE, column, List.of(column.exprId())))
+        Checkpoints.behind(
+                new Checkpoint(Integer.MAX_VALUE, true, column, List.of(column.exprId())))
             .unread();
     assertThat(noted).hasSize(3);
     assertThat(noted.stream().map(each -> each.files().hadoop()).distinct()).hasSize(1);
@@ -904,7 +1007,7 @@ class MarkChecks extends Checks {
     assertThat(leaf.outputSet().size()).isEqualTo(3);
     for (var columns = leaf.outputSet().iterator(); columns.hasNext(); ) {
       Attribute next = columns.next();
-      Checkpoint column = new Checkpoint(leaf.rdd().id(), next, List.of(next.exprId()));
+      Checkpoint column = new Checkpoint(leaf.rdd().id(), true, next, List.of(next.exprId()));
       assertThat(Checkpoints.behind(column).unread()).isEmpty();
     }
   }

@@ -28,21 +28,30 @@ public final class Planner extends SparkStrategy {
 
   /** Holds for the sessions that this one was made from or makes, since they share extensions. */
   public static synchronized void join(SparkSession spark) {
-    if (isNew(spark, Planner.class)) {
+    if (isNew(Catalyst.extensions(spark), Planner.class)) {
       Catalyst.extensions(spark).injectPlannerStrategy(session -> new Planner());
     }
     join(spark, new TopRows());
   }
 
-  /** Has one rule of this class run once on each plan, when filters have found their places. */
-  public static synchronized void join(SparkSession spark, Rule<LogicalPlan> rule) {
-    if (isNew(spark, rule.getClass())) {
-      Catalyst.extensions(spark).injectPreCBORule(session -> rule);
-    }
+  /**
+   * Has one rule of this class run once on each plan, when filters have found their places. Returns
+   * whether there was none.
+   */
+  public static boolean join(SparkSession spark, Rule<LogicalPlan> rule) {
+    return join(Catalyst.extensions(spark), rule);
   }
 
-  private static boolean isNew(SparkSession spark, Class<?> part) {
-    return JOINED.computeIfAbsent(Catalyst.extensions(spark), absent -> new HashSet<>()).add(part);
+  public static synchronized boolean join(SparkSessionExtensions sessions, Rule<LogicalPlan> rule) {
+    boolean isNew = isNew(sessions, rule.getClass());
+    if (isNew) {
+      sessions.injectPreCBORule(session -> rule);
+    }
+    return isNew;
+  }
+
+  private static boolean isNew(SparkSessionExtensions sessions, Class<?> part) {
+    return JOINED.computeIfAbsent(sessions, absent -> new HashSet<>()).add(part);
   }
 
   @Override

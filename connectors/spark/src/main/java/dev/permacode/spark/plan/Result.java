@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -76,14 +77,16 @@ public final class Result {
 
   /** As the user's frame has them. The optimizer may have given them other ids and metadata. */
   public List<Attribute> columns() {
-    LogicalPlan frame = stream == null ? runningFrame() : Catalyst.get(stream, "analyzedPlan");
+    LogicalPlan frame =
+        stream == null ? frameOfThisThread().orElse(plan) : Catalyst.get(stream, "analyzedPlan");
     List<Attribute> own = Catalyst.output(frame);
     return namesOf(own).equals(namesOf(output)) ? own : output;
   }
 
-  private LogicalPlan runningFrame() {
-    QueryExecution running = SQLExecution.getQueryExecution(actionOfThisThread());
-    return running == null ? plan : running.analyzed();
+  /** That of the action that this thread runs, as the user has built it. */
+  static Optional<LogicalPlan> frameOfThisThread() {
+    return Optional.ofNullable(SQLExecution.getQueryExecution(actionOfThisThread()))
+        .map(QueryExecution::analyzed);
   }
 
   /** The id of the action that this thread runs, or -1. */

@@ -11,7 +11,10 @@
 neither a hundred times as often. So an order shows only from about 8 ids, and about 8 that look like neither end the check. Only version 4 counts: SQL Server's sequential GUIDs are
 version 1 in the other order, and stand beside its random ones in sound columns.
 
-**Test.** `RulingTest`: `randomUuidsInTwoByteOrdersAreRefusedWhicheverCameFirst`, `rawGuidsBesideTheirTextAreNotSentToAKind`, `digestsThatComeOneByOneAmongUuidsShowNoByteOrder`
-(2,000 dictionaries, none refused) and six ordinary columns. `UnnoticedSpellingsTest.guidsInTheOtherByteOrderAreRefused`.
+Two gaps were closed later. A dictionary of UUIDs ran no scan. It now does, and only the byte orders raise a doubt there. Its older strings are not read for that. And a few ids show no order,
+so `Twins` looks an id up in the other order, for as long as the dictionary doesn't show the id's own. A hit is no chance, so it refuses no sound input. A column of one order soon shows it, and then makes no lookups.
 
-**Cost.** Three more bytes of each UUID are looked at, which is not measured. A column of different ids in the two orders needs `--exact` once. [What is left](respellings-that-may-be-two-ids.md).
+**Test.** `RulingTest`: `oneUuidIsFoundInTheOtherByteOrderWhicheverCameFirst`, `idsOfTheOrderThatIsHeldAreNotLookedUp`, `randomUuidsInTwoByteOrdersAreRefusedWhicheverCameFirst`, `rawGuidsBesideTheirTextAreNotSentToAKind`, `digestsThatComeOneByOneAmongUuidsShowNoByteOrder`
+(2,000 dictionaries, none refused) and six ordinary columns. `UnnoticedSpellingsTest`: those with `Guid` or `guids` in their names.
+
+**Cost.** Three more bytes of each UUID are looked at, and a dictionary of UUIDs pays for [the scan](../values.md#cost). Neither was measured again. A column of different ids in the two orders needs `--exact` once. [What is left](respellings-that-may-be-two-ids.md).

@@ -6,7 +6,7 @@
 
 **Cause.** An odd length shows that a zero was dropped, but hex of under 8 digits had no spellings at all.
 
-**Fix.** Hex of 7 digits, after `0x` too, is noted for its zeros alone. If some of that length starts with a zero, as abridged commits do, none has lost one.
+**Fix.** Hex of 7 digits is noted for its zeros alone. The first fix missed it after `0x` (prefixed-short-hex-loses-its-zeros, by another tester, a model), since a prefix was looked for only before 8 digits. If some of that length starts with a zero, as abridged commits do, none has lost one.
 
 **Test.** `RulingTest.oneRowInASecondSpellingIsRefusedWhicheverCameFirst`, and four ordinary columns of 7 and 8 digits.
 

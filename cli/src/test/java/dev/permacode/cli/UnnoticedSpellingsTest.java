@@ -10,6 +10,7 @@ import dev.permacode.testkit.TestCluster;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,10 +33,33 @@ final class UnnoticedSpellingsTest extends Workbench {
   })
   void aRespellingThatLooksLikeAnyOtherIdIsRefused(String held, String other) throws Exception {
     loadAndCheck(List.of(held));
-    run("load", write("other.txt", List.of(other)));
+    String file = write("other.txt", List.of(other));
 
-    List<String> loads = committedLoads();
-    KnownIssue.expectFailure(PAGE, () -> assertThat(loads).hasSize(1));
+    run("load", file).failed(1, other, "two codes");
+    run("encode", file, "--missing", "null", "--out", "out").failed(1, other, "two codes");
+    assertThat(committedLoads()).hasSize(1);
+    run("load", file, "--exact").succeeded();
+    run("load", file).succeeded();
+  }
+
+  private void assertRefusalIsAKnownIssue(List<String> held, List<String> other) throws Exception {
+    run("load", write("held.txt", held)).succeeded();
+    Result load = run("load", write("other.txt", other));
+
+    KnownIssue.expectFailure(PAGE, () -> assertThat(load.status()).isOne());
+  }
+
+  @Test
+  void aDomainInTwoCasesIsRefusedAmongManyDomains() throws Exception {
+    assertRefusalIsAKnownIssue(
+        IntStream.range(0, 40).mapToObj("Ann@x%d.com"::formatted).toList(), List.of("Ann@X7.com"));
+  }
+
+  @Test
+  void aGuidOfAnotherVersionIsRefusedInTheOtherByteOrder() throws Exception {
+    assertRefusalIsAKnownIssue(
+        List.of("8f3c21d7-5be9-1d02-a6b1-7c40e95d13fa"),
+        List.of("d7213c8f-e95b-021d-a6b1-7c40e95d13fa"));
   }
 
   /** Holds some random UUIDs, and gives a file of the same in Microsoft's byte order. */
@@ -69,9 +93,33 @@ final class UnnoticedSpellingsTest extends Workbench {
   @Test
   void guidsInTheOtherByteOrderAreRefusedInADictionaryOfUuids() throws Exception {
     run("alter", "--as", "uuid").succeeded();
-    Result load = run("load", heldGuids());
+    String file = heldGuids();
 
-    KnownIssue.expectFailure(PAGE, () -> assertThat(load.status()).isOne());
+    run("load", file).failed(1, "Microsoft's byte order", "holds", "--exact");
+    run("encode", file, "--missing", "null", "--out", "out").failed(1, "Microsoft's byte order");
+    run("load", file, "--exact").succeeded();
+    run("load", file).succeeded();
+  }
+
+  @Test
+  void oneGuidInAnyFormIsRefusedInADictionaryOfUuids() throws Exception {
+    run("alter", "--as", "uuid").succeeded();
+    loadAndCheck(List.of("8f3c21d7-5be9-4d02-a6b1-7c40e95d13fa"));
+
+    run("load", write("twin.txt", List.of("0xD7213C8FE95B024DA6B17C40E95D13FA")))
+        .failed(1, "holds in the other byte order", "--exact");
+    run("load", write("new.txt", List.of("0xD7213C8FE95B024DA6B17C40E95D13FB"))).succeeded();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"integer, '17    '", "uuid, \u00a08f3c21d7-5be9-4d02-a6b1-7c40e95d13fa"})
+  void aKindThatWouldNotReadAHeldIdIsRefused(String kind, String held) throws Exception {
+    run("load", write("held.csv", "id,n\n" + held + ",1\n"), "--column", "id").succeeded();
+
+    run("alter", "--as", kind).failed(1, "second code", "--null", "unchanged");
+    run("alter", "--as", kind, "--null", held).succeeded();
   }
 
   private static String adviceOf(Result refusal) {

@@ -101,6 +101,19 @@ final class KindAudit {
     return all;
   }
 
+  /** The kind takes it for invalid, and would give the same id a code of its own. */
+  private void refuseIfPaddedId(long code, String cell) {
+    String id = Cells.stripped(cell);
+    boolean mayBeText = kind == ValueKind.UUID && id.length() == Uuids.BYTES;
+    if (!mayBeText && kind.canonical(id).isPresent() && !rule.nulls().contains(Cells.text(cell))) {
+      throw refusal(
+          ("The string %s (code %d) has padding that --as %s doesn't read, so its id would get a"
+                  + " second code. Keep to the spelling that is held, or load corrected ids into a"
+                  + " new dictionary. If it is no id, give it with --null too.")
+              .formatted(Cells.show(cell), code, kind));
+    }
+  }
+
   private final class Misfits {
     /** So many ids have one form. */
     private record Group(long count, String telling) {
@@ -117,7 +130,9 @@ final class KindAudit {
 
     void addUnlessIn(List<Form> known, long code, String cell) {
       Optional<String> id = kind.canonical(cell);
-      if (id.isPresent() && known.stream().noneMatch(f -> f.write(kind, id.get()).equals(cell))) {
+      if (id.isEmpty()) {
+        refuseIfPaddedId(code, cell);
+      } else if (known.stream().noneMatch(f -> f.write(kind, id.get()).equals(cell))) {
         Form.of(kind, cell, id.get())
             .ifPresent(form -> groups.merge(form, new Group(1, id.get()), Group::plus));
         if (++count <= MOST_STRAYS) {

@@ -121,7 +121,10 @@ public final class Snapshot {
   }
 
   private void surveyAndCheck(RowTally encoded) {
-    survey().ifPresent(this::shareIfAble);
+    // A dictionary of UUIDs goes by the spellings that are known, and is never read for more.
+    if (!state.rule().kindGiven() || !encoded.readAs().isEmpty()) {
+      survey().ifPresent(this::shareIfAble);
+    }
     Optional<String> refusal = refusalOf(encoded);
     if (refusal.isPresent()) {
       throw PermacodeException.invalid(refusal.get());
@@ -288,7 +291,7 @@ public final class Snapshot {
    * Each row's code, with none for a null, or for a value that is invalid or not in this version.
    */
   public Codes find(Strings values) {
-    return lookups.encode(head, values(values, invalid -> {}));
+    return reader.find(values);
   }
 
   /**

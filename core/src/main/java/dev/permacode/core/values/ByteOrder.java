@@ -4,6 +4,7 @@ import dev.permacode.core.values.Spelling.Family;
 import dev.permacode.core.values.Spelling.Style;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,10 @@ enum ByteOrder {
   /** The sizes of these spellings start here, between the scan's editions and the censuses. */
   private static final int FIRST_SIZE = 90;
 
-  private static final int RANDOM = 4;
+  /** Of a UUID whose {@linkplain Twins twin} is held. */
+  static final Spelling TWIN = new Spelling(Family.TEXT, Style.MANY, FIRST_SIZE - 1, "");
+
+  static final int RANDOM = 4;
 
   private final String how;
 
@@ -34,10 +38,20 @@ enum ByteOrder {
   static @Nullable ByteOrder of(int seventh, int eighth, int ninth) {
     if (ninth >> 2 != 2) {
       return NEITHER;
-    } else if (seventh >= 1 && seventh <= 8) {
+    } else if (isVersion(seventh)) {
       return seventh == RANDOM && eighth != RANDOM ? STANDARD : null;
     }
     return eighth == RANDOM ? MICROSOFTS : NEITHER;
+  }
+
+  static boolean isVersion(int digit) {
+    return digit >= 1 && digit <= 8;
+  }
+
+  /** Whether it tells of byte orders, which no kind reads as one. */
+  static boolean isTopicOf(Spelling spelling) {
+    return spelling.equals(TWIN)
+        || Stream.of(values()).anyMatch(order -> order.everyLevel().contains(spelling));
   }
 
   static int levelOf(long hash) {

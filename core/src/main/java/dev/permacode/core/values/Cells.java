@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.strings.Strings;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /**
  * A cell as a string with one character for each byte, so that patterns can look at any bytes and
@@ -12,6 +13,10 @@ import java.util.HexFormat;
  */
 public final class Cells {
   private static final int MOST_BYTES_SHOWN = 60;
+
+  private static final String PAD =
+      "(?:[\\x00- ]|\\xC2\\xA0|\\xE2\\x80\\x8B|\\xEF\\xBB\\xBF){1,128}+";
+  private static final Pattern PADDING = Pattern.compile("^" + PAD + "|" + PAD + "\\z");
 
   private Cells() {}
 
@@ -54,6 +59,11 @@ public final class Cells {
   /** Without the spaces, zero bytes and other control bytes at its ends. */
   public static String unpadded(String cell) {
     return cell.trim();
+  }
+
+  /** Without its quotes, and any padding on either side of them, even what is invisible. */
+  public static String stripped(String cell) {
+    return PADDING.matcher(unquoted(PADDING.matcher(cell).replaceAll(""))).replaceAll("");
   }
 
   public static String unquoted(String cell) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a {@link Ruling} needs to know of some rows. A load's is the sum of its runs'.
@@ -67,9 +68,21 @@ public record RowTally(
                     each.spelling.family() != Spelling.Family.NUMBERED || isAmong(prefixes, each))
             .toList();
     if (prefixes.size() > Spelling.MOST_PREFIXES) {
-      sightings = sightings.stream().filter(each -> !each.spelling.followsPrefix()).toList();
+      sightings = sightings.stream().filter(each -> !each.spelling.needsFewPrefixes()).toList();
+    }
+    if (Spellings.haveManyDomains(sightings.stream().map(Sighting::spelling).toList())) {
+      sightings = withoutDomains(sightings);
     }
     readAs = readAs.stream().distinct().toList();
+  }
+
+  private static List<Sighting> withoutDomains(List<Sighting> sightings) {
+    Sighting first =
+        sightings.stream().filter(each -> each.spelling.isOfADomain()).findFirst().orElseThrow();
+    return Stream.concat(
+            sightings.stream().filter(each -> !each.spelling.isOfADomain()),
+            Stream.of(new Sighting(Spelling.MANY_DOMAINS, true, first.example)))
+        .toList();
   }
 
   /** Once there are too many prefixes, more of them say nothing new. */

@@ -100,6 +100,11 @@ public record Rule(
             .formatted(kind, own.kind()));
   }
 
+  /** Whether one id could get two codes in spellings that a load can tell of. */
+  public boolean watchesSpellings() {
+    return !kindGiven || kind == ValueKind.UUID;
+  }
+
   /** Whether the dictionary holds every id in its canonical text. */
   public boolean hasOneSpelling() {
     return forms.size() == 1 && strays.length == 0 && !hasRawForm();

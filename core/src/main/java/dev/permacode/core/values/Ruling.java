@@ -43,9 +43,14 @@ public final class Ruling {
         tally.isCurrent() ? both.withoutRare(held.scanned() + added) : both.withOneTakenForMany();
     this.doubted =
         tally.sightings().stream()
-            .filter(each -> !rule.kindGiven() && !each.excused())
+            .filter(each -> !each.excused() && isOpen(rule, each.spelling()))
             .filter(each -> !held.all().contains(each.spelling()))
             .toList();
+  }
+
+  /** A kind settles every spelling, but for the byte order of UUIDs. */
+  private static boolean isOpen(Rule rule, Spelling spelling) {
+    return !rule.kindGiven() || (rule.watchesSpellings() && ByteOrder.isTopicOf(spelling));
   }
 
   /** Why the rows can't be loaded, if they can't. */
@@ -195,7 +200,27 @@ public final class Ruling {
   /** No kind reads both, so this comes before any advice to give one. */
   private Optional<String> byteOrdersIn(Spellings others) {
     return byteOrder(ByteOrder.MICROSOFTS, ByteOrder.STANDARD, others)
-        .or(() -> byteOrder(ByteOrder.STANDARD, ByteOrder.MICROSOFTS, others));
+        .or(() -> byteOrder(ByteOrder.STANDARD, ByteOrder.MICROSOFTS, others))
+        .or(this::twin);
+  }
+
+  private Optional<String> twin() {
+    return doubted.stream()
+        .filter(each -> each.spelling().equals(ByteOrder.TWIN))
+        .findFirst()
+        .flatMap(
+            found ->
+                say(
+                    "%s is a UUID that '%s' holds in the other byte order, and one id could get two"
+                        + " codes. %s",
+                    theValue(found.example()), name, adviceOnByteOrders()));
+  }
+
+  private String adviceOnByteOrders() {
+    return "Correct the input: .NET and Windows reverse the bytes of each of the first three fields."
+        + " If each is an id of its own, "
+        + (rule.kindGiven() ? "use the option --exact" : run("--as bytes"))
+        + ".";
   }
 
   private Optional<String> byteOrder(ByteOrder one, ByteOrder other, Spellings others) {
@@ -208,14 +233,12 @@ public final class Ruling {
         .flatMap(
             found ->
                 say(
-                    "%s is a UUID %s, and one id could get two codes. %s UUIDs %s. Correct the"
-                        + " input: .NET and Windows reverse the bytes of each of the first three"
-                        + " fields. If each is an id of its own, %s.",
+                    "%s is a UUID %s, and one id could get two codes. %s UUIDs %s. %s",
                     theValue(found.example()),
                     one,
                     other.isShownBy(held) ? "'" + name + "' holds" : "The input has",
                     other,
-                    run("--as bytes")));
+                    adviceOnByteOrders()));
   }
 
   /** From the last, since a load's first rows are more likely to be the right ones. */
@@ -230,7 +253,9 @@ public final class Ruling {
             theValue(doubted.get(i).example()),
             spelling,
             whoHas(rival.get()),
-            spelling.kind() == ValueKind.BYTES || rival.get().kind() == ValueKind.BYTES
+            all.all().contains(Spelling.UNREAD_PADDING)
+                    || spelling.kind() == ValueKind.BYTES
+                    || rival.get().kind() == ValueKind.BYTES
                 ? "Correct the input."
                 : "To read every spelling as one id, " + run("--as " + spelling.kind()) + ".",
             run("--as bytes"));

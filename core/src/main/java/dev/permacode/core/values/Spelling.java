@@ -8,19 +8,27 @@ import java.util.Locale;
  * has few. Two are <em>rivals</em> if one id could be written in both.
  *
  * @param size a count of digits or characters where one matters, and otherwise 0
- * @param text a numbered id's prefix, a null marker, a level of {@link Variety}, or a detail of the
- *     style, such as which quotes
+ * @param text a numbered id's prefix, a domain, a null marker, a level of {@link Variety}, or a
+ *     detail of the style, such as which quotes
  */
 public record Spelling(
     @Tag(1) Family family, @Tag(2) Style style, @Tag(3) int size, @Tag(4) String text) {
   /** Stands for more prefixes than are kept: the values are names, and not numbered ids. */
   static final Spelling MANY_PREFIXES = new Spelling(Family.NUMBERED, Style.MANY, 0, "");
 
+  /** Stands for more domains than are kept. */
+  static final Spelling MANY_DOMAINS = domain("");
+
+  /** Of an id whose padding is invisible or inside quotes, so that no kind reads it. */
+  static final Spelling UNREAD_PADDING = new Spelling(Family.TEXT, Style.MANY, 88, "");
+
   /** Every value has it. Its size rises when the scan learns new spellings. */
-  static final Spelling SCAN_EDITION = new Spelling(Family.TEXT, Style.MANY, 4, "");
+  static final Spelling SCAN_EDITION = new Spelling(Family.TEXT, Style.MANY, 5, "");
 
   /** Below the 26 letters, so that a counter in base 62 has too many before it has two cases. */
   static final int MOST_PREFIXES = 16;
+
+  static final int MOST_DOMAINS = 32;
 
   /** A kind of id. The names are stored. */
   public enum Family {
@@ -168,6 +176,15 @@ public record Spelling(
     return new Spelling(Family.TEXT, Style.MANY, SCAN_EDITION.size, Long.toString(strings));
   }
 
+  /** Of an address in mixed case. Earlier releases take this style for no spelling's rival. */
+  static Spelling domain(String name) {
+    return new Spelling(Family.EMAIL, Style.MANY, 0, name);
+  }
+
+  boolean isOfADomain() {
+    return family == Family.EMAIL && style == Style.MANY;
+  }
+
   /** What {@link #scanOf} was given, or 0 for any other spelling. */
   long scanned() {
     boolean isScan = family == Family.TEXT && style == Style.MANY && size == SCAN_EDITION.size;
@@ -180,7 +197,7 @@ public record Spelling(
   }
 
   Aspect aspect() {
-    return style.aspect;
+    return isOfADomain() ? Aspect.CASE : style.aspect;
   }
 
   /** Whether it only says more of a spelling that the same value has without a text. */
@@ -195,6 +212,11 @@ public record Spelling(
   /** Whether it tells of the zeros after a numbered id's prefix. */
   boolean followsPrefix() {
     return family == Family.TEXT && aspect() == Aspect.ZEROS;
+  }
+
+  /** Whether it is kept only while there are few prefixes. */
+  boolean needsFewPrefixes() {
+    return followsPrefix() || (family == Family.TEXT && isDetail() && size > 0);
   }
 
   boolean isOfZerosInHex() {
@@ -221,6 +243,7 @@ public record Spelling(
             && text.equalsIgnoreCase(other.text);
     return alike
         && aspect() != Aspect.NONE
+        && isOfADomain() == other.isOfADomain()
         && !equals(other)
         && !needsNoZerosIn(other)
         && !other.needsNoZerosIn(this);
@@ -254,6 +277,9 @@ public record Spelling(
   /** Such as "a UUID in upper case". */
   @Override
   public String toString() {
+    if (isOfADomain()) {
+      return family.one + " at " + text;
+    }
     String how = style.how.isEmpty() ? style + " %d %s" : style.how;
     String what = followsPrefix() ? "a number after " + text : family.one;
     return what

@@ -93,6 +93,7 @@ public final class SpellingScan {
   private final int[] orders = new int[ByteOrder.values().length];
 
   private final List<byte[]> prefixes = new ArrayList<>();
+  private final List<byte[]> domains = new ArrayList<>();
   private final List<Spelling> news = new ArrayList<>();
   private byte[] bytes = new byte[0];
 
@@ -224,10 +225,19 @@ public final class SpellingScan {
     int classes = classOf(start, end);
     if (has(classes, CONTROL)) {
       spellBinary(length);
-    } else if (!spellId(start, end, classes, wrapping)
-        && !(quote > 0 && spellPaddedId(start, end))) {
+    } else if (spellId(start, end, classes, wrapping)) {
+      if (seenTo - seenFrom < to - from) {
+        noteUnreadPadding();
+      }
+    } else if (quote > 0 && spellPaddedId(start, end)) {
+      noteUnreadPadding();
+    } else {
       spellText(start, end, classes, wrapping);
     }
+  }
+
+  private void noteUnreadPadding() {
+    note(Family.TEXT, Style.MANY, Spelling.UNREAD_PADDING.size());
   }
 
   /** For what is between quotes. */
@@ -390,6 +400,10 @@ public final class SpellingScan {
     }
     if (has(classes, AT) && has(classes, POINT_OR_PLUS) && has(classes, LOWER | UPPER)) {
       note(Family.EMAIL, caseOf(classes), 0);
+      // A URL, a name before an address, or a raw id has other bytes.
+      if (caseOf(classes) == Style.MIXED && !has(classes, OTHER | COMMA | NOT_ASCII)) {
+        noteDomain(from, to);
+      }
     } else if (has(classes, OTHER) && has(classes, POINT_OR_PLUS) && isEncodedAddress(from, to)) {
       note(Family.EMAIL, Style.PERCENT_ENCODED, 0);
     } else if (to - from == UUID_IN_BASE_64 && bytes[to - 1] == '=' && bytes[to - 2] == '=') {
@@ -400,7 +414,23 @@ public final class SpellingScan {
         && FROM_A_SPREADSHEET.matcher(cell(from, to)).matches()) {
       note(Family.INTEGER, Style.SPREADSHEET, 0);
     } else if (has(classes, DIGIT) && within(classes, DIGIT | LOWER | UPPER | SEPARATOR)) {
-      spellCodeOrNumbered(from, to, classes);
+      spellCodeOrNumbered(from, to, classes, wrapping);
+    }
+  }
+
+  /** Its case never counts, and two mixed cases of one address show in nothing else. */
+  private void noteDomain(int from, int to) {
+    if (domains.size() > Spelling.MOST_DOMAINS) {
+      return;
+    }
+    int start = to;
+    while (bytes[start - 1] != '@') {
+      start--;
+    }
+    boolean isAnAddress = start - 1 > from && has(classOf(start, to), POINT_OR_PLUS);
+    if (isAnAddress && to - start <= LONGEST && placeAmong(domains, start, to) < 0) {
+      domains.add(Arrays.copyOfRange(bytes, start, to));
+      news.add(Spelling.domain(cell(start, to)));
     }
   }
 
@@ -460,7 +490,7 @@ public final class SpellingScan {
     }
   }
 
-  private void spellCodeOrNumbered(int from, int to, int classes) {
+  private void spellCodeOrNumbered(int from, int to, int classes, Style wrapping) {
     int digit = from;
     while (CLASSES[bytes[digit]] != DIGIT) {
       digit++;
@@ -478,14 +508,16 @@ public final class SpellingScan {
         && has(CLASSES[bytes[from]], LOWER | UPPER)
         && digit - from <= LONGEST
         && (digit - from > 2 || has(CLASSES[bytes[digit - 1]], SEPARATOR))) {
-      noteNumbered(from, digit, to);
+      noteNumbered(from, digit, to, wrapping);
     }
   }
 
-  private void noteNumbered(int from, int digit, int to) {
+  private void noteNumbered(int from, int digit, int to, Style wrapping) {
     if (prefixes.size() > Spelling.MOST_PREFIXES) {
       return;
     }
+    // The size sets it apart from what any text has.
+    noteDetailOf(Family.TEXT, wrapping, 1, from, to);
     int digits = Math.min(to - digit, LONGEST);
     boolean zeros = bytes[digit] == '0' && digits > 1;
     int index = (2 * notePrefix(from, digit) + (zeros ? 1 : 0)) * (LONGEST + 1) + digits;
@@ -498,15 +530,23 @@ public final class SpellingScan {
 
   /** Returns its place among the prefixes. */
   private int notePrefix(int from, int to) {
-    for (int i = 0; i < prefixes.size(); i++) {
-      byte[] known = prefixes.get(i);
-      if (known.length == to - from && Bytes.equal(bytes, from, known, 0, known.length)) {
-        return i;
-      }
+    int place = placeAmong(prefixes, from, to);
+    if (place >= 0) {
+      return place;
     }
     prefixes.add(Arrays.copyOfRange(bytes, from, to));
     news.add(new Spelling(Family.NUMBERED, Style.PREFIX, 0, cell(from, to)));
     return prefixes.size() - 1;
+  }
+
+  private int placeAmong(List<byte[]> texts, int from, int to) {
+    for (int i = 0; i < texts.size(); i++) {
+      byte[] known = texts.get(i);
+      if (known.length == to - from && Bytes.equal(bytes, from, known, 0, known.length)) {
+        return i;
+      }
+    }
+    return -1;
   }
 
   private void noteMarker(String marker) {
@@ -516,6 +556,10 @@ public final class SpellingScan {
   /** For an id that lies between these places. Two prefixes are rivals too, as are two paddings. */
   private void noteWrapping(Family family, Style wrapping, int size, int from, int to) {
     note(family, wrapping, size);
+    noteDetailOf(family, wrapping, size, from, to);
+  }
+
+  private void noteDetailOf(Family family, Style wrapping, int size, int from, int to) {
     int width = cellEnd - cellStart;
     if (wrapping == Style.PADDED && width <= LONGEST) {
       String widths = (to - from) + " characters to " + width;
@@ -523,8 +567,11 @@ public final class SpellingScan {
     } else if (wrapping == Style.QUOTED || wrapping == Style.BRACED || wrapping == Style.PREFIXED) {
       String opening = Cells.unpadded(cell(cellStart, from));
       String padding = paddingAround(from, to);
-      // Integers have many lengths for one size.
-      String toWidth = family == Family.INTEGER ? "" : " to " + Math.min(width, LONGEST);
+      // Integers and numbered ids have many lengths for one size.
+      String toWidth =
+          family == Family.INTEGER || family == Family.TEXT
+              ? ""
+              : " to " + Math.min(width, LONGEST);
       String text = padding.isEmpty() ? opening : opening + " and padding" + toWidth + padding;
       noteWithText(family, wrapping, Math.min(size, LONGEST), text);
     }

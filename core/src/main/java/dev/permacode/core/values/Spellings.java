@@ -34,9 +34,19 @@ public record Spellings(@Tag(1) List<Spelling> all) {
         || all.stream().filter(each -> each.family() == Family.NUMBERED).count()
             > Spelling.MOST_PREFIXES) {
       Stream<Spelling> rest =
-          all.stream().filter(each -> each.family() != Family.NUMBERED && !each.followsPrefix());
+          all.stream().filter(each -> each.family() != Family.NUMBERED && !each.needsFewPrefixes());
       all = Stream.concat(rest, Stream.of(Spelling.MANY_PREFIXES)).toList();
     }
+    if (haveManyDomains(all)) {
+      Stream<Spelling> rest = all.stream().filter(each -> !each.isOfADomain());
+      all = Stream.concat(rest, Stream.of(Spelling.MANY_DOMAINS)).toList();
+    }
+  }
+
+  static boolean haveManyDomains(List<Spelling> spellings) {
+    return spellings.contains(Spelling.MANY_DOMAINS)
+        || spellings.stream().filter(Spelling::isOfADomain).distinct().count()
+            > Spelling.MOST_DOMAINS;
   }
 
   public Spellings plus(List<Spelling> more) {
@@ -132,11 +142,21 @@ public record Spellings(@Tag(1) List<Spelling> all) {
               && has(other -> other.family() == Family.UUID && other.aspect() == Aspect.CASE));
     } else if (one.family() == Family.HEX && one.aspect() == Aspect.CASE) {
       return hasCodes(one.size());
+    } else if (one.isOfADomain() && hasAddressesInOneCase()) {
+      // Beside those in mixed case, which is refused by itself, or has been let in for good.
+      return true;
     }
     // A short raw id may be a digit among bytes that pad.
     boolean isPaddedDigits = one.family() == Family.INTEGER && one.style() == Style.PADDED;
     return (one.family() == Family.TEXT || one.family() == Family.EMAIL || isPaddedDigits)
         && hasRawIds(length -> true);
+  }
+
+  private boolean hasAddressesInOneCase() {
+    return has(
+        each ->
+            each.family() == Family.EMAIL
+                && (each.style() == Style.LOWER || each.style() == Style.UPPER));
   }
 
   /** Each level of each length takes a value of its own. */

@@ -3,6 +3,7 @@ package dev.permacode.core.values;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Spelling.Family;
 import dev.permacode.core.values.Spelling.Style;
@@ -161,7 +162,7 @@ final class RulingTest {
         respelled("padding", n -> '"' + number(n) + '"', id -> id + "\r", "--as integer"),
         respelled("padding", n -> '{' + uuid(n) + '}', id -> id + "\r", "--as uuid"),
         respelled("padding", n -> "0xa1" + hex(n).substring(18), id -> id + "  ", "Correct"),
-        respelled("padding", n -> "0x" + hex(n), id -> id + Cells.ofText("\u00a0"), "--as uuid"),
+        respelled("padding", n -> "0x" + hex(n), id -> id + Cells.ofText("\u00a0"), "Correct"),
         respelled("padding", n -> "0x" + hex(n) + " ", id -> id + " ", "--as uuid"),
         respelled("padding", n -> "0x" + hex(n), id -> id + "\r", "--as uuid"),
         respelled("padding", n -> "\"ann" + n + '"', id -> id + "\r", "Correct"),
@@ -169,9 +170,8 @@ final class RulingTest {
         respelled("padding", n -> hex(n) + " ", id -> id.replace(' ', '\r'), "--as uuid"),
         respelled("padding", n -> hex(n) + "\t", id -> id.replace('\t', '\0'), "--as uuid"),
         respelled(
-            "padding", n -> '"' + uuid(n) + '"', id -> id + Cells.ofText("\u00a0"), "--as uuid"),
-        respelled(
-            "padding", n -> '"' + uuid(n) + '"', id -> id.replaceAll(".$", " $0"), "--as uuid"),
+            "padding", n -> '"' + uuid(n) + '"', id -> id + Cells.ofText("\u00a0"), "Correct"),
+        respelled("padding", n -> '"' + uuid(n) + '"', id -> id.replaceAll(".$", " $0"), "Correct"),
         respelled("padding", n -> "'ann" + n + "'", id -> Cells.ofText("\ufeff") + id, "Correct"),
         respelled("braces", n -> '{' + uuid(n) + '}', id -> '"' + id + '"', "--as uuid"),
         respelled("a prefix", n -> "0x" + hex(n), id -> id.replace("0x", "\\x"), "--as uuid"),
@@ -237,6 +237,20 @@ final class RulingTest {
             n -> "u" + n + "@example.com",
             id -> id.replace("@", "%40"),
             "Correct"),
+        respelled(
+            "address at ",
+            n -> "Ann" + n + "@firm" + n % 30 + ".com",
+            id -> id.replace("@f", "@F"),
+            "Correct"),
+        respelled("Gmail", n -> "Ann" + n + "@GMail.com", id -> id.replace('M', 'm'), "Correct"),
+        respelled("padding", n -> "%-20s".formatted("user_" + n), id -> id + "    ", "Correct"),
+        respelled(
+            "padding",
+            n -> "%-20s".formatted("user_" + n),
+            id -> "%20s".formatted(id.strip()),
+            "Correct"),
+        respelled("quotes", n -> "'user_" + n + "'", id -> "b" + id, "Correct"),
+        respelled("quotes", n -> "'%-8d'".formatted(n), id -> id.replaceAll("[ ']", ""), "Correct"),
         respelled("quotes", name, id -> '"' + id + '"', "Correct"),
         respelled("padding", name, id -> id + "\0", "Correct"),
         respelled("invisible", name, id -> id + Cells.ofText("\u00a0"), "Correct"),
@@ -377,6 +391,71 @@ final class RulingTest {
     List<String> aliases = ids(0, 62 * 62 * 62, n -> "U" + inBase(62, n) + "@relay.example");
     assertThat(aliases).contains("UAnn@relay.example", "UaNN@relay.example");
     assertThat(judge(aliases)).isEmpty();
+  }
+
+  @Test
+  void onceAddressesAreHeldInTwoCasesTheirDomainsAskNothingMore() {
+    hold(List.of("ann@x.com", "Bob@x.com"));
+    assertThat(judge(List.of("Cat@X.com"))).isEmpty();
+  }
+
+  @Test
+  void manyDomainsAreOneSpellingHoweverTheyCame() {
+    List<String> addresses = ids(0, 500, n -> "Ann@firm" + n + ".com");
+    List<RowTally> files = addresses.stream().map(one -> tally(List.of(one), false)).toList();
+    files.forEach(file -> held = held.plus(file.spellings()));
+    List<Spelling> atOnce = tally(addresses, false).spellings();
+    assertThat(atOnce).filteredOn(Spelling::isOfADomain).containsExactly(Spelling.MANY_DOMAINS);
+    assertThat(held.all()).containsExactlyInAnyOrderElementsOf(atOnce);
+    assertThat(RowTally.sum(files).spellings()).containsExactlyInAnyOrderElementsOf(atOnce);
+  }
+
+  /**
+   * Whether the strings have any of the file in the other byte order. Lookups go in {@code asked}.
+   */
+  private boolean haveATwin(List<String> file, List<String> strings, List<String> asked) {
+    Strings values = new Strings();
+    file.forEach(value -> Cells.add(value, values));
+    List<Spelling> found = new ArrayList<>();
+    new Twins(
+            new Spellings(tally(strings, true).spellings()),
+            cells -> {
+              List<String> all = ids(0, cells.count(), row -> Cells.of(cells, row));
+              asked.addAll(all);
+              return new Codes(
+                  all.stream().mapToLong(it -> strings.contains(it) ? 1 : Codes.NONE).toArray());
+            })
+        .scan(values, (spelling, row) -> found.add(spelling));
+    return !found.isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("layouts")
+  void oneUuidIsFoundInTheOtherByteOrderWhicheverCameFirst(UnaryOperator<String> layout) {
+    for (int n = 0; n < 200; n++) {
+      List<String> one = List.of(layout.apply(uuid(n)));
+      List<String> other = List.of(layout.apply(swapped(uuid(n))));
+      boolean versionMoves = !uuid(n).regionMatches(14, uuid(n), 16, 2);
+      assertThat(haveATwin(other, one, new ArrayList<>())).as(uuid(n)).isEqualTo(versionMoves);
+      assertThat(haveATwin(one, other, new ArrayList<>())).as(uuid(n)).isEqualTo(versionMoves);
+      assertThat(haveATwin(one, List.of(one.get(0), other.get(0)), new ArrayList<>())).isFalse();
+    }
+  }
+
+  @Test
+  void idsOfTheOrderThatIsHeldAreNotLookedUp() {
+    List<String> asked = new ArrayList<>();
+    for (IntFunction<String> id :
+        List.<IntFunction<String>>of(
+            RulingTest::uuid,
+            n -> swapped(uuid(n)),
+            RulingTest::ofAnyBits,
+            n -> ofVersion(7, n),
+            n -> "https://example.com/users/by/id/" + uuid(n),
+            "%08x-0000-4040-8000-000000000000"::formatted)) {
+      assertThat(haveATwin(ids(300, 70_000, id), ids(0, 300, id), asked)).isFalse();
+    }
+    assertThat(asked).isEmpty();
   }
 
   @Test
@@ -530,6 +609,14 @@ final class RulingTest {
             "UUIDs beside sequential GUIDs", n -> n % 2 == 0 ? uuid(n) : swapped(ofVersion(1, n))),
         column("UUIDs beside a few digests", n -> n % 5_000 == 0 ? ofAnyBits(n) : uuid(n)),
         column("addresses at two firms", n -> "Ann" + n + (n % 2 == 0 ? "@a.com" : "@B.com")),
+        column("addresses at many firms", n -> "Ann@Firm" + n + ".com"),
+        column("handles", n -> (n % 2 == 0 ? "@Ann.Lee" : "@ann.Lee") + n / 2 % 5),
+        column("pages of users", n -> "https://x.com/@" + (n % 2 == 0 ? "Ann.Lee" : "ann.Lee")),
+        column(
+            "numbered and padded", n -> "%-20s".formatted((n % 2 == 0 ? "user_" : "guest-") + n)),
+        column("numbered in quotes", n -> "b'user_" + n + "'\r"),
+        column(
+            "names with any padding", n -> atRandom(n, "annbo", 4) + "_1" + " ".repeat(1 + n % 3)),
         column("hex after 0x", n -> "0x" + hex(n).substring(0, 8)),
         column("base 36 of any length", n -> atRandom(n, DIGITS.substring(0, 36), 8 + n % 4)),
         column("prices", n -> n / 4 + "." + n % 4 * 25),

@@ -10,11 +10,13 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Spelling;
 import dev.permacode.core.values.SpellingScan;
 import dev.permacode.core.values.Spellings;
+import dev.permacode.core.values.Twins;
 import dev.permacode.core.values.ValueKind;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the rule to every row of one run, and keeps the run's {@link RowTally}. */
@@ -34,7 +36,9 @@ public final class Intake {
   private final Spellings held;
   private final boolean exact;
   private final List<ValueKind> readAs;
+  private final boolean needsSpellings;
   private final boolean spells;
+  private final boolean seeksTwins;
   private final List<Source> sources = new ArrayList<>();
   private final Map<String, Count> invalidCells = new LinkedHashMap<>();
 
@@ -49,12 +53,14 @@ public final class Intake {
     this.reader = reader;
     this.exact = own.exact();
     this.readAs = reader.rule().kind() == dictionarys.kind() ? List.of() : List.of(own.kind());
-    this.spells = judged && (!dictionarys.kindGiven() || !readAs.isEmpty());
+    this.needsSpellings = judged && (!dictionarys.kindGiven() || !readAs.isEmpty());
+    this.spells = needsSpellings || (judged && dictionarys.watchesSpellings());
+    this.seeksTwins = judged && dictionarys.watchesSpellings() && reader.holdsAny();
   }
 
-  /** Whether the verdict depends on the spellings that the dictionary holds. */
+  /** Whether the verdict depends on all of the spellings that the dictionary holds. */
   public boolean needsSpellings() {
-    return spells;
+    return needsSpellings;
   }
 
   public synchronized Source open(Origin origin) {
@@ -99,6 +105,7 @@ public final class Intake {
     private final Origin origin;
     private final Map<Spelling, Row> firsts = new LinkedHashMap<>();
     private @Nullable SpellingScan spellings = spells ? new SpellingScan() : null;
+    private final @Nullable Twins twins = seeksTwins ? new Twins(held, reader::find) : null;
     private long rows;
     private long invalid;
 
@@ -116,8 +123,12 @@ public final class Intake {
                 countInvalid(rowOf(cells, row));
                 origin.invalid(rows + row, Cells.of(cells, row));
               });
+      ObjIntConsumer<Spelling> found = (spelling, row) -> firsts.put(spelling, rowOf(cells, row));
       if (spellings != null) {
-        spellings.scan(values, (spelling, row) -> firsts.put(spelling, rowOf(cells, row)));
+        spellings.scan(values, found);
+      }
+      if (twins != null) {
+        twins.scan(values, found);
       }
       rows += cells.count();
       return values;

@@ -54,6 +54,15 @@ public final class ValueReader {
     return rule.hasOneSpelling() ? canonical : asHeld(canonical);
   }
 
+  /** Each cell's code, with none for one that is a null, invalid or not in the version. */
+  public Codes find(Strings cells) {
+    return lookups.encode(version.head(), values(cells, invalid -> {}));
+  }
+
+  boolean holdsAny() {
+    return version.head().version() > 0;
+  }
+
   private Set<String> notHeld(Set<String> rawCells) {
     Strings canonical = new Strings();
     rawCells.forEach(cell -> Cells.add(rule.write(Uuids.ofRaw(cell)), canonical));

@@ -20,6 +20,8 @@ A second tester (a model) broke the first fix in these ways:
 | loop-evicts-a-checkpoints-marks | A column's oldest note of 256 was dropped, though its checkpoint was in use. | It is joined with the next. |
 | joined-checkpoint-loses-marks | A self-join gives one side new ids, which were matched only if the column showed a mark. Arrays got no note. | A leaf also has the notes of the plan's other leaves of its RDD. Arrays of integers are noted. |
 | self-join-takes-another-frames-marks, self-union-runs-jobs-by-the-square | That fix at first looked each id up by itself, so a new one still fell back on any note of its name, and footers were read for each pair of leaves. | A leaf looks all of its ids up together. |
+| cached-self-join-loses-marks | The side that kept its ids was looked for only in the optimized plan, which hides it in a cache or prunes it. Writes and further checkpoints then had no mark. | It is also looked for in the running action's analyzed plan, with its subqueries. That also ended the refusal of a self-join's right side, if its frame was run before. |
+| checkpoint-before-open-hides-marks | The rule was added when a dictionary was opened. | The jar names `Extension` as a service, so Spark adds the rule when a session starts. Where it doesn't (PySpark 3.5, or a jar that comes later), a marked column of a checkpoint that is older than the rule is refused by `decode` and by writes. |
 | stream-state-takes-last-batchs-mark | A batch's plan doesn't show what an aggregate has kept. | A stream with state adds each batch's marks to the last one's. |
 
 Spark plans each `Dataset` object once. If the last note is not from a checkpoint's own call, the frame was run before (by `collect`, say), and it gets the marks and files
@@ -32,20 +34,21 @@ of every earlier query of its column.
 - if the frame was run before and its files have gone by the time that they are asked for;
 - if a mark is only in footers, and the column has another name, or the frame was run before or goes through `mapInPandas`;
 - from the state that a stream kept before it was started again, which has no marks;
-- if the checkpoint was made before a dictionary was opened (checkpoint-before-open-hides-marks). No code of ours had run by then, and Spark has dropped the plan.
+- in a session that began without `Extension`, from before a dictionary was opened, if the checkpoint's column shows no mark, or it is a batch. No code of ours had run by then, and Spark has dropped
+  the plan. To refuse those would refuse every column of integers, and every frame that is made of an RDD.
 
 Sound codes are refused if `createDataFrame` makes them of an RDD and a marked schema, and another frame of the session has that mark first, beside another history's
 (rdd-takes-another-frames-marks). The notes are then matched by name and mark. Without that, the RDD of the mixed frame itself would pass, which is worse.
-The same can happen to the right side of a self-join of a checkpoint whose frame was run before.
 
 **Test.** `MarkChecks`: those whose names begin with `aCheckpoint`, `aFrameThatHasBeenRunIsNotTakenForALaterQuery`, `eachBatchHasItsOwnMarksWhateverWasDoneWithTheOneBefore` and
-`aStreamsStateKeepsTheMarksOfEarlierBatches`; and `test_a_function_keeps_the_marks_of_all_of_a_union`. These are expected to fail:
+`aStreamsStateKeepsTheMarksOfEarlierBatches`; and `test_a_function_keeps_the_marks_of_all_of_a_union`. `aCheckpointThatIsUsedManyTimesTakesJobsInProportion` counts 129 jobs
+for 8 uses at 509376d6, and allows 36. These are expected to fail:
 
 - `aFrameThatHasBeenRunIsNotTakenForALaterCheckpoint`
-- `aCheckpointFromBeforeADictionaryWasOpenedKeepsTheMarksOfAllItsParts`
+- `aCheckpointThatTheConnectorDidNotSeeKeepsAMarkThatItsColumnDoesNotShow`
 - `aStreamsStateKeepsItsMarksWhenItIsStartedAgain`
 - `aCheckpointOfAFrameThatHasBeenRunKeepsAMarkThatIsOnlyInFooters`, `aCheckpointKeepsAMarkThatIsOnlyInTheFootersOfAColumnOfAnyName` and `test_a_function_keeps_a_mark_that_is_only_in_footers`
-- `aCheckpointIsNotRefusedForThatOfAnotherThread`, `aCheckpointThatIsJoinedToItselfTakesNoMarksOfAnotherFrame` (its right side) and `aFrameOfAnRddTakesNoMarksOfAnotherFrame`
+- `aCheckpointIsNotRefusedForThatOfAnotherThread` and `aFrameOfAnRddTakesNoMarksOfAnotherFrame`
 
-**Cost.** A walk over each query's plan, and a second listing of the files behind a marked column. A job over the footers for each checkpoint or batch of such a column, even
-if it is `zip_code`. With 25 such columns in 400 files, a tester's write of ten rows went from 0.7 s to 5.3 s (plain-write-runs-a-job-for-each-column). A frame that was run before is refused if an earlier query of its column had other codes.
+**Cost.** In every session that has the jar, even if it opens no dictionary: a walk over each query's plan, and a second listing of the files behind a marked column. A job over the footers for each checkpoint or batch of such a column, even
+if it is `zip_code`. With 25 such columns in 400 files, a tester's write of ten rows went from 0.7 s to 5.3 s (plain-write-runs-a-job-for-each-column). A frame that was run before is refused if an earlier query of its column had other codes. On PySpark 3.5, so is a sound checkpoint from before a dictionary was opened.

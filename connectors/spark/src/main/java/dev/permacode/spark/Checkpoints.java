@@ -5,6 +5,7 @@ import dev.permacode.spark.plan.Checkpoint;
 import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Result;
 import dev.permacode.spark.plan.Result.Use;
+import dev.permacode.spark.plan.Scan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,9 +14,6 @@ import java.util.WeakHashMap;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
-import org.apache.spark.sql.types.ArrayType;
-import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.Metadata;
 
 /**
@@ -60,7 +58,7 @@ final class Checkpoints {
     List<Attribute> columns = isLeftAlone ? List.of() : result.columns();
     for (int position = 0; position < columns.size(); position++) {
       Attribute column = columns.get(position);
-      if (!Marks.isOn(column) && !(mayHideAMark && hasIntegers(column.dataType()))) {
+      if (!Marks.isOn(column) && !(mayHideAMark && Scan.hasIntegers(column.dataType()))) {
         continue;
       }
       Provenance cells = result.cellsAt(position);
@@ -84,12 +82,6 @@ final class Checkpoints {
         add(column, use, keepsState ? withEarlierBatches(column, backing) : backing);
       }
     }
-  }
-
-  private static boolean hasIntegers(DataType type) {
-    return type instanceof ArrayType array
-        ? hasIntegers(array.elementType())
-        : type instanceof IntegralType;
   }
 
   private static synchronized boolean isNoted(Attribute column) {

@@ -14,7 +14,10 @@ import org.apache.parquet.io.api.PrimitiveConverter;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
-/** The highest number in a Parquet file's column: by its statistics, or else by its pages. */
+/**
+ * The highest number in a Parquet file's column: by its statistics, or else, but for an array, by
+ * its pages.
+ */
 final class HighestCode {
   private HighestCode() {}
 
@@ -24,14 +27,14 @@ final class HighestCode {
     List<BlockMetaData> rowGroups = file.getRowGroups();
     for (int rowGroup = 0; rowGroup < rowGroups.size(); rowGroup++) {
       for (ColumnChunkMetaData chunk : rowGroups.get(rowGroup).getColumns()) {
-        if (chunk.getPath().size() != 1
-            || !chunk.getPath().toDotString().equalsIgnoreCase(column)) {
+        if (!chunk.getPath().toArray()[0].equalsIgnoreCase(column)) {
           continue;
         }
         Statistics<?> statistics = chunk.getStatistics();
         if (statistics.hasNonNullValue() && statistics.genericGetMax() instanceof Number most) {
           highest = Math.max(highest, most.longValue());
-        } else if (chunk.getValueCount() > Math.max(0, statistics.getNumNulls())) {
+        } else if (chunk.getPath().size() == 1
+            && chunk.getValueCount() > Math.max(0, statistics.getNumNulls())) {
           highest = Math.max(highest, read(file, rowGroup, chunk));
         }
       }

@@ -74,7 +74,13 @@ final class Pool {
     if (!entered.equals(winners)) {
       spoil();
     }
-    return isSpoilt ? Optional.empty() : Optional.of(contribution.deliver(ticket));
+    try {
+      return isSpoilt ? Optional.empty() : Optional.of(contribution.deliver(ticket));
+    } catch (RuntimeException failure) {
+      // It may have lost its strings, and Spark runs a task again if it has killed it.
+      spoil();
+      throw failure;
+    }
   }
 
   /**

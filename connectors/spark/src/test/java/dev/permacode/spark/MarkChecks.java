@@ -394,6 +394,45 @@ class MarkChecks extends Checks {
   }
 
   @Test
+  void marksAreFollowedThroughLambdasAndZips() {
+    String ofLists = "SELECT explode(%s) FROM (SELECT collect_list(id_code) a FROM days)";
+    assertKeepEveryMark(
+        ofLists.formatted("transform(a, x -> x)"),
+        ofLists.formatted("transform(a, (x, i) -> struct(i, x AS c)).c"),
+        ofLists.formatted("flatten(transform(a, x -> transform(array(1), y -> x)))"),
+        ofLists.formatted("zip_with(transform(a, x -> 7), a, (x, y) -> y)"),
+        ofLists.formatted("arrays_zip(transform(a, x -> 7), a).a"),
+        "SELECT explode(transform(array_sort(collect_list(struct(1, id_code))), x -> x.id_code)) FROM days");
+  }
+
+  @Test
+  void marksAreFollowedThroughAWithClauseThatIsNotInlined() {
+    assertKeepEveryMark(
+        "WITH x AS (SELECT rand() r, 1 k, id_code FROM days) SELECT b.id_code FROM x a JOIN x b ON a.r <= b.r + 1");
+  }
+
+  @Test
+  void anArrayKeepsItsMarksInFiles() {
+    Dataset<Row> bob = loaded("bob");
+    Function<List<Dataset<Row>>, Dataset<Row>> throughFiles =
+        hours ->
+            stored(
+                    UUID.randomUUID().toString(),
+                    hours.stream().map(it -> it.selectExpr("collect_set(id_code) AS a")).toList())
+                .selectExpr("explode(a) AS id_code");
+
+    for (List<Dataset<Row>> sound : List.of(List.of(ours, bob), List.of(ours.union(bob)))) {
+      Dataset<Row> copy = copied(UUID.randomUUID().toString(), throughFiles.apply(sound));
+      assertThat(markOf(copy)).isEqualTo(markOf(bob));
+      assertThat(decoded(copy)).containsExactlyInAnyOrder("ann", "bob");
+    }
+    assertThatThrownBy(() -> decoded(throughFiles.apply(List.of(ours, theirs))))
+        .hasMessageContaining(FORKED);
+    assertThatThrownBy(() -> decoded(throughFiles.apply(List.of(ours.union(theirs)))))
+        .hasMessageContaining("assumeSame");
+  }
+
+  @Test
   void aStoredStructKeepsItsMarkBesideOnesThatAreBuilt() {
     Dataset<Row> bob = loaded("bob");
     Dataset<Row> forked = copied("forked", theirs);
@@ -416,10 +455,14 @@ class MarkChecks extends Checks {
   @Test
   void aFieldTakesNoMarkFromThoseBesideIt() {
     ours.crossJoin(theirs.toDF("other")).createOrReplaceTempView("both");
+    stored("kept", List.of(spark.table("both"))).createOrReplaceTempView("kept");
     for (String query :
         List.of(
             "SELECT inline(array(struct(other, id_code))) FROM both",
             "SELECT inline(collect_list(struct(id_code, other))) FROM both",
+            "SELECT max_by(struct(hour, id_code), struct(hour, other)).id_code id_code FROM kept GROUP BY hour",
+            "SELECT inline(arrays_zip(other, id_code)) FROM (SELECT collect_list(other) other, collect_list(id_code) id_code FROM both)",
+            "SELECT explode(zip_with(collect_list(other), collect_list(id_code), (x, y) -> y)) id_code FROM both",
             "SELECT s.* FROM (SELECT max(struct(other, id_code)) s FROM both)")) {
       assertThat(decoded(spark.sql(query))).as(query).containsExactly("ann");
       assertThat(markOf(copied(UUID.randomUUID().toString(), spark.sql(query))))
@@ -736,6 +779,21 @@ class MarkChecks extends Checks {
     snapshot = SparkDictionary.open(fresh, plain.name()).latest();
     assertThat(decoded(early)).containsExactly("ann");
     assertThat(decoded(copied("taken", early))).containsExactly("ann");
+  }
+
+  @Test
+  void aCheckpointThatTheConnectorDidNotSeeKeepsAMarkThatItsColumnDoesNotShow() throws Exception {
+    stored("days", List.of(theirs));
+    SparkSession fresh = begunWith(SparkSession.class.getClassLoader());
+    Dataset<Row> early =
+        fresh
+            .read()
+            .parquet(folder + "/days")
+            .selectExpr("int(id_code) AS id_code")
+            .localCheckpoint();
+    snapshot = SparkDictionary.open(fresh, plain.name()).latest();
+
+    assertRefusalIsAKnownIssue(early);
   }
 
   @Test

@@ -2,15 +2,25 @@ package dev.permacode.spark;
 
 import static org.apache.spark.sql.functions.col;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.client.Contribution;
+import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
+import dev.permacode.client.RowStream;
+import dev.permacode.client.Ticket;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.strings.Strings;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.TaskContext;
+import org.apache.spark.TaskContext$;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.sql.Dataset;
@@ -130,6 +140,28 @@ class PoolChecks extends Checks {
 
     assertCodes(slow.get().frame(), ROWS);
     assertThat(slow.get().rowsLookedUp()).isZero();
+  }
+
+  @Test
+  void aPoolWhoseDeliveryWasKilledIsLostToTheNextAttempt() {
+    TaskContext$.MODULE$.setTaskContext(TaskContext$.MODULE$.empty());
+    try (Load load = plain.begin(LoadOptions.defaults());
+        Contribution strings = plain.contribute(load.ticket(), false)) {
+      RowStream rows = strings.newStream();
+      rows.add(Strings.of(List.of("ann", "bob")));
+      rows.end();
+      Pool pool = new Pool("killed", strings, true, false);
+      Ticket ticket = load.ticket();
+
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(() -> pool.deliver(Set.of(), ticket))
+          .isInstanceOf(PermacodeException.class);
+      Thread.interrupted();
+
+      assertThat(pool.deliver(Set.of(), ticket)).isEmpty();
+    } finally {
+      TaskContext$.MODULE$.unset();
+    }
   }
 
   @Test

@@ -13,6 +13,8 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.PlanExpression;
 import org.apache.spark.sql.catalyst.plans.QueryPlan;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.execution.ReusedSubqueryExec;
 import org.apache.spark.sql.execution.SparkPlan;
@@ -46,6 +48,9 @@ public final class Provenance {
 
   /** The recursive queries that have been met, by their ids. */
   private final Map<Long, QueryPlan<?>> loops = new HashMap<>();
+
+  /** Likewise the queries of {@code WITH} clauses. */
+  private final Map<Long, QueryPlan<?>> named = new HashMap<>();
 
   private final QueryPlan<?> root;
 
@@ -90,6 +95,11 @@ public final class Provenance {
     columns.add(column);
     int known = ends();
     List<QueryPlan<?>> children = Catalyst.list(plan, "children");
+    for (QueryPlan<?> child : children) {
+      if (child instanceof CTERelationDef query) {
+        named.put(query.id(), query);
+      }
+    }
     if (plan instanceof Union || plan instanceof UnionExec) {
       children.forEach(child -> trace(child, position, fields));
     } else if (plan.nodeName().equals(LOOP)) {
@@ -184,6 +194,8 @@ public final class Provenance {
       return Optional.of(reused.child());
     } else if (leaf instanceof InMemoryRelation cache) {
       return Optional.of(cache.cachedPlan());
+    } else if (leaf instanceof CTERelationRef use) {
+      return Optional.ofNullable(named.get(use.cteId()));
     } else if (leaf.nodeName().equals("UnionLoopRef")) {
       return Optional.ofNullable(loops.get(Catalyst.<Long>get(leaf, "loopId")));
     }

@@ -26,6 +26,8 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetScan;
 import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetTable;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
@@ -48,7 +50,14 @@ public record Scan(QueryPlan<?> node, Attribute column, boolean runs) {
   }
 
   public boolean mayHoldCodes() {
-    return column.dataType() instanceof IntegralType;
+    return hasIntegers(column.dataType());
+  }
+
+  /** Whether it is that of integers, or of arrays of them. */
+  public static boolean hasIntegers(DataType type) {
+    return type instanceof ArrayType array
+        ? hasIntegers(array.elementType())
+        : type instanceof IntegralType;
   }
 
   /** Those that a running plan has chosen. A logical one has none yet. */

@@ -5,14 +5,19 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.ArraysZip;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.CreateNamedStruct;
 import org.apache.spark.sql.catalyst.expressions.ExplodeBase;
+import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.GetArrayStructFields;
 import org.apache.spark.sql.catalyst.expressions.GetStructField;
 import org.apache.spark.sql.catalyst.expressions.InheritAnalysisRules;
 import org.apache.spark.sql.catalyst.expressions.Inline;
+import org.apache.spark.sql.catalyst.expressions.LambdaFunction;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.NamedLambdaVariable;
 import org.apache.spark.sql.catalyst.expressions.Stack;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.PivotFirst;
@@ -159,7 +164,9 @@ final class Sources {
             Catalyst.list(aggregate.aggregateFunction(), "inputAggBufferAttributes");
         if (aggregate.resultId().equals(column.exprId())
             || Catalyst.indexOf(buffers, column) >= 0) {
-          return Stream.concat(passedOnBy(source.in(aggregate)), buffers.stream().map(source::in));
+          // The first has the cells. Another may have what they are ordered by.
+          return Stream.concat(
+              passedOnBy(source.in(aggregate)), buffers.stream().limit(1).map(source::in));
         }
       }
     }
@@ -169,7 +176,9 @@ final class Sources {
   private static Stream<Cells> passedOnBy(Cells cells) {
     Expression expression = cells.of;
     String name = expression.getClass().getSimpleName();
-    if (expression instanceof Attribute || name.equals("ScalarSubquery")) {
+    if (expression instanceof Attribute
+        || expression instanceof NamedLambdaVariable
+        || name.equals("ScalarSubquery")) {
       return Stream.of(cells);
     } else if (expression instanceof PivotFirst pivot) {
       return passedOnBy(cells.in(pivot.valueColumn()));
@@ -177,9 +186,14 @@ final class Sources {
       return passedOnBy(cells.inField(field.ordinal(), field.child()));
     } else if (expression instanceof GetArrayStructFields field) {
       return passedOnBy(cells.inField(field.ordinal(), field.child()));
-    } else if (expression instanceof CreateNamedStruct && !cells.fields.isEmpty()) {
+    } else if (name.equals("ArrayTransform") || name.equals("ZipWith")) {
+      return passedOnByLambda(cells);
+    } else if ((expression instanceof CreateNamedStruct || expression instanceof ArraysZip)
+        && !cells.fields.isEmpty()) {
       List<Integer> inner = cells.fields.subList(1, cells.fields.size());
-      return Catalyst.<Expression>list(expression, "valExprs").stream()
+      return Catalyst.<Expression>list(
+              expression, expression instanceof ArraysZip ? "children" : "valExprs")
+          .stream()
           .skip(cells.fields.get(0))
           .limit(1)
           .flatMap(value -> passedOnBy(new Cells(value, inner)));
@@ -198,5 +212,30 @@ final class Sources {
           .flatMap(Sources::passedOnBy);
     }
     return Stream.empty();
+  }
+
+  /** The arguments are arrays and then a lambda, whose first variables stand for their cells. */
+  private static Stream<Cells> passedOnByLambda(Cells cells) {
+    List<Expression> arguments = Catalyst.list(cells.of, "children");
+    int arrays = arguments.size() - 1;
+    if (!(arguments.get(arrays) instanceof LambdaFunction lambda)) {
+      return Stream.empty();
+    }
+    List<ExprId> variables =
+        Catalyst.<NamedExpression>list(lambda, "arguments").stream()
+            .map(NamedExpression::exprId)
+            .toList();
+    return passedOnBy(cells.in(lambda.function()))
+        .flatMap(
+            source -> {
+              int place =
+                  source.of instanceof NamedLambdaVariable variable
+                      ? variables.indexOf(variable.exprId())
+                      : -1;
+              if (place < 0) {
+                return Stream.of(source);
+              }
+              return place < arrays ? passedOnBy(source.in(arguments.get(place))) : Stream.empty();
+            });
   }
 }

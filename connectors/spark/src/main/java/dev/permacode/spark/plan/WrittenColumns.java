@@ -6,7 +6,6 @@ import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
-import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.Metadata;
 
 /**
@@ -39,7 +38,7 @@ public final class WrittenColumns extends Rule<LogicalPlan> {
 
   private NamedExpression corrected(Attribute column, InsertIntoHadoopFsRelationCommand write) {
     boolean namesFolders = Catalyst.indexOf(Catalyst.list(write, "partitionColumns"), column) >= 0;
-    if (namesFolders || !(column.dataType() instanceof IntegralType)) {
+    if (namesFolders || !Scan.hasIntegers(column.dataType())) {
       return column;
     }
     Provenance cells = new Provenance(write.query(), Catalyst.output(write.query()), column);

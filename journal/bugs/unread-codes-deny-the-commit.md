@@ -8,6 +8,9 @@
 
 **Fix.** A load's streams change it themselves.
 
+A contribution's `fetchCodes` and streams keep their failures' own kinds (crew-codes-deny-the-commit, by another tester, a model). Only the manual was changed for that: the caller must hold a committed
+ticket to make those calls, and needs the kind, such as `HALTED`, to know what to do.
+
 **Test.** `OutcomeTest.norAreThoseOfAStream`, in the server's module.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 | Case | Cause | Fix |
 |---|---|---|
-| kept-cte-hides-marks | Spark doesn't inline a clause that is used twice and has `rand()` or `input_file_name()`. Its uses are leaves. | `Provenance` follows a use to its clause. |
+| kept-cte-hides-marks | Spark doesn't inline a clause that is used twice and has `rand()` or `input_file_name()`. Its uses are leaves, and Spark 3.5 lifts it above the write. | `Provenance` follows a use to its clause, and a write is looked for below it. |
 | transform-hides-marks | `transform` and `arrays_zip` were not on the list of what passes cells on. | They are followed, and `zip_with` too. A lambda's variable stands for its array's cells. |
 | stored-array-loses-its-mark | A write marked only columns of integers. | It marks arrays of them too, and their footers are read like any other column's. |
 | max-by-takes-its-orderings-mark | Every buffer of an aggregate was followed, and [a field's own metadata](structs-and-recursion-hide-marks.md) had come to count. `max_by` keeps its ordering in its second, so sound codes were refused. It was never released. | Only the first is followed. |

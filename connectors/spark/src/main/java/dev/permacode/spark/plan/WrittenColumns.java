@@ -4,6 +4,7 @@ import java.util.List;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.types.Metadata;
@@ -26,22 +27,32 @@ public final class WrittenColumns extends Rule<LogicalPlan> {
 
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
-    if (!(plan instanceof InsertIntoHadoopFsRelationCommand write)) {
-      return plan;
+    // Spark 3.5 lifts the clauses that it has not inlined above the write.
+    if (plan instanceof WithCTE with
+        && with.plan() instanceof InsertIntoHadoopFsRelationCommand write) {
+      return with.withNewPlan(corrected(write, with.withNewPlan(write.query())));
     }
-    List<Attribute> chosen = Catalyst.output(write.query());
-    List<NamedExpression> columns = chosen.stream().map(each -> corrected(each, write)).toList();
-    return columns.equals(chosen)
-        ? plan
-        : plan.mapChildren(query -> Catalyst.select(columns, query));
+    return plan instanceof InsertIntoHadoopFsRelationCommand write
+        ? corrected(write, write.query())
+        : plan;
   }
 
-  private NamedExpression corrected(Attribute column, InsertIntoHadoopFsRelationCommand write) {
+  private LogicalPlan corrected(InsertIntoHadoopFsRelationCommand write, LogicalPlan rows) {
+    List<Attribute> chosen = Catalyst.output(write.query());
+    List<NamedExpression> columns =
+        chosen.stream().map(each -> corrected(each, write, rows)).toList();
+    return columns.equals(chosen)
+        ? write
+        : write.mapChildren(query -> Catalyst.select(columns, query));
+  }
+
+  private NamedExpression corrected(
+      Attribute column, InsertIntoHadoopFsRelationCommand write, LogicalPlan rows) {
     boolean namesFolders = Catalyst.indexOf(Catalyst.list(write, "partitionColumns"), column) >= 0;
     if (namesFolders || !Scan.hasIntegers(column.dataType())) {
       return column;
     }
-    Provenance cells = new Provenance(write.query(), Catalyst.output(write.query()), column);
+    Provenance cells = new Provenance(rows, Catalyst.output(rows), column);
     Metadata right = correction.of(column.metadata(), cells);
     return right.equals(column.metadata()) ? column : Catalyst.alias(column, column.name(), right);
   }

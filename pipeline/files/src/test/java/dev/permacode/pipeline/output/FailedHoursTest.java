@@ -4,14 +4,9 @@ import static dev.permacode.pipeline.output.FolderOutlet.Option.REPLACE_PARTITIO
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.store.LocalFile;
-import dev.permacode.formats.store.Location;
-import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
-import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Claim;
-import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet.Option;
@@ -20,94 +15,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loads with no id that fail beside other output, on a real disk. */
-final class FailedHoursTest {
-  private static final String BAD = "bad";
-
-  @TempDir Path folder;
-  private String column = "user";
-  private String out = "out";
-  private Option[] options = {Option.APPEND};
-
-  @BeforeEach
-  void loadAnHour() throws Exception {
-    load(write("in/1.txt", "ann"));
-  }
-
-  private String write(String name, String rows) throws IOException {
-    Files.createDirectories(folder.resolve(name).getParent());
-    Files.writeString(folder.resolve(name), rows);
-    return name;
-  }
-
-  private Selection select(String... paths) {
-    return Selection.of(
-        Stream.of(paths).map(folder::resolve).map(LocalFile::new).toArray(Location[]::new));
-  }
-
-  private FolderOutlet announce(String... paths) {
-    FolderOutlet outlet = new FolderOutlet(new LocalFile(folder.resolve(out)), options);
-    outlet.announce(
-        Job.announced("load", "d", "", Part.WHOLE), column + List.of(paths), select(paths).paths());
-    return outlet;
-  }
-
-  private void load(String... paths) throws Exception {
-    whileLoading(() -> {}, paths);
-  }
-
-  /** Takes that step once the load has listed its files. */
-  private void whileLoading(Stake.Step step, String... paths) throws Exception {
-    try (FolderOutlet outlet = announce(paths)) {
-      Inputs inputs = Inputs.ofValues(select(paths), Part.WHOLE);
-      outlet.checkApart(inputs);
-      step.run();
-      Plan plan = Work.planOf(UUID.randomUUID().toString(), true, Part.WHOLE, inputs);
-      try (Output output = outlet.open(plan, Work.CORES)) {
-        for (InputFile file : inputs.files()) {
-          if (column.equals(BAD) || Files.readString(Path.of("" + file.real())).equals(BAD)) {
-            throw PermacodeException.invalid("It can't be read.");
-          }
-        }
-        output.write(output.commit(() -> Work.MARK), (_, _) -> 1);
-      }
-    }
-  }
-
-  private void fail(String... paths) {
-    assertThatThrownBy(() -> load(paths)).isInstanceOf(PermacodeException.class);
-  }
-
-  private void failOnceListed(String... paths) throws IOException {
-    try (FolderOutlet outlet = announce(paths)) {
-      outlet.checkApart(Inputs.ofValues(select(paths), Part.WHOLE));
-    }
-  }
-
-  private void forgetClaims() throws Exception {
-    Location output = new LocalFile(folder.resolve(out));
-    for (Claim word : new Ledger(output).claims()) {
-      assertThat(Forgetting.dropClaim(output.resolve(word.fileName()))).isTrue();
-    }
-  }
-
-  private List<String> read(String... paths) throws IOException {
-    return Inputs.ofCodes(select(paths)).files().stream().map(InputFile::name).toList();
-  }
-
-  private void assertMissed() {
-    assertThatThrownBy(() -> read("out")).hasMessageContainingAll("failed", "permacode forget");
-  }
-
+final class FailedHoursTest extends HourlyLoads {
   @Test
   void anHourThatFailedOnItsInputIsMissedUntilItIsLoaded() throws Exception {
     fail(write("in/2.txt", BAD));
@@ -344,18 +259,6 @@ final class FailedHoursTest {
     forgetClaims();
     assertThatThrownBy(() -> load(glob)).hasMessageContaining("--overwrite");
     assertThat(folder.resolve("lake/" + day + "a.txt")).doesNotExist();
-  }
-
-  private void restateWithId(String path) throws Exception {
-    Selection files = select(path);
-    try (FolderOutlet outlet =
-        new FolderOutlet(new LocalFile(folder.resolve(out)), REPLACE_PARTITIONS)) {
-      outlet.announce(Job.announced("load", "d", path, Part.WHOLE), path, files.paths());
-      Plan plan = Work.planOf(path, false, Part.WHOLE, Inputs.ofValues(files, Part.WHOLE));
-      try (Output output = outlet.open(plan, Work.CORES)) {
-        output.write(output.commit(() -> Work.MARK), (_, _) -> 1);
-      }
-    }
   }
 
   @Test

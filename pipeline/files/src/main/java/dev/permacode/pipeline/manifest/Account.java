@@ -24,6 +24,9 @@ public sealed interface Account permits Claim, Manifest {
   /** The digests of the inputs of an unfinished job with no id, if it is known by those. */
   Set<String> soughtInputs();
 
+  /** The digests of the places where such a job had more to read than it could name. */
+  Set<String> stagedPaths();
+
   /** What the file is made from, if that is known. */
   Optional<Manifest.Input> inputOf(String name);
 

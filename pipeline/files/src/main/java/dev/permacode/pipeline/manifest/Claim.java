@@ -137,6 +137,11 @@ public record Claim(
     return isKnownByPaths() ? seen() : Set.of();
   }
 
+  @Override
+  public Set<String> stagedPaths() {
+    return sought.flatMap(Sought::staged).orElse(Set.of());
+  }
+
   public Claim seeking(Sought paths) {
     // By the time that it is passed over, the folders have been shut.
     int unshut = paths.passedOver() ? 0 : madeFolders;
@@ -210,14 +215,15 @@ public record Claim(
   /** The same, where only those of its {@linkplain #listed listed} files must not come back. */
   public Manifest withdrawn(Withdrawal how, String withdrawersRequest, Set<String> unwanted) {
     boolean unread = sources.isEmpty() && !hasGivenId() && !isFor(withdrawersRequest);
-    return tombstone(unread ? how.ofUnread(request, unwanted) : how.of(sources, Map.of()));
+    return tombstone(
+        unread ? how.ofUnread(request, unwanted, stagedPaths()) : how.of(sources, Map.of()));
   }
 
   /**
    * The same, where its command goes on, and those files need only stay out of restated folders.
    */
   public Manifest leaving(Withdrawal how, Set<String> unread) {
-    return tombstone(how.ofUnread("", unread));
+    return tombstone(how.ofUnread("", unread, stagedPaths()));
   }
 
   private Manifest tombstone(Withdrawal how) {

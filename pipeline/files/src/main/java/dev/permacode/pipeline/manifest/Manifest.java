@@ -140,6 +140,7 @@ public record Manifest(
       Optional<Map<String, Input>> withdrawnEmpty,
       Optional<String> request,
       Optional<Set<String>> listed,
+      Optional<Set<String>> staged,
       Optional<Set<String>> goneFolders) {
 
     @Nullable Withdrawal readWithdrawal() {
@@ -154,6 +155,7 @@ public record Manifest(
                       withdrawnEmpty.orElse(Map.of()),
                       request.orElse(""),
                       listed.orElse(Set.of()),
+                      staged.orElse(Set.of()),
                       goneFolders.orElse(Set.of())))
           .orElse(null);
     }
@@ -240,6 +242,11 @@ public record Manifest(
   }
 
   @Override
+  public Set<String> stagedPaths() {
+    return withdrawal == null ? Set.of() : withdrawal.staged();
+  }
+
+  @Override
   public Stream<String> namesEverHad() {
     return Stream.concat(
         names().stream(),
@@ -284,6 +291,7 @@ public record Manifest(
             lost.map(Withdrawal::emptyInputs),
             lost.map(Withdrawal::request),
             lost.map(Withdrawal::listed),
+            lost.map(Withdrawal::staged).filter(any -> !any.isEmpty()),
             lost.map(Withdrawal::goneFolders).filter(any -> !any.isEmpty()));
     return ((besideJson ? NOT_DATA : "") + Json.stored(stored) + "\n").getBytes(UTF_8);
   }

@@ -32,6 +32,10 @@ public final class PathDigests {
     return Job.digest(List.of(text)).substring(0, DIGITS);
   }
 
+  public static boolean has(Set<String> digests, String path) {
+    return digests.contains(ofFile(path));
+  }
+
   public static boolean isIn(String folder, String digest) {
     return digest.startsWith(digest(folder));
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param emptyInputs the same, of those that had none
  * @param request of a run that had read nothing, which is known by that; or else empty
  * @param listed the {@linkplain Claim#listed digests} of that run's inputs, if it had listed them
+ * @param staged that run's {@link Account#stagedPaths}
  * @param goneFolders those that were deleted whole, where the job has other parts that may have
  *     files for them
  */
@@ -27,14 +28,16 @@ public record Withdrawal(
     Map<String, Manifest.Input> emptyInputs,
     String request,
     Set<String> listed,
+    Set<String> staged,
     Set<String> goneFolders) {
 
   public static Withdrawal restatedBy(Job job) {
-    return new Withdrawal(job.toString(), true, Map.of(), Map.of(), "", Set.of(), Set.of());
+    return new Withdrawal(
+        job.toString(), true, Map.of(), Map.of(), "", Set.of(), Set.of(), Set.of());
   }
 
   public static Withdrawal removedBy(String words) {
-    return new Withdrawal(words, false, Map.of(), Map.of(), "", Set.of(), Set.of());
+    return new Withdrawal(words, false, Map.of(), Map.of(), "", Set.of(), Set.of(), Set.of());
   }
 
   /** Whether a run with these options may bring the files back. */
@@ -44,12 +47,26 @@ public record Withdrawal(
 
   Withdrawal of(Map<String, Manifest.Input> files, Map<String, Manifest.Input> empty) {
     return new Withdrawal(
-        by, restated, new TreeMap<>(files), new TreeMap<>(empty), request, listed, goneFolders);
+        by,
+        restated,
+        new TreeMap<>(files),
+        new TreeMap<>(empty),
+        request,
+        listed,
+        staged,
+        goneFolders);
   }
 
-  Withdrawal ofUnread(String unreadRequest, Set<String> files) {
+  Withdrawal ofUnread(String unreadRequest, Set<String> files, Set<String> places) {
     return new Withdrawal(
-        by, restated, inputs, emptyInputs, unreadRequest, new TreeSet<>(files), goneFolders);
+        by,
+        restated,
+        inputs,
+        emptyInputs,
+        unreadRequest,
+        new TreeSet<>(files),
+        new TreeSet<>(places),
+        goneFolders);
   }
 
   Withdrawal after(@Nullable Withdrawal earlier) {
@@ -62,7 +79,7 @@ public record Withdrawal(
     empty.putAll(emptyInputs);
     return (restated || !earlier.restated ? this : earlier)
         .of(all, empty)
-        .ofUnread(earlier.request, earlier.listed)
+        .ofUnread(earlier.request, earlier.listed, earlier.staged)
         .withFolders(goneFolders)
         .withFolders(earlier.goneFolders);
   }
@@ -70,7 +87,7 @@ public record Withdrawal(
   public Withdrawal withFolders(Set<String> gone) {
     Set<String> all = new TreeSet<>(goneFolders);
     all.addAll(gone);
-    return new Withdrawal(by, restated, inputs, emptyInputs, request, listed, all);
+    return new Withdrawal(by, restated, inputs, emptyInputs, request, listed, staged, all);
   }
 
   /** Tells the names that lie where the job has lost files. It is null if that is not known. */

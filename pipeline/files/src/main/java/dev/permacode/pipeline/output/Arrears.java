@@ -10,8 +10,12 @@ import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Withdrawal;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -58,13 +62,48 @@ record Arrears(
    * A retry may have fetched the files to another folder. Their names and sizes don't show that if
    * another job here has them too, as each export of some tables does.
    */
-  private Set<String> soughtBy(Account failure) {
+  private Set<String> soughtBy(Account failure) throws IOException {
     boolean refetched =
         survey.hasShapeOf(failure)
             && found.view().accounts().stream()
                 .filter(other -> !other.equals(failure) && !other.names().isEmpty())
                 .noneMatch(other -> other.standing().hasShapeOf(failure.standing()));
-    return refetched ? PathDigests.of(survey.inputs) : failure.soughtInputs();
+    Set<String> sought =
+        new HashSet<>(refetched ? PathDigests.of(survey.inputs) : failure.soughtInputs());
+    sought.addAll(stagedFor(failure));
+    return sought;
+  }
+
+  /**
+   * The run's inputs that may have been in staging when that job failed. Those that were written
+   * after the restatements are new rows, or else a landing folder would be refused for good.
+   */
+  private Set<String> stagedFor(Account failure) throws IOException {
+    List<Location> below = survey.inputsBelow(failure.stagedPaths());
+    Instant restated = below.isEmpty() ? Instant.MIN : lastRestatementSince(failure);
+    Set<String> older = new HashSet<>();
+    for (Location input : below) {
+      if (Survey.changeOf(input.status()).isBefore(restated)) {
+        older.add(input.toString());
+      }
+    }
+    return PathDigests.of(older);
+  }
+
+  private Instant lastRestatementSince(Account failure) throws IOException {
+    Map<String, Account> byFile = new HashMap<>(found.view().manifests());
+    found.view().claims().stream()
+        .filter(claim -> !claim.names().isEmpty())
+        .forEach(claim -> byFile.put(claim.fileName(), claim));
+    Instant last = Instant.MIN;
+    for (var other : byFile.entrySet()) {
+      if (other.getValue().standing().overtakes(failure.standing())
+          && !survey.isOfOwnJob(other.getValue())) {
+        Instant written = Survey.changeOf(survey.statusOf(other.getKey()));
+        last = written.isAfter(last) ? written : last;
+      }
+    }
+    return last;
   }
 
   /**
@@ -83,11 +122,14 @@ record Arrears(
     Set<String> missed = lacking(away);
     // Staged files are known only by the command, which a restating one would stop for good.
     boolean hadStaged = !restates && failure.failedBeforeListing() && !failure.listed().isEmpty();
-    if ((missed.isEmpty() && !hadStaged) || !isOvertaken(failure)) {
+    if ((missed.isEmpty() && !hadStaged && failure.stagedPaths().isEmpty())
+        || !isOvertaken(failure)) {
       return null;
     }
     Withdrawal how = Withdrawal.removedBy(survey.plan.job().toString());
-    return missed.isEmpty() ? failure.withdrawn(how, "", missed) : failure.leaving(how, missed);
+    return missed.isEmpty() && hadStaged
+        ? failure.withdrawn(how, "", missed)
+        : failure.leaving(how, missed);
   }
 
   /** A look passes over the restatements of folders that the run doesn't write to. */

@@ -47,12 +47,14 @@ record Errand(Set<Location> paths, String outputs) {
   Claim wordOf(Claim claim) throws IOException {
     Set<Location> absent = new HashSet<>();
     Set<Location> found = new HashSet<>();
+    boolean staged = false;
     for (Location path : claim.listed().isEmpty() ? paths : Set.<Location>of()) {
       try {
         if (Arrivals.holdsNothing(path) || Arrivals.isStaging(path)) {
           absent.add(path);
         }
         found.addAll(Arrivals.dataAt(path));
+        staged = staged || Arrivals.isStaging(path) || Arrivals.holdsUnfinished(path);
       } catch (FileSystemException unreadable) {
         // It may well hold rows.
       }
@@ -61,8 +63,12 @@ record Errand(Set<Location> paths, String outputs) {
         absent.isEmpty() && !found.isEmpty() && claim.names().isEmpty()
             ? claim.havingListed(found)
             : claim;
-    Set<Location> beside = absent.stream().anyMatch(Arrivals::isStaging) ? found : Set.of();
-    return listed.asFailed().seeking(sought().lacking(textsOf(absent), textsOf(beside)));
+    // A restating job's next export may have the same paths.
+    boolean isKnownByFiles =
+        !claim.standing().restates() && absent.stream().anyMatch(Arrivals::isStaging);
+    Sought sought = sought().lacking(textsOf(absent), isKnownByFiles ? textsOf(found) : Set.of());
+    List<Location> places = paths.stream().map(Arrivals::destinationOf).toList();
+    return listed.asFailed().seeking(staged ? sought.stagedAt(textsOf(places)) : sought);
   }
 
   /**

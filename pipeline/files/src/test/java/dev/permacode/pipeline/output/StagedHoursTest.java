@@ -27,7 +27,7 @@ final class StagedHoursTest extends HourlyLoads {
 
   /** A file system's clock may not have moved since the last load. */
   private String writeLater(String name, int hours) throws IOException {
-    Path file = folder.resolve(write(name, "rows of " + name));
+    Path file = folder.resolve(write(name, "rows of hour " + hours));
     Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(3600L * hours)));
     return name;
   }

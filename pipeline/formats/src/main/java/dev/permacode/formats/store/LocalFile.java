@@ -52,7 +52,11 @@ public record LocalFile(Path path) implements Location {
   }
 
   private static Path real(Path path) throws IOException {
-    return Files.exists(path) ? path.toRealPath() : inRealFolder(path);
+    try {
+      return Files.exists(path) ? path.toRealPath() : inRealFolder(path);
+    } catch (NoSuchFileException justDeleted) {
+      return inRealFolder(path);
+    }
   }
 
   private static Path inRealFolder(Path path) throws IOException {

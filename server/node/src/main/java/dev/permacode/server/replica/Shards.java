@@ -275,7 +275,10 @@ final class Shards {
    * Works out the codes of what these shards have left here, so that their holders can fetch it.
    */
   void retrace(Collection<Integer> departed, long version) {
-    follow(departed.stream().map(holdings::retrace).toList(), version);
+    // One that is further on may end in a lost version, which must not pass for confirmed.
+    follow(
+        departed.stream().map(holdings::retrace).filter(it -> lacks(it, version)).toList(),
+        version);
   }
 
   private void follow(Predicate<ShardHolding> chosen, long version) {

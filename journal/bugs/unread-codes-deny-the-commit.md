@@ -6,11 +6,9 @@
 
 **Cause.** Only `Dictionary.load` changed the kind. A caller with its own streams got the bare failure.
 
-**Fix.** A load's streams change it themselves.
+**Fix.** A load's streams change it themselves. So do a contribution's streams and its `fetchCodes`, which the first fix missed (crew-codes-deny-the-commit, found by another tester, a model).
+A read that has failed can be tried again, where it threw a bare `IllegalStateException`.
 
-A contribution's `fetchCodes` and streams keep their failures' own kinds (crew-codes-deny-the-commit, by another tester, a model). Only the manual was changed for that: the caller must hold a committed
-ticket to make those calls, and needs the kind, such as `HALTED`, to know what to do.
+**Test.** `OutcomeTest.norAreThoseOfAStream` and `norAreThoseOfAContribution`, in the server's module.
 
-**Test.** `OutcomeTest.norAreThoseOfAStream`, in the server's module.
-
-**Cost.** None.
+**Cost.** The failure's own kind, such as `HALTED`, is now that of its cause. `LostHistoryTest` looks for it there.

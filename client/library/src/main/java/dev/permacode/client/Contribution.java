@@ -13,6 +13,7 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.protocol.Version;
 import dev.permacode.core.values.RowTally;
 import java.util.Optional;
 
@@ -34,6 +35,9 @@ public final class Contribution implements AutoCloseable {
 
   /** It is there once the last wave is sent. */
   private volatile Optional<RowTally> tally = Optional.empty();
+
+  /** It is there once codes are fetched. */
+  private volatile Optional<Version> committed = Optional.empty();
 
   Contribution(ShardMap shardMap, Lookups lookups, Spool spool, Ticket ticket, boolean wantCodes) {
     LoadState state = ticket.state(shardMap.spec);
@@ -71,7 +75,7 @@ public final class Contribution implements AutoCloseable {
   }
 
   public RowStream newStream(Origin origin) {
-    return new RowStream(run.waves, intake, origin);
+    return new RowStream(run.waves, intake, origin, () -> {}, this::unreadCodes);
   }
 
   /** A receipt that only names this contribution. The writer will ask it to deliver. */
@@ -145,7 +149,16 @@ public final class Contribution implements AutoCloseable {
     if (tally.isEmpty() || !(ticket.state(shardMap.spec) instanceof LoadState.Committed load)) {
       throw new IllegalStateException("Codes come only after a delivery and the commit.");
     }
-    return load.values().rule().id() == rule && run.fetchCodes(load);
+    committed = Optional.of(load.version());
+    try {
+      return load.values().rule().id() == rule && run.fetchCodes(load);
+    } catch (PermacodeException failure) {
+      throw unreadCodes(failure);
+    }
+  }
+
+  private PermacodeException unreadCodes(PermacodeException cause) {
+    return Load.unfinished(cause, committed.orElseThrow().loadId(), committed);
   }
 
   /** Frees memory and temporary files, so read the codes first. What was delivered stays so. */

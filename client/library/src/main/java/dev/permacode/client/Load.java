@@ -346,15 +346,18 @@ public final class Load implements AutoCloseable {
   }
 
   PermacodeException unfinished(Throwable cause) {
+    return unfinished(cause, id(), participation.committed().map(LoadState.Committed::version));
+  }
+
+  static PermacodeException unfinished(Throwable cause, String id, Optional<Version> committed) {
     String reason = cause instanceof PermacodeException ? cause.getMessage() : cause + ".";
     String outcome =
-        participation
-            .committed()
-            .map(load -> "The load did commit, as version " + load.version().version())
+        committed
+            .map(version -> "The load did commit, as version " + version.version())
             .orElse("The load may have committed");
     return new PermacodeException(
         Kind.OUTCOME_UNKNOWN,
-        reason + " " + outcome + ": run it again with the id '" + id() + "'.",
+        reason + " " + outcome + ": run it again with the id '" + id + "'.",
         cause);
   }
 

@@ -56,14 +56,14 @@ class CrewTest {
     return stream;
   }
 
-  private record Member(Contribution contribution, RowStream stream) {}
+  record Member(Contribution contribution, RowStream stream) {}
 
   private Member member(Load load, Strings values) {
     Contribution contribution = nodes.client().dictionary("users").contribute(load.ticket(), true);
     return new Member(contribution, fill(contribution.newStream(), values));
   }
 
-  private static class Members implements Crew {
+  static class Members implements Crew {
     private List<Receipt> receipts;
     List<Member> members;
 

@@ -1,6 +1,7 @@
 package dev.permacode.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.permacode.client.ClientOptions;
@@ -397,7 +398,10 @@ class LostHistoryTest {
       admin.resume("users", 200);
       users().load("hour", ids(100, 200));
       try (Load rerun = users().begin(hour)) {
-        refused(Kind.HALTED, () -> stalled.fetchCodes(rerun.ticket()));
+        assertThatThrownBy(() -> stalled.fetchCodes(rerun.ticket()))
+            .hasFieldOrPropertyWithValue("kind", Kind.OUTCOME_UNKNOWN)
+            .cause()
+            .hasFieldOrPropertyWithValue("kind", Kind.HALTED);
       }
     }
   }

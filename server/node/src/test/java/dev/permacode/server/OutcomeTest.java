@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Contribution;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Load;
@@ -243,6 +244,23 @@ class OutcomeTest {
             stream.add(values);
             stream.end();
             load.commit();
+            assertThatThrownBy(() -> stream.nextCodes(1)).isInstanceOf(PermacodeException.class);
+            stream.nextCodes(values.count());
+          }
+        });
+  }
+
+  @Test
+  void norAreThoseOfAContribution() {
+    assertUnreadCodesAreNoRefusal(
+        (users, values) -> {
+          try (Load load = users.begin(new LoadOptions("hour", 0, 1, true));
+              Contribution task = users.contribute(load.ticket(), true)) {
+            RowStream stream = task.newStream();
+            stream.add(values);
+            stream.end();
+            load.commit(new CrewTest.Members(new CrewTest.Member(task, stream)));
+            task.fetchCodes(load.ticket());
             stream.nextCodes(values.count());
           }
         });

@@ -109,7 +109,8 @@ public final class Chunk {
     if (ready == null) {
       throw new IllegalStateException("Codes can be read only after a commit that asked for them.");
     }
+    Reader reader = ready.get();
     codes = null;
-    return ready.get();
+    return reader;
   }
 }

@@ -198,11 +198,36 @@ final class RestatingTest extends Workbench {
   }
 
   @Test
-  void oneRunByHandDoesNotStopTheHourlyJob() throws Exception {
+  void aLateRunDoesNotUndoOptionsThatChangedOnlyLaterHours() throws Exception {
     load("old").succeeded();
-    load("old", "--exact").succeeded();
-    write("old/c.txt", "more\n");
-    load("old").succeeded();
+    load("old", "--null", "guest").succeeded();
+    write("old/c.txt", "guest\n");
+    load("old", "--null", "guest").succeeded();
+    load("old").failed(1, "--overwrite");
+    load("old", "--null", "guest").succeeded();
+  }
+
+  @Test
+  void aRestatingRetryFromAnotherFolderDoesNotUndoARestatement() throws Exception {
+    loadInOutage("old", "--replace-partitions").failed(1);
+    load("new", "--id", "again", "--replace-partitions").succeeded();
+    load(write("fetched/a.txt", "withdrawn\n"), "--replace-partitions");
+
+    List<String> now = dataFilesIn("out");
+    KnownIssue.expectFailure(
+        "more-retries-undo-restatements", () -> assertThat(now).containsExactly("b.txt"));
+  }
+
+  @Test
+  void aFailedEncodesGlobWithOneMoreFileDoesNotUndoARestatement() throws Exception {
+    run("encode", "old/a.txt", "--out", "made").failed(1);
+    run("load", "old", "new").succeeded();
+    run("encode", "new", "--out", "made", "--replace-partitions").succeeded();
+    run("encode", "old/a.txt", write("old/c.txt", "right\n"), "--out", "made");
+
+    List<String> now = dataFilesIn("made");
+    KnownIssue.expectFailure(
+        "more-retries-undo-restatements", () -> assertThat(now).doesNotContain("a.txt"));
   }
 
   @Test

@@ -96,15 +96,7 @@ public record Manifest(
    * @param codeColumns whether the job added them or found them in its input
    * @param content null in a manifest of the first release
    */
-  public record Entry(long bytes, Map<String, Origin> codeColumns, @Nullable Content content) {
-    private boolean hasBytesOf(@Nullable Entry other) {
-      return other != null
-          && content != null
-          && other.content != null
-          && bytes == other.bytes
-          && content.crc32c.equals(other.content.crc32c);
-    }
-  }
+  public record Entry(long bytes, Map<String, Origin> codeColumns, @Nullable Content content) {}
 
   /** What tells a file from any other of its size. */
   public record Content(String crc32c, long rows, Optional<Input> input) {
@@ -195,13 +187,6 @@ public record Manifest(
         stored.links.orElse(Map.of()),
         files,
         stored.readWithdrawal());
-  }
-
-  /** Whether it has just those files, by their sizes and checksums. */
-  public boolean hasContentsOf(Map<String, Entry> others) {
-    return files.keySet().equals(others.keySet())
-        && others.entrySet().stream()
-            .allMatch(other -> other.getValue().hasBytesOf(files.get(other.getKey())));
   }
 
   public boolean hasRows(String name) {

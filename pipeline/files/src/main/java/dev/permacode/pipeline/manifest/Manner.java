@@ -36,13 +36,6 @@ public record Manner(String options, Set<String> corrected) {
             .toList());
   }
 
-  /** The same, but that it has not corrected the options of those. */
-  public Manner sparing(Collection<Manner> others) {
-    Set<String> rest = new TreeSet<>(corrected);
-    others.forEach(other -> rest.remove(other.options));
-    return new Manner(options, rest);
-  }
-
   public boolean isLike(Manner other) {
     return options.equals(other.options);
   }

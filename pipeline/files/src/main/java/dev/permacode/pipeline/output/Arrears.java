@@ -120,16 +120,10 @@ record Arrears(
       }
     }
     Set<String> missed = lacking(away);
-    // Staged files are known only by the command, which a restating one would stop for good.
-    boolean hadStaged = !restates && failure.failedBeforeListing() && !failure.listed().isEmpty();
-    if ((missed.isEmpty() && !hadStaged && failure.stagedPaths().isEmpty())
-        || !isOvertaken(failure)) {
-      return null;
-    }
-    Withdrawal how = Withdrawal.removedBy(survey.plan.job().toString());
-    return missed.isEmpty() && hadStaged
-        ? failure.withdrawn(how, "", missed)
-        : failure.leaving(how, missed);
+    boolean mayReturn = !missed.isEmpty() || !(restates || failure.stagedPaths().isEmpty());
+    return mayReturn && isOvertaken(failure)
+        ? failure.leaving(Withdrawal.removedBy(survey.plan.job().toString()), missed)
+        : null;
   }
 
   /** A look passes over the restatements of folders that the run doesn't write to. */

@@ -229,16 +229,6 @@ final class Seniority {
     return own.after(earlier);
   }
 
-  /** For the run's manifest. Options that gave these very files have not been corrected. */
-  Standing standingWith(Map<String, Manifest.Entry> files) {
-    List<Manner> alike =
-        found.view().manifests().values().stream()
-            .filter(other -> other.hasContentsOf(files))
-            .flatMap(other -> other.standing().manner().stream())
-            .toList();
-    return standing.in(standing.manner().map(own -> own.sparing(alike)));
-  }
-
   private boolean hasAll(Manifest own) {
     return own.names().containsAll(survey.names);
   }

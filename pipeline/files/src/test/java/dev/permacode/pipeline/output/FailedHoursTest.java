@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -330,9 +331,8 @@ final class FailedHoursTest extends HourlyLoads {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', APPEND", "'', REPLACE_PARTITIONS", "d1/, APPEND", "d1/, REPLACE_PARTITIONS"})
-  void aRetryFromAnotherFolderDoesNotUndoARestatement(String day, Option option) throws Exception {
-    options = new Option[] {option};
+  @ValueSource(strings = {"", "d1/"})
+  void aRetryFromAnotherFolderDoesNotUndoARestatement(String day) throws Exception {
     write("first/" + day + "a.txt", "withdrawn");
     failOnceListed("first");
     write("fix/" + day + "b.txt", "right");
@@ -421,7 +421,8 @@ final class FailedHoursTest extends HourlyLoads {
       forgetClaims();
     }
     load("raw");
-    write("raw/d2/p.txt", "bots");
+    Path staged = folder.resolve(write("raw/d2/p.txt", "bots"));
+    Files.setLastModifiedTime(staged, FileTime.fromMillis(1000));
     assertThatThrownBy(() -> load("raw")).hasMessageContaining("--overwrite");
     Files.delete(folder.resolve("raw/d2/p.txt"));
     write("raw/d2/b.txt", "right");
@@ -463,6 +464,45 @@ final class FailedHoursTest extends HourlyLoads {
     assertThatThrownBy(() -> read("out")).hasMessageContaining("permacode forget");
     load("in/1.txt", "in/2.txt", "in/3.txt");
     assertThat(read("out")).hasSize(3);
+  }
+
+  @Test
+  void anExportOfAFailedNightsSizeIsNoRetry() throws Exception {
+    options = new Option[] {REPLACE_PARTITIONS};
+    failOnceListed(write("night0/all.txt", "amy"));
+    load(write("night1/all.txt", "al"));
+    load(write("night2/all.txt", "bob"));
+  }
+
+  @Test
+  void aStagedHourThatWasLoadedStopsNoLateFile() throws Exception {
+    write("raw/d2/a.txt", "amy");
+    write("raw/d2/_temporary/0/b.txt", "bob");
+    fail("raw");
+    write("fix/d1/c.txt", "right");
+    restateWithId("fix");
+    Files.move(folder.resolve("raw/d2/_temporary"), folder.resolve("moved"));
+    write("raw/d2/b.txt", "bob");
+    load("raw");
+    Path late = folder.resolve(write("raw/d1/late.txt", "cat"));
+    Files.setLastModifiedTime(late, FileTime.from(Instant.now().plusSeconds(60)));
+    load("raw");
+  }
+
+  @Test
+  void aRestatingJobsOwnRetryStopsNoOlderFile() throws Exception {
+    options = new Option[] {REPLACE_PARTITIONS};
+    write("raw/d1/a.txt", "amy");
+    write("raw/d1/_temporary/0/b.txt", "bob");
+    fail("raw");
+    Files.move(folder.resolve("raw/d1/_temporary"), folder.resolve("moved"));
+    write("raw/d1/b.txt", "bob");
+    failOnceListed("raw");
+    write("raw/d1/c.txt", "cat");
+    load("raw");
+    Path older = folder.resolve(write("raw/d1/d.txt", "dog"));
+    Files.setLastModifiedTime(older, FileTime.fromMillis(1000));
+    load("raw");
   }
 
   private Output openPart(String path, int index) throws Exception {

@@ -85,7 +85,7 @@ class GrownClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 9, 28})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 9, 28})
   void theFirstGivesWayToTheLaterVotersOnceTheyAreInReach(long seed) {
     Restore restore = new Restore(seed, seed % 2 == 0);
     Scene scene = restore.scene;

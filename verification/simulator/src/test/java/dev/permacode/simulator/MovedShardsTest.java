@@ -21,6 +21,8 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -215,9 +217,7 @@ class MovedShardsTest {
   }
 
   /** The odd node stops before it lets go, and the new holder then loses its files. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3, 40})
-  void aShardThatHasLeftServesARepairBeforeItsFilesAreMerged(int loads) {
+  private Host loseAShardThatHasJustMoved(int loads, boolean mayFetch) {
     List<Drive.Image> before = loadAndBackUp(100);
     for (int load = 1; load < loads; load++) {
       load(100);
@@ -228,11 +228,34 @@ class MovedShardsTest {
     Host holder = scene.host(2);
     holder.stopWith(OldCatalogTest.mix(holder.drive().durableImage(), before.get(2)));
     odd.stopWith(before.get(3));
+    scene.cluster.network.setDetainer(
+        (request, _, _) -> !mayFetch && Wiretap.kindOf(request).equals("Salvage"));
     scene.cluster.hosts().forEach(Host::startIfDown);
     scene.world.runFor(A_WHILE.multipliedBy(6));
+    return holder;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 40})
+  void aShardThatHasLeftServesARepairBeforeItsFilesAreMerged(int loads) {
+    loseAShardThatHasJustMoved(loads, true);
 
     assertThat(readAll()).isCompleted();
     assertThat(odd.drive().packs()).isEmpty();
+  }
+
+  @Test
+  void ifItCannotItsFilesAreNamedAndACopyOfThemMendsTheHolder() {
+    Host holder = loseAShardThatHasJustMoved(1, false);
+    assertThat(scene.new Client().call(Permacode::status).toString()).contains("copy its files");
+
+    Drive.Image own = holder.drive().durableImage();
+    SortedMap<String, byte[]> files = new TreeMap<>(own.files());
+    odd.drive().packs().forEach(it -> files.put(it, odd.drive().durableImage().files().get(it)));
+    holder.stopWith(new Drive.Image(files, own.births()));
+    holder.startIfDown();
+    scene.world.runFor(A_WHILE);
+    assertThat(readAll()).isCompleted();
   }
 
   /** Stops the voters, and starts them with these catalogs beside the data that they have. */

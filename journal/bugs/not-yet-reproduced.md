@@ -4,11 +4,9 @@ From independent testers and from those who wrote the fixes (all models). Each w
 
 ## Losses and wrong answers
 
-- An `Admit` that is held up within a leader, until that has left office and taken it again, is past the guard of `Displacements`.
-- With restores that don't show, a load might exit with 1 and yet be committed once the newest folders are put back.
-- `Salvage.readUnconfirmed` passes over departed slabs that are still only staged.
-- A failed load with no id whose files are fetched again to another folder undid a restatement (seen once).
-- In Spark, a write of a checkpoint's self-join let foreign codes through if the join was cached, or one side pruned (seen once).
+- A lost `alter` can be repeated only after `resume`. A scheduled load in between runs under the old rule, and could store second spellings.
+- A restarted voter of a lost history may answer from its old catalog if most of its roster is gone.
+- A finished `encode`, run again, brought back a forgotten day (seen once).
 
 ## Crashes, hangs and untrue signals
 
@@ -20,10 +18,12 @@ From independent testers and from those who wrote the fixes (all models). Each w
 - Voters keep about 80 bytes a version.
 - A first-release cluster with a moved voter waited for `give-up` after the upgrade (seen once, before [a fix](move-in-a-full-stop-needs-give-up.md) that may cover it).
 - `OtherCopies.has` can hold up repairs for 30 s on a paused holder.
-- While a voter of a lost history runs with its gate open, its roster can keep restored voters from standing for election.
 - If restored voters catch up from one that was not restored, the halt enters the newest log, and putting the folders back doesn't lift it (seen once).
 - After a restore of `catalog/` alone, with replicas moved since the backup, reads of surviving versions failed for about 30 s (seen once, on overloaded cores).
 - In a staging copy with one stale folder, the advice to `give-up` named the original's address (seen once).
 - With no kind, random ids in base 36 of one case, of 7 and 8 digits, were refused when one of 200,000 was all digits with a leading zero (seen once). `--as bytes` settles it.
 - The claim of a refused job over a growing folder is not cleared by loading a copy with an id, and forgetting it blocks that job (seen once).
 - With one replica, `resume` can take about 20 s after a restore, and meanwhile advises restarts that are not needed.
+- Two killed nightly globs in a row may leave a claim that the next good night doesn't clear.
+- A paused twin of a writer failed on a missing `.tmp` file, and blamed `--out` (seen once). Its rerun worked.
+- In Spark, a stored or checkpointed struct of two hours kept the first hour's mark, so a copy of its field was refused (seen once).

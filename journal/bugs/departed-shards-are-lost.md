@@ -10,7 +10,8 @@
 - **A gap,** suspected from the code and then reproduced in the simulator: staged slabs hold no codes, so they were not offered. Their node kept and named
   them, but the shard could not be read until an operator had copied them. A node that finds all of a departed shard's holders behind now takes its
   slabs through the catalog, apart from its own shards (`Holdings.retrace`), and offers them too. It stops at the catalog's head: a tester (a model) once saw a lost
-  version pass for confirmed otherwise, which held up the node's own repairs for a moment. That has no test.
+  version pass for confirmed otherwise, which held up the node's own repairs for a moment.
+  `MovedShardsTest.aShardThatHasLeftMakesNoLostVersionTheTargetOfARepair` shows that.
 - **Test:** `OnlyCopyTest`: `aFileThatCannotBeReadOutlastsTheShardsThatHaveLeft`, `aShardThatComesBackHasWhatItLeft`,
   `aShardThatHasLeftStillServesARepair`. `MovedShardsTest.aShardThatHasLeftServesARepairBeforeItsFilesAreMerged`.
 - **Cost:** A stuck repair asks every node once in 5 s.

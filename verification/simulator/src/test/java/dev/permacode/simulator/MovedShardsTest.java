@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.strings.Codes;
@@ -21,8 +22,10 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -312,6 +315,49 @@ class MovedShardsTest {
     scene.new Client().call(it -> it.resume(NAME, strings));
     strings--;
     assertThat(readAll()).isCompleted();
+  }
+
+  /**
+   * The node runs on. It has taken a shard whose slab ends in the lost version, and given away one
+   * that it must now fetch.
+   */
+  @Test
+  void aShardThatHasLeftMakesNoLostVersionTheTargetOfARepair() {
+    Host node = scene.cluster.addHost();
+    scene.world.runFor(A_WHILE);
+    List<Drive.Image> old = loadAndBackUp(100);
+    load(100);
+    drain(odd);
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+    List<Host> added = Stream.generate(scene.cluster::addHost).limit(3).toList();
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+    // So that neither shard gets back to its old holder.
+    added.forEach(Host::retire);
+    odd.drive().leaveRoomFor(0);
+    // Each pulse lowers the target again, so only a repair that waits for the catalog sees it.
+    scene.cluster.network.setDetainer(
+        (request, isReply, delivery) -> {
+          boolean isSlow = isReply && Wiretap.kindOf(request).endsWith("History");
+          if (isSlow) {
+            scene.world.after(Duration.ofMillis(random.nextInt(1000)), delivery);
+          }
+          return isSlow;
+        });
+    Set<Long> asked = new TreeSet<>();
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            if (from.equals(node.process()) && request instanceof CatalogRequest.History history) {
+              LongStream.of(history.versions()).forEach(asked::add);
+            }
+          }
+        });
+
+    restartVotersWith(old);
+    scene.world.runFor(A_WHILE.multipliedBy(4));
+
+    assertThat(asked).as("the versions that it asks for").containsExactly(1L);
   }
 
   /** Running nodes have every string, and the restored catalog names a holder that is gone. */

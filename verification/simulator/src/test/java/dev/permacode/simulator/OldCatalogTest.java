@@ -582,4 +582,27 @@ class OldCatalogTest {
         .hasMessageContaining("has seen");
     refused(Kind.HALTED, it -> open(it).latest());
   }
+
+  @Test
+  void norOnceAnotherDictionaryHasBeenResumed() throws Exception {
+    scene.new Client().call(it -> it.create("another"));
+    scene.world.runFor(A_WHILE);
+    List<Drive.Image> old = scene.copyDisks().stream().map(Drive.Image::copied).toList();
+    scene.new Client().call(it -> open(it).alter(rule -> rule.withMaxNew(2)));
+    scene.world.runFor(A_WHILE);
+    restartWith(old, durableDisks());
+    scene.world.runFor(A_WHILE);
+    assertThat(refused(Kind.INVALID, Permacode::resumeWithNothingLost))
+        .hasMessageContaining("has seen an alter");
+    scene.new Client().call(it -> it.resume("another", 0));
+    scene.world.runFor(A_WHILE);
+    refused(Kind.HALTED, it -> open(it).latest());
+
+    CompletableFuture<?> vouched =
+        scene.finish(scene.new Client().start(Permacode::resumeWithNothingLost));
+
+    KnownIssue.expectFailure(
+        "resume-of-another-hides-a-lost-alter",
+        () -> assertThat(vouched).isCompletedExceptionally());
+  }
 }

@@ -33,6 +33,7 @@ of every earlier query of its column.
   the RDD, and the analyzer is built before a dictionary is opened. To give every checkpoint all earlier marks would refuse the one that filters a lost hour out;
 - if the frame was run before and its files have gone by the time that they are asked for;
 - if a mark is only in footers, and the column has another name, or the frame was run before or goes through `mapInPandas`;
+- if it is a batch from before a dictionary was opened, or a checkpoint from then whose files have gone, since [no footer is read until then](jar-fails-a-strangers-checkpoint.md);
 - from the state that a stream kept before it was started again, which has no marks;
 - in a session that began without `Extension`, from before a dictionary was opened, if the checkpoint's column shows no mark, or it is a batch. No code of ours had run by then, and Spark has dropped
   the plan. To refuse those would refuse every column of integers, and every frame that is made of an RDD.
@@ -46,9 +47,10 @@ for 8 uses at 509376d6, and allows 36. These are expected to fail:
 
 - `aFrameThatHasBeenRunIsNotTakenForALaterCheckpoint`
 - `aCheckpointThatTheConnectorDidNotSeeKeepsAMarkThatItsColumnDoesNotShow`
+- the last two assertions of `UnopenedChecks`
 - `aStreamsStateKeepsItsMarksWhenItIsStartedAgain`
 - `aCheckpointOfAFrameThatHasBeenRunKeepsAMarkThatIsOnlyInFooters`, `aCheckpointKeepsAMarkThatIsOnlyInTheFootersOfAColumnOfAnyName` and `test_a_function_keeps_a_mark_that_is_only_in_footers`
 - `aCheckpointIsNotRefusedForThatOfAnotherThread` and `aFrameOfAnRddTakesNoMarksOfAnotherFrame`
 
-**Cost.** In every session that has the jar, even if it opens no dictionary: a walk over each query's plan, and a second listing of the files behind a marked column. A job over the footers for each checkpoint or batch of such a column, even
+**Cost.** In every session that has the jar, even if it opens no dictionary: a walk over each query's plan, and a second listing of the files behind a marked column. Once one is open, a job over the footers for each checkpoint or batch of such a column, even
 if it is `zip_code`. With 25 such columns in 400 files, a tester's write of ten rows went from 0.7 s to 5.3 s (plain-write-runs-a-job-for-each-column). A frame that was run before is refused if an earlier query of its column had other codes. On PySpark 3.5, so is a sound checkpoint from before a dictionary was opened.

@@ -13,4 +13,4 @@
 
 **Test.** `MarkChecks`: `marksAreFollowedThroughAWithClauseThatIsNotInlined`, `marksAreFollowedThroughLambdasAndZips`, `anArrayKeepsItsMarksInFiles` and `aFieldTakesNoMarkFromThoseBesideIt`.
 
-**Cost.** An array has one mark, so the cells of a stored `array(user_code, device_code)` are decoded only with `assumeSame`. An array in a file without statistics is not held against its mark's size.
+**Cost.** An array has one mark, so the cells of a stored `array(user_code, device_code)` are decoded only with `assumeSame`. An array is [held only to a mark of no code](stored-pair-refuses-sound-codes.md), and only if its file has statistics.

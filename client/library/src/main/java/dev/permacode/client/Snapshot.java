@@ -121,10 +121,7 @@ public final class Snapshot {
   }
 
   private void surveyAndCheck(RowTally encoded) {
-    // A dictionary of UUIDs goes by the spellings that are known, and is never read for more.
-    if (!state.rule().kindGiven() || !encoded.readAs().isEmpty()) {
-      survey().ifPresent(this::shareIfAble);
-    }
+    survey().ifPresent(this::shareIfAble);
     Optional<String> refusal = refusalOf(encoded);
     if (refusal.isPresent()) {
       throw PermacodeException.invalid(refusal.get());
@@ -133,7 +130,10 @@ public final class Snapshot {
 
   /** Only a miss can be wrong for want of the held spellings, so they are not read before one. */
   void checkAfterMiss(RowTally encoded) {
-    if (!encoded.sightings().stream().allMatch(RowTally.Sighting::excused)) {
+    if (state.rule().kindGiven() && encoded.readAs().isEmpty()) {
+      // A dictionary of UUIDs is read only before it would refuse.
+      check(encoded);
+    } else if (!encoded.sightings().stream().allMatch(RowTally.Sighting::excused)) {
       surveyAndCheck(encoded);
     }
   }

@@ -40,14 +40,29 @@ final class Checkpoints {
   /** RDDs below this id may be older than the notes. */
   private static int firstSeenRdd;
 
+  /** When the context that the notes are of started. The next one's RDDs have the same ids. */
+  private static long contextStart;
+
   private Checkpoints() {}
+
+  private static synchronized void forgetStoppedContext() {
+    long start = SparkContext.getOrCreate().startTime();
+    if (start != contextStart) {
+      contextStart = start;
+      firstSeenRdd = 0;
+      NOTES.clear();
+      MAKING.clear();
+    }
+  }
 
   /** For a session that began without the {@link Extension}. */
   static synchronized void beginLate() {
+    forgetStoppedContext();
     firstSeenRdd = SparkContext.getOrCreate().newRddId();
   }
 
   static void note(Result result) {
+    forgetStoppedContext();
     Use use = result.use();
     boolean makesAnRdd = use == Use.CHECKPOINT || use == Use.FOREACH_BATCH;
     boolean mayHideAMark = makesAnRdd || (use == Use.OTHER && result.hasAnywhere(Marks::isOn));
@@ -68,8 +83,14 @@ final class Checkpoints {
       Backing backing;
       try {
         backing = Backing.of(cells);
-        // Other queries are worth no job, unless a checkpoint may be of one.
-        backing = use == Use.OTHER ? backing : backing.read();
+        // Other queries are worth no job, unless a checkpoint may be of one. Nor is a session that
+        // may never use a dictionary, and whose executors may lack the jar.
+        if (use != Use.OTHER && Marks.isAnyOpened()) {
+          backing = backing.read();
+        } else if (use == Use.FOREACH_BATCH) {
+          // A stream's unread files would pile up.
+          backing = new Backing(backing.marks(), List.of());
+        }
       } catch (PermacodeException damagedMark) {
         // That is for those who use the codes to refuse, and not for any query.
         continue;

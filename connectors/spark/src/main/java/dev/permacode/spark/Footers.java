@@ -113,16 +113,17 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
       }
       List<Mark> marks = marksIn(keysOf(reader.getFooter()));
       Mark latest = Mark.latest(marks).orElse(null);
-      long highest = latest == null ? 0 : highestIn(reader);
+      long highest = latest == null ? 0 : highestIn(reader, latest);
       return marks.stream()
           .map(mark -> new Finding(mark, file, mark.equals(latest) ? highest : 0))
           .toList();
     }
   }
 
-  private long highestIn(ParquetFileReader reader) throws IOException {
+  private long highestIn(ParquetFileReader reader, Mark mark) throws IOException {
     try {
-      return HighestCode.in(reader, column);
+      // An array may hold other numbers beside its codes, so only a mark of no code limits it.
+      return HighestCode.in(reader, column, mark.vouchesUpTo() == 0);
     } catch (IOException | RuntimeException unreadable) {
       if (!ignoreCorruptFiles) {
         throw unreadable;

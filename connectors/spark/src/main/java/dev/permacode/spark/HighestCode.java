@@ -22,12 +22,13 @@ final class HighestCode {
   private HighestCode() {}
 
   /** It is 0 if there is none. */
-  static long in(ParquetFileReader file, String column) throws IOException {
+  static long in(ParquetFileReader file, String column, boolean inArrays) throws IOException {
     long highest = 0;
     List<BlockMetaData> rowGroups = file.getRowGroups();
     for (int rowGroup = 0; rowGroup < rowGroups.size(); rowGroup++) {
       for (ColumnChunkMetaData chunk : rowGroups.get(rowGroup).getColumns()) {
-        if (!chunk.getPath().toArray()[0].equalsIgnoreCase(column)) {
+        if (!chunk.getPath().toArray()[0].equalsIgnoreCase(column)
+            || (chunk.getPath().size() > 1 && !inArrays)) {
           continue;
         }
         Statistics<?> statistics = chunk.getStatistics();

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
 
@@ -135,10 +136,12 @@ final class Marks {
     if (marks.isEmpty()) {
       return chosen;
     }
+    // Readers hold an array to no size but 0.
+    boolean isArray = codes.columns().get(0).dataType() instanceof ArrayType;
     return new MetadataBuilder()
         .withMetadata(chosen)
         .remove(MarkKeys.OF_FIRST_RELEASE)
-        .putString(Mark.KEY, sharedBy(marks, maxSize).toString())
+        .putString(Mark.KEY, sharedBy(marks, maxSize, isArray).toString())
         .build();
   }
 
@@ -154,7 +157,7 @@ final class Marks {
    * The latest mark, of this size at most, under which a code means what it does under all. Readers
    * refuse the codes beyond it.
    */
-  private static Mark sharedBy(List<Mark> marks, long maxSize) {
+  private static Mark sharedBy(List<Mark> marks, long maxSize, boolean allOrNone) {
     Optional<Mark> merged = merged(marks);
     List<Mark> common =
         marks.stream()
@@ -163,7 +166,7 @@ final class Marks {
             .toList();
     return merged
         .filter(whole -> maxSize == Long.MAX_VALUE)
-        .or(() -> Mark.latest(common))
+        .or(() -> allOrNone ? Optional.empty() : Mark.latest(common))
         .orElse(Mark.ofNoCode(marks.get(0).dictionary()));
   }
 

@@ -433,6 +433,22 @@ class MarkChecks extends Checks {
   }
 
   @Test
+  void anArrayMayHoldOtherNumbersBesideItsCodes() {
+    Function<Dataset<Row>, Dataset<Row>> throughFiles =
+        codes ->
+            stored(
+                    UUID.randomUUID().toString(),
+                    List.of(codes.selectExpr("array(1800000000, id_code) a")))
+                .selectExpr("a[1] AS id_code");
+
+    assertThat(decoded(throughFiles.apply(ours))).containsExactly("ann");
+    assertThatThrownBy(() -> decoded(throughFiles.apply(copied("theirs", theirs))))
+        .hasMessageContaining(FORKED);
+    Dataset<Row> forks = stored("forks", List.of(ours, goneOn(7), goneOn(8)));
+    assertThatThrownBy(() -> decoded(throughFiles.apply(forks))).hasMessageContaining("assumeSame");
+  }
+
+  @Test
   void aStoredStructKeepsItsMarkBesideOnesThatAreBuilt() {
     Dataset<Row> bob = loaded("bob");
     Dataset<Row> forked = copied("forked", theirs);
@@ -723,23 +739,6 @@ class MarkChecks extends Checks {
     KnownIssue.expectFailure(
         "checkpoint-hides-marks",
         () -> assertThatThrownBy(() -> decoded(codes)).hasMessageContaining(FORKED));
-  }
-
-  /** A session that has opened no dictionary, and finds its extensions through this loader. */
-  private SparkSession begunWith(ClassLoader jars) {
-    Thread thread = Thread.currentThread();
-    ClassLoader own = thread.getContextClassLoader();
-    SparkSession first = SparkSession.active();
-    SparkSession.clearActiveSession();
-    SparkSession.clearDefaultSession();
-    thread.setContextClassLoader(jars);
-    try {
-      return SparkSession.builder().getOrCreate();
-    } finally {
-      thread.setContextClassLoader(own);
-      SparkSession.setDefaultSession(first);
-      SparkSession.setActiveSession(first);
-    }
   }
 
   @Test

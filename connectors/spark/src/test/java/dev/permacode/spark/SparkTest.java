@@ -40,7 +40,14 @@ class SparkTest {
 
   @Test
   void framesOfSpark35() throws Exception {
-    checkInTheDriver("3.5.10", "2.12", List.of(), PlanChecks.class, MarkChecks.class);
+    checkInTheDriver(
+        "3.5.10",
+        "2.12",
+        List.of(),
+        UnopenedChecks.class,
+        PlanChecks.class,
+        MarkChecks.class,
+        RestartChecks.class);
   }
 
   @Test
@@ -49,6 +56,7 @@ class SparkTest {
         "4.3.0",
         "2.13",
         List.of(),
+        UnopenedChecks.class,
         PlanChecks.class,
         MarkChecks.class,
         SpellingChecks.class,

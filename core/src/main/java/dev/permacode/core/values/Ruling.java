@@ -45,6 +45,8 @@ public final class Ruling {
         tally.sightings().stream()
             .filter(each -> !each.excused() && isOpen(rule, each.spelling()))
             .filter(each -> !held.all().contains(each.spelling()))
+            // One of too many domains or prefixes is never held, and has no rival.
+            .filter(each -> both.all().contains(each.spelling()))
             .toList();
   }
 
@@ -59,7 +61,8 @@ public final class Ruling {
         .or(this::invalidRows)
         .or(this::nullMarkers)
         .or(this::rounded)
-        .or(() -> byteOrdersIn(all))
+        // A dictionary of UUIDs may hold ids whose order it doesn't know.
+        .or(() -> rule.kindGiven() && added == 0 ? Optional.empty() : byteOrdersIn(all))
         .or(() -> rivalsIn(all))
         .or(this::rawIntegers)
         .or(this::scientific)

@@ -516,8 +516,12 @@ public final class SpellingScan {
     if (prefixes.size() > Spelling.MOST_PREFIXES) {
       return;
     }
-    // The size sets it apart from what any text has.
-    noteDetailOf(Family.TEXT, wrapping, 1, from, to);
+    if (wrapping != Style.BARE) {
+      // Details are rivals within one size, so this sets them apart from other prefixes' and
+      // text's.
+      int hash = cell(from, digit).toLowerCase(Locale.ROOT).hashCode() & 0xFFFFF;
+      noteDetailOf(Family.TEXT, wrapping, (1 + hash) * (LONGEST + 1), 0, from, to);
+    }
     int digits = Math.min(to - digit, LONGEST);
     boolean zeros = bytes[digit] == '0' && digits > 1;
     int index = (2 * notePrefix(from, digit) + (zeros ? 1 : 0)) * (LONGEST + 1) + digits;
@@ -556,14 +560,14 @@ public final class SpellingScan {
   /** For an id that lies between these places. Two prefixes are rivals too, as are two paddings. */
   private void noteWrapping(Family family, Style wrapping, int size, int from, int to) {
     note(family, wrapping, size);
-    noteDetailOf(family, wrapping, size, from, to);
+    noteDetailOf(family, wrapping, 0, size, from, to);
   }
 
-  private void noteDetailOf(Family family, Style wrapping, int size, int from, int to) {
+  private void noteDetailOf(Family family, Style wrapping, int base, int size, int from, int to) {
     int width = cellEnd - cellStart;
     if (wrapping == Style.PADDED && width <= LONGEST) {
       String widths = (to - from) + " characters to " + width;
-      noteWithText(family, wrapping, to - from, widths + paddingAround(from, to));
+      noteWithText(family, wrapping, base + to - from, widths + paddingAround(from, to));
     } else if (wrapping == Style.QUOTED || wrapping == Style.BRACED || wrapping == Style.PREFIXED) {
       String opening = Cells.unpadded(cell(cellStart, from));
       String padding = paddingAround(from, to);
@@ -573,7 +577,7 @@ public final class SpellingScan {
               ? ""
               : " to " + Math.min(width, LONGEST);
       String text = padding.isEmpty() ? opening : opening + " and padding" + toWidth + padding;
-      noteWithText(family, wrapping, Math.min(size, LONGEST), text);
+      noteWithText(family, wrapping, base + Math.min(size, LONGEST), text);
     }
   }
 

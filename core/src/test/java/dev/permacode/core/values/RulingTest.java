@@ -400,6 +400,27 @@ final class RulingTest {
   }
 
   @Test
+  void aFewOfManyDomainsOrPrefixesNeedNoScanOfAnotherReleasesStrings() {
+    for (IntFunction<String> id :
+        List.<IntFunction<String>>of(
+            n -> "Ann@firm" + n + ".com", n -> (char) ('a' + n % 26) + "_" + n)) {
+      hold(ids(0, 100, id));
+      Ruling ruling = new Ruling("d", Rule.DEFAULT, held, tally(ids(0, 5, id), false), 5);
+      assertThat(ruling.needsEveryScan()).as(id.apply(0)).isFalse();
+    }
+  }
+
+  @Test
+  void eachPrefixMayHaveAPaddingOrQuotesOfItsOwn() {
+    for (List<String> forms : List.of(List.of("%-20s", "%-32s"), List.of("'%s'", "b'%s'"))) {
+      held = Spellings.NONE;
+      hold(ids(100, 200, n -> forms.get(0).formatted("user_" + n)));
+      assertThat(judge(ids(100, 200, n -> forms.get(1).formatted("anon_" + n)))).isEmpty();
+      assertThat(judge(List.of(forms.get(1).formatted("user_117")))).contains("two codes");
+    }
+  }
+
+  @Test
   void manyDomainsAreOneSpellingHoweverTheyCame() {
     List<String> addresses = ids(0, 500, n -> "Ann@firm" + n + ".com");
     List<RowTally> files = addresses.stream().map(one -> tally(List.of(one), false)).toList();

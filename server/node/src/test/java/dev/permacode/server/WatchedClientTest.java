@@ -199,9 +199,13 @@ class WatchedClientTest {
   }
 
   private static void encodeInBulk(Snapshot version, String value) {
+    encodeInBulk(version, Strings.of(List.of(value)));
+  }
+
+  private static void encodeInBulk(Snapshot version, Strings values) {
     try (BulkEncoder encoder = version.reading(Reading.DEFAULT).bulkEncoder()) {
       RowStream stream = encoder.newStream();
-      stream.add(Strings.of(List.of(value)));
+      stream.add(values);
       stream.end();
       encoder.finish();
     }
@@ -254,6 +258,25 @@ class WatchedClientTest {
         new Spelling(Family.TEXT, Style.CODE, 8, ""),
         new Spelling(Family.HEX, Style.LOWER, 8, ""));
     assertThatCode(() -> encodeInBulk(users.latest(), "1A2B3C4D")).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"encode", "load"})
+  void heldUuidsOfBothByteOrdersAreNotRefusedForWantOfASurvey(String use) {
+    IntFunction<String> standard = n -> "%08x-aaaa-4bbb-8ccc-dddddddddddd".formatted(n);
+    IntFunction<String> microsofts = n -> "%08x-aaaa-bb4b-8ccc-eeeeeeeeeeee".formatted(n);
+    Dictionary users = create(2);
+    users.load(ids(0, 200, microsofts));
+    users.alter(ValueKind.UUID);
+    users.load(ids(0, 200, standard));
+
+    if (use.equals("load")) {
+      assertThatThrownBy(() -> users.load(ids(0, 201, microsofts)))
+          .hasMessageContaining("byte order");
+      users.load(ids(0, 200, microsofts));
+    } else {
+      encodeInBulk(users.latest(), ids(0, 200, microsofts));
+    }
   }
 
   @Test

@@ -16,11 +16,10 @@
 
 **Cost.** New files with exactly the names and sizes of a failed load that was restated need an `--id` to be added. Each manifest and claim has one more digest.
 
-**Open**, each with a test in `RestatingTest` that is expected to fail:
+**Open**, with a test in `RestatingTest` that is expected to fail. A retry from another folder with `--replace-partitions` undoes the restatement. Holding it to the shape was tried and undone: every later export of the failed night's size was refused, and readers kept the old rows (usual-size-is-refused-for-good).
+The failed run had read no bytes, so nothing tells the two apart. Nor is a retry known whose names or sizes have changed.
 
-- A retry from another folder with `--replace-partitions` undoes the restatement. Holding it to the shape was tried and undone: every later export of the failed night's size was refused, and readers kept the old rows (usual-size-is-refused-for-good).
-  The failed run had read no bytes, so nothing tells the two apart. Nor is a retry known whose names or sizes have changed.
-- A failed `encode` whose glob has gained a file undoes the restatement, as its tombstone goes only by the command. No fix has been tried.
+A failed `encode` whose glob has gained a file has [its own page](encode-glob-retry-undoes-restatement.md).
 
 **Two more regressions** came from the tombstone that a retry left for a staged hour. It refused late files for a restated day (retried-staged-hour-stops-late-files), and now goes only by the times of the files in the staged places.
 It took a restating job's own retry for a restatement (own-retry-counts-as-a-restatement), so such a retry leaves none for staged files alone. `FailedHoursTest` has both.

@@ -218,16 +218,75 @@ final class RestatingTest extends Workbench {
         "more-retries-undo-restatements", () -> assertThat(now).containsExactly("b.txt"));
   }
 
-  @Test
-  void aFailedEncodesGlobWithOneMoreFileDoesNotUndoARestatement() throws Exception {
-    run("encode", "old/a.txt", "--out", "made").failed(1);
+  @ParameterizedTest
+  @ValueSource(strings = {"", "day=1/"})
+  void aFailedEncodesGlobWithOneMoreFileDoesNotUndoARestatement(String day) throws Exception {
+    String withdrawn = write("in/" + day + "a.txt", "withdrawn\n");
+    write("fix/" + day + "b.txt", "right\n");
+    run("encode", day.isEmpty() ? withdrawn : "in", "--out", "made").failed(1);
     run("load", "old", "new").succeeded();
-    run("encode", "new", "--out", "made", "--replace-partitions").succeeded();
-    run("encode", "old/a.txt", write("old/c.txt", "right\n"), "--out", "made");
+    run("encode", "fix", "--out", "made", "--replace-partitions").succeeded();
+    String more = write("more/c.txt", "right\n");
+    run("encode", day.isEmpty() ? withdrawn : "in", more, "--out", "made")
+        .failed(1, "has replaced", "another folder");
+    assertThat(dataFilesIn("made/" + day)).containsExactly("b.txt");
+    cli.run("bitmap", "made", "--out", "b").failed(1, "incomplete");
+    run("encode", more, "--out", "made").succeeded();
+    if (day.isEmpty()) {
+      cli.run("bitmap", "made", "--out", "b").succeeded();
+    }
+  }
 
-    List<String> now = dataFilesIn("made");
-    KnownIssue.expectFailure(
-        "more-retries-undo-restatements", () -> assertThat(now).doesNotContain("a.txt"));
+  @Test
+  void theNextExportToAFailedEncodesPathsIsNoRetry() throws Exception {
+    List<String> rest = List.of("--out", "made", "--replace-partitions");
+    run("encode", "old/a.txt", rest).failed(1);
+    run("load", "old", "new").succeeded();
+    run("encode", "new", rest).succeeded();
+    run("encode", write("old/a.txt", "right\n"), write("old/c.txt", "right\n"), rest).succeeded();
+    assertThat(dataFilesIn("made")).containsExactly("a.txt", "c.txt");
+  }
+
+  @Test
+  void anEncodeDoesNotUndoARestatementAfterItsDayWasAwayForAnHour() throws Exception {
+    write("in/day=0/x.txt", "right\n");
+    write("in/day=1/a.txt", "withdrawn\n");
+    run("encode", "in", "--out", "made").failed(1);
+    run("load", "old", "new").succeeded();
+    write("fix/day=1/b.txt", "right\n");
+    run("encode", "fix", "--out", "made", "--replace-partitions").succeeded();
+    Files.move(folder.resolve("in/day=1"), folder.resolve("held"));
+    run("encode", "in", "--out", "made").succeeded();
+    write("in/day=2/c.txt", "right\n");
+    run("encode", "in", "--out", "made").succeeded();
+    Files.move(folder.resolve("held"), folder.resolve("in/day=1"));
+    run("encode", "in", "--out", "made").failed(1, "has replaced");
+    assertThat(dataFilesIn("made/day=1")).containsExactly("b.txt");
+    cli.run("bitmap", "made", "--out", "b").succeeded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatCameAfterARestatementIsNotTakenForAStagedOne(boolean amended) throws Exception {
+    write("in/day=2/a.txt", "amy\n");
+    write("in/day=2/_temporary/0/b.txt", "bob\n");
+    load("in").failed(1);
+    write("fix/day=0/c.txt", "right\n");
+    write("fix/day=1/c.txt", "right\n");
+    load("fix", "--id", "fix", "--replace-partitions").succeeded();
+    Files.move(folder.resolve("in/day=2/_temporary"), folder.resolve("moved"));
+    write("in/day=2/b.txt", "bob\n");
+    load("in").succeeded();
+    write("in/day=1/late.txt", "late\n");
+    if (!amended) {
+      load("in").succeeded();
+      return;
+    }
+    delete("out/day=0/c.txt");
+    cli.run("forget", "out/day=0").succeeded();
+
+    Cli.Result hourly = load("in");
+    KnownIssue.expectFailure("amended-restatement-refuses-a-late-file", hourly::succeeded);
   }
 
   @Test

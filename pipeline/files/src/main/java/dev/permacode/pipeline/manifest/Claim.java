@@ -223,7 +223,9 @@ public record Claim(
    * The same, where its command goes on, and those files need only stay out of restated folders.
    */
   public Manifest leaving(Withdrawal how, Set<String> unread) {
-    return tombstone(how.ofUnread("", unread, stagedPaths()));
+    Withdrawal left = how.ofUnread("", unread, stagedPaths());
+    // An encode's id stands for its command, so a tombstone with that id would stop it.
+    return job.isLoad() ? tombstone(left) : Manifest.withNoFiles(job.withId(run), standing, left);
   }
 
   private Manifest tombstone(Withdrawal how) {

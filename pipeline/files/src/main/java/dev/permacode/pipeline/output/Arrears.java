@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,12 @@ record Arrears(
         isOwn && failure instanceof Claim claim && claim.failedBeforeListing()
             ? Set.of()
             : soughtBy(failure);
-    if (!isOwn && !(survey.plan.unnamed() && failure.job().isLoad() && !listed.isEmpty())) {
+    boolean isAlike = survey.plan.isKnownByPaths() && survey.ancestry.mayRestate(failure.job());
+    if (!isOwn && isAlike && !failure.job().isLoad() && !listed.isEmpty()) {
+      // An encode takes no id, so only its time can tell the next export to the same paths.
+      listed.retainAll(olderThanRestatements(failure, survey.inputFiles));
+    }
+    if (!isOwn && !(isAlike && !listed.isEmpty())) {
       return Set.of();
     }
     Set<String> owed = new HashSet<>(listed.isEmpty() ? survey.names : survey.namesFrom(listed));
@@ -70,19 +74,19 @@ record Arrears(
                 .noneMatch(other -> other.standing().hasShapeOf(failure.standing()));
     Set<String> sought =
         new HashSet<>(refetched ? PathDigests.of(survey.inputs) : failure.soughtInputs());
-    sought.addAll(stagedFor(failure));
+    sought.addAll(olderThanRestatements(failure, survey.inputsBelow(failure.stagedPaths())));
     return sought;
   }
 
   /**
-   * The run's inputs that may have been in staging when that job failed. Those that were written
-   * after the restatements are new rows, or else a landing folder would be refused for good.
+   * Of those inputs, the ones that may have been that job's. Any that were written after the
+   * restatements are new rows, or else a landing folder would be refused for good.
    */
-  private Set<String> stagedFor(Account failure) throws IOException {
-    List<Location> below = survey.inputsBelow(failure.stagedPaths());
-    Instant restated = below.isEmpty() ? Instant.MIN : lastRestatementSince(failure);
+  private Set<String> olderThanRestatements(Account failure, Collection<Location> inputs)
+      throws IOException {
+    Instant restated = inputs.isEmpty() ? Instant.MIN : lastRestatementSince(failure);
     Set<String> older = new HashSet<>();
-    for (Location input : below) {
+    for (Location input : inputs) {
       if (Survey.changeOf(input.status()).isBefore(restated)) {
         older.add(input.toString());
       }

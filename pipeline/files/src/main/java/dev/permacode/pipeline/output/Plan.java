@@ -101,6 +101,11 @@ public record Plan(
     return job.isLoad() ? unnamed : files.stream().allMatch(file -> file.fingerprint != null);
   }
 
+  /** Whether it adds codes, and only its inputs tell it from the retry of a job that failed. */
+  boolean isKnownByPaths() {
+    return job.isLoad() ? unnamed : job.addsCodes();
+  }
+
   /** Null for a file that is not made from one input. */
   @Nullable Fingerprint fingerprintOf(File file) {
     return file.fingerprint != null || job.sumsUp() || file.from.isEmpty()

@@ -144,13 +144,15 @@ final class Seniority {
     Withdrawal how = arrears.restatementSince(failure, owed);
     if (how != null && !mayGoBack(how)) {
       stayMissedBeside(owed);
-      throw late("was to get files of this command (if these are new rows, give an --id)", how);
+      String remedy = job.isLoad() ? "give an --id" : "move them to another folder";
+      throw late(
+          "was to get files of this command (if these are new rows, %s)".formatted(remedy), how);
     }
   }
 
   /** An hourly job over a growing folder brings new hours along with those that are refused. */
   private void stayMissedBeside(Set<String> refused) throws IOException, InterruptedException {
-    if (survey.plan.unnamed()) {
+    if (survey.plan.isKnownByPaths()) {
       Set<Location> fresh = new HashSet<>(survey.filledInputsOf(newBeside(refused)));
       for (Manifest other : found.view().manifests().values()) {
         survey.ancestry.dropConverted(fresh, other);

@@ -14,11 +14,25 @@
 | Core-seconds | 97.3, 67.0, 67.8 | 82.7, 66.6, 69.0 |
 | Seconds writing the output | 0.54, 0.23, 0.22 | 0.66, 0.33, 0.33 |
 
-| The last series | 80d4565d | e196f911 |
+| A third series | 80d4565d | e196f911 |
 |---|---|---|
 | Seconds | 3.85, 3.14, 2.90 | 3.44, 3.38, 3.20 |
 | Core-seconds | 76.4, 65.4, 60.9 | 68.0, 68.1, 66.0 |
 | Seconds writing the output | 0.52, 0.26, 0.23 | 0.33, 0.32, 0.31 |
 
-Only the flushing of outputs stands out of the noise. Small loads, which now take one more round and two syncs, and text files, were not timed.
+| The last series | 80d4565d | 044978f1 |
+|---|---|---|
+| Seconds | 5.47, 3.23, 2.98 | 5.22, 4.00, 4.33 |
+| Core-seconds | 81.5, 68.9, 64.6 | 89.3, 76.1, 73.3 |
+| Seconds writing the output | 0.55, 0.28, 0.23 | 1.11, 0.52, 1.07 |
+
+| The last fixes alone | 1f2c15c7 | 044978f1 |
+|---|---|---|
+| Seconds | 5.75, 3.81, 3.37 | 5.50, 3.54, 4.29 |
+| Core-seconds | 78.7, 66.3, 68.6 | 82.4, 75.5, 75.8 |
+| Seconds reading the input | 0.95, 0.79, 0.82 | 1.07, 0.96, 1.02 |
+| Seconds writing the output | 2.10, 0.83, 0.32 | 1.71, 0.30, 1.01 |
+
+Two costs stand out of the noise. Outputs are flushed, which takes as long as the disk does that day. And the last fixes add about 7 core-seconds in the writer, and 0.2 s of reading.
+Among them are more [checks on spellings](bugs/respellings-that-may-be-two-ids.md); they were not timed one by one. Small loads, which now take one more round and two syncs, and text files, were not timed.
 In an earlier series 80d4565d took 3.08 s and 67 core-seconds, and the second release 2.92 s and 64 (six runs each).

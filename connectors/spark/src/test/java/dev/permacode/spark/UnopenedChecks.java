@@ -9,8 +9,10 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
@@ -39,6 +41,21 @@ class UnopenedChecks extends Checks {
           .parquet(folder + "/" + name + "/hour=" + hour);
     }
     return spark.read().parquet(folder + "/" + name);
+  }
+
+  /** Its codes are the dictionary's, and those that are now in its file are not. */
+  private Dataset<Row> checkpointOfAReplacedFile() throws Exception {
+    mixed("hours");
+    Path file = Files.copy(onlyFileOf("hours/hour=0"), folder.resolve("hour.parquet"));
+    Dataset<Row> codes = spark.read().parquet(file.toString()).localCheckpoint();
+    Files.copy(onlyFileOf("hours/hour=1"), file, StandardCopyOption.REPLACE_EXISTING);
+    return codes;
+  }
+
+  private Path onlyFileOf(String hour) throws Exception {
+    try (Stream<Path> files = Files.list(folder.resolve(hour))) {
+      return files.filter(file -> file.toString().endsWith(".parquet")).findFirst().orElseThrow();
+    }
   }
 
   private int jobsToCheckpoint(Dataset<Row> frame, String group) throws Exception {
@@ -91,9 +108,12 @@ class UnopenedChecks extends Checks {
     Dataset<Row> kept = mixed("kept").localCheckpoint();
     Dataset<Row> moved = mixed("moved").localCheckpoint();
     Files.move(folder.resolve("moved"), folder.resolve("elsewhere"));
+    Dataset<Row> replaced = checkpointOfAReplacedFile();
     List<String> outcomes = outcomesOfABatch(mixed("landing"), "landing");
 
     assertRefused(kept);
+    assertThat(users().latest().decode(replaced, "id_code").collectAsList().toString())
+        .contains("ann");
     assertThat(outcomes).hasSize(1);
     KnownIssue.expectFailure("checkpoint-hides-marks", () -> assertRefused(moved));
     KnownIssue.expectFailure(

@@ -30,14 +30,20 @@ record Backing(List<Finding> marks, List<Backing.Unread> unread) {
   record Unread(String column, Scan.Files files, List<Finding> inSchema) {
     /** It shares their Hadoop settings, of which each query has a copy of some 100 KB. */
     Unread without(List<Unread> others) {
-      List<Unread> alike = others.stream().filter(other -> other.column.equals(column)).toList();
+      List<Unread> alike =
+          others.stream()
+              .filter(other -> other.column.equals(column))
+              .filter(other -> other.files.readAtMillis() == files.readAtMillis())
+              .toList();
       Set<String> known = new HashSet<>();
       alike.forEach(other -> known.addAll(other.files.paths()));
       List<String> rest = files.paths().stream().filter(path -> !known.contains(path)).toList();
       Unread first =
           alike.stream().filter(it -> it.store().equals(store())).findFirst().orElse(this);
       return new Unread(
-          column, new Scan.Files(rest, first.files.hadoop(), files.ignoreCorrupt()), inSchema);
+          column,
+          new Scan.Files(rest, first.files.hadoop(), files.ignoreCorrupt(), files.readAtMillis()),
+          inSchema);
     }
 
     /** Each bucket may have been read with a key of its own. */
@@ -111,6 +117,16 @@ record Backing(List<Finding> marks, List<Backing.Unread> unread) {
       partlyRead.forEach(each -> all.addAll(Footers.marks(each.column, each.files)));
     }
     return of(all.stream().distinct().toList());
+  }
+
+  /** For rows that are kept now, whatever is written to their files' paths later. */
+  Backing asOfNow() {
+    long now = System.currentTimeMillis();
+    return new Backing(
+        marks,
+        unread.stream()
+            .map(each -> new Unread(each.column, each.files.readAt(now), each.inSchema))
+            .toList());
   }
 
   Backing withoutFilesOf(Backing other) {

@@ -90,6 +90,8 @@ final class Checkpoints {
         } else if (use == Use.FOREACH_BATCH) {
           // A stream's unread files would pile up.
           backing = new Backing(backing.marks(), List.of());
+        } else if (use == Use.CHECKPOINT) {
+          backing = backing.asOfNow();
         }
       } catch (PermacodeException damagedMark) {
         // That is for those who use the codes to refuse, and not for any query.

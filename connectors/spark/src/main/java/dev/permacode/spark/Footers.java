@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.ParquetReadOptions;
@@ -36,7 +37,8 @@ import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a column's mark from each Parquet file of a scan, since Spark looks at one at most. */
-record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCorruptFiles)
+record Footers(
+    SerializableConfiguration hadoop, String column, boolean ignoreCorruptFiles, long readAtMillis)
     implements Serializable {
   private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
   private static final String ARROW_SCHEMA_KEY = "ARROW:schema";
@@ -75,7 +77,11 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
   /** Runs a job. */
   static Survey survey(String column, Scan.Files files, boolean mayPassOverFailures) {
     Footers footers =
-        new Footers(new SerializableConfiguration(files.hadoop()), column, files.ignoreCorrupt());
+        new Footers(
+            new SerializableConfiguration(files.hadoop()),
+            column,
+            files.ignoreCorrupt(),
+            files.readAtMillis());
     JavaSparkContext context = JavaSparkContext.fromSparkContext(SparkContext.getOrCreate());
     int tasks = Math.max(1, Math.min(files.paths().size(), context.defaultParallelism()));
     JavaRDD<Survey> found =
@@ -181,7 +187,10 @@ record Footers(SerializableConfiguration hadoop, String column, boolean ignoreCo
   private @Nullable ParquetFileReader open(Path file) throws IOException {
     ParquetReadOptions options = HadoopReadOptions.builder(hadoop.value(), file).build();
     try {
-      return ParquetFileReader.open(HadoopInputFile.fromPath(file, hadoop.value()), options);
+      FileStatus status = file.getFileSystem(hadoop.value()).getFileStatus(file);
+      if (status.getModificationTime() <= readAtMillis) {
+        return ParquetFileReader.open(HadoopInputFile.fromStatus(status, hadoop.value()), options);
+      }
     } catch (FileNotFoundException gone) {
       // Its rows may be cached. If they are not, the scan fails or skips it, as it is set to.
     } catch (IOException | RuntimeException unreadable) {

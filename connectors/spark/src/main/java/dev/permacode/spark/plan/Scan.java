@@ -37,8 +37,21 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  * @param runs whether it is in a plan that runs. A recursive query has logical nodes even there.
  */
 public record Scan(QueryPlan<?> node, Attribute column, boolean runs) {
-  /** Parquet files, and how Spark reads them. */
-  public record Files(List<String> paths, Configuration hadoop, boolean ignoreCorrupt) {}
+  /**
+   * Parquet files, and how Spark reads them.
+   *
+   * @param readAtMillis a file that was written after this is no longer the one that Spark read
+   */
+  public record Files(
+      List<String> paths, Configuration hadoop, boolean ignoreCorrupt, long readAtMillis) {
+    Files(List<String> paths, Configuration hadoop, boolean ignoreCorrupt) {
+      this(paths, hadoop, ignoreCorrupt, Long.MAX_VALUE);
+    }
+
+    public Files readAt(long millis) {
+      return new Files(paths, hadoop, ignoreCorrupt, Math.min(readAtMillis, millis));
+    }
+  }
 
   /** A logical filter is part of the scan below it, since it may leave out folders. */
   static boolean isOne(QueryPlan<?> node) {

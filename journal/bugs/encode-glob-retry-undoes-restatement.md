@@ -10,7 +10,9 @@ The same command did it too, if the failed day's files had been away for a run b
 **Fix.** The rules by paths hold for all jobs that add codes and have no id (`Plan.isKnownByPaths`). These commands take no `--id` to say that a path has new rows, so only a file that is older than a restatement counts as the failed one.
 Without that bound, a nightly export to the same paths would be refused after one restatement by hand.
 The tombstone that a run between leaves has an id of its own. The first attempt gave it the job's, which refused that command whatever its files.
+Another command that itself restates is not held to those paths, just as it isn't after an `encode` that finished. At first it was, and one failed night stopped later ones and their readers
+(unchanged-file-stops-nightly-encodes and failed-night-stops-a-wider-window, found by another tester, a model).
 
-**Test.** `RestatingTest`: `aFailedEncodesGlobWithOneMoreFileDoesNotUndoARestatement`, `anEncodeDoesNotUndoARestatementAfterItsDayWasAwayForAnHour` and, for the bound, `theNextExportToAFailedEncodesPathsIsNoRetry`.
+**Test.** `RestatingTest`: `aFailedEncodesGlobWithOneMoreFileDoesNotUndoARestatement`, `anEncodeDoesNotUndoARestatementAfterItsDayWasAwayForAnHour` and, for the bounds, `theNextExportToAFailedEncodesPathsIsNoRetry` and `aFailedNightOfARestatingEncodeStopsNoWiderWindow`.
 
-**Cost.** `encode` and `mark` read the manifests of their folders' restatements. Withdrawn files that are fetched again get new times, so under other words they still pass for the next export.
+**Cost.** `encode` and `mark` read the manifests of their folders' restatements. Withdrawn files that are fetched again get new times, so under other words they still pass for the next export. So does a glob with one more file and `--replace-partitions`.

@@ -248,6 +248,21 @@ final class RestatingTest extends Workbench {
   }
 
   @Test
+  void aFailedNightOfARestatingEncodeStopsNoWiderWindow() throws Exception {
+    List<String> rest = List.of("--out", "made", "--replace-partitions");
+    List<String> days =
+        List.of(
+            write("in/1.txt", "right\n"),
+            write("in/2.txt", "right\n"),
+            write("in/3.txt", "right\n"));
+    run("encode", days.subList(0, 2), rest).failed(1);
+    run("load", "old", "new").succeeded();
+    run("encode", days.subList(1, 3), rest).succeeded();
+    run("encode", days, rest).succeeded();
+    assertThat(dataFilesIn("made")).containsExactly("1.txt", "2.txt", "3.txt");
+  }
+
+  @Test
   void anEncodeDoesNotUndoARestatementAfterItsDayWasAwayForAnHour() throws Exception {
     write("in/day=0/x.txt", "right\n");
     write("in/day=1/a.txt", "withdrawn\n");

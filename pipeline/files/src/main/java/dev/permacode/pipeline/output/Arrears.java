@@ -37,7 +37,11 @@ record Arrears(
         isOwn && failure instanceof Claim claim && claim.failedBeforeListing()
             ? Set.of()
             : soughtBy(failure);
-    boolean isAlike = survey.plan.isKnownByPaths() && survey.ancestry.mayRestate(failure.job());
+    // Another encode that restates is a later word, as it is after one that has finished.
+    boolean isAlike =
+        survey.plan.isKnownByPaths()
+            && survey.ancestry.mayRestate(failure.job())
+            && (failure.job().isLoad() || !survey.replacesFolders);
     if (!isOwn && isAlike && !failure.job().isLoad() && !listed.isEmpty()) {
       // An encode takes no id, so only its time can tell the next export to the same paths.
       listed.retainAll(olderThanRestatements(failure, survey.inputFiles));

@@ -7,8 +7,8 @@
 **Cause.** [The rule that notes a checkpoint's marks](checkpoint-hides-marks.md) had come to be in every session, and ran a job of the jar's classes over the footers.
 
 **Fix.** No job is run until a dictionary has been opened. A checkpoint's note keeps its files' names, and their footers are read when its codes are used. A batch's note keeps none, since they would pile up.
-A file that was written after the checkpoint counts as gone. At first it did not, and a file of the same name lent the checkpoint another dictionary's mark (early-checkpoint-takes-a-new-files-mark, found by another tester, a model).
-That goes by the driver's clock and the file's time, so a replacement that keeps an older time still passes.
+A file whose time is not the one that Spark listed counts as gone. At first it did not, and a file of the same name lent the checkpoint another dictionary's mark (early-checkpoint-takes-a-new-files-mark, found by another tester, a model).
+Passing over only files that are newer than the checkpoint was tried first, and missed one that was renamed into place.
 
 **Test.** `UnopenedChecks`. Its last two assertions are expected to fail, for the cost below.
 

@@ -14,3 +14,6 @@
 **Test.** `MarkChecks`: `marksAreFollowedThroughAWithClauseThatIsNotInlined`, `marksAreFollowedThroughLambdasAndZips`, `anArrayKeepsItsMarksInFiles` and `aFieldTakesNoMarkFromThoseBesideIt`.
 
 **Cost.** An array has one mark, so the cells of a stored `array(user_code, device_code)` are decoded only with `assumeSame`. An array is [held only to a mark of no code](stored-pair-refuses-sound-codes.md), and only if its file has statistics.
+
+**Still open.** A mark that the user's own alias gave to a computed column, as of `range()`, is lost when that column is stored in an array (stored-array-loses-an-aliases-mark, found by another tester, a model).
+Letting the write fall back on the marks of the columns along its plan was tried, and did not help. Probably the optimizer has folded the alias away by then. The last assertion of `MarkChecks.anArrayMayHoldOtherNumbersBesideItsCodes` is expected to fail.

@@ -33,22 +33,25 @@ record Backing(List<Finding> marks, List<Backing.Unread> unread) {
       List<Unread> alike =
           others.stream()
               .filter(other -> other.column.equals(column))
-              .filter(other -> other.files.readAtMillis() == files.readAtMillis())
+              .filter(other -> other.files.wereRead() == files.wereRead())
               .toList();
-      Set<String> known = new HashSet<>();
+      Set<Scan.Listed> known = new HashSet<>();
       alike.forEach(other -> known.addAll(other.files.paths()));
-      List<String> rest = files.paths().stream().filter(path -> !known.contains(path)).toList();
+      List<Scan.Listed> rest =
+          files.paths().stream().filter(path -> !known.contains(path)).toList();
       Unread first =
           alike.stream().filter(it -> it.store().equals(store())).findFirst().orElse(this);
       return new Unread(
           column,
-          new Scan.Files(rest, first.files.hadoop(), files.ignoreCorrupt(), files.readAtMillis()),
+          new Scan.Files(rest, first.files.hadoop(), files.ignoreCorrupt(), files.wereRead()),
           inSchema);
     }
 
     /** Each bucket may have been read with a key of its own. */
     private Optional<URI> store() {
-      return files.paths().stream().findFirst().map(path -> new Path(path).toUri().resolve("/"));
+      return files.paths().stream()
+          .findFirst()
+          .map(file -> new Path(file.path()).toUri().resolve("/"));
     }
   }
 
@@ -120,12 +123,11 @@ record Backing(List<Finding> marks, List<Backing.Unread> unread) {
   }
 
   /** For rows that are kept now, whatever is written to their files' paths later. */
-  Backing asOfNow() {
-    long now = System.currentTimeMillis();
+  Backing asRead() {
     return new Backing(
         marks,
         unread.stream()
-            .map(each -> new Unread(each.column, each.files.readAt(now), each.inSchema))
+            .map(each -> new Unread(each.column, each.files.asRead(), each.inSchema))
             .toList());
   }
 

@@ -91,7 +91,7 @@ final class Checkpoints {
           // A stream's unread files would pile up.
           backing = new Backing(backing.marks(), List.of());
         } else if (use == Use.CHECKPOINT) {
-          backing = backing.asOfNow();
+          backing = backing.asRead();
         }
       } catch (PermacodeException damagedMark) {
         // That is for those who use the codes to refuse, and not for any query.

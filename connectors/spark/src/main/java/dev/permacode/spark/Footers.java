@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a column's mark from each Parquet file of a scan, since Spark looks at one at most. */
 record Footers(
-    SerializableConfiguration hadoop, String column, boolean ignoreCorruptFiles, long readAtMillis)
+    SerializableConfiguration hadoop, String column, boolean ignoreCorruptFiles, boolean wereRead)
     implements Serializable {
   private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
   private static final String ARROW_SCHEMA_KEY = "ARROW:schema";
@@ -81,7 +81,7 @@ record Footers(
             new SerializableConfiguration(files.hadoop()),
             column,
             files.ignoreCorrupt(),
-            files.readAtMillis());
+            files.wereRead());
     JavaSparkContext context = JavaSparkContext.fromSparkContext(SparkContext.getOrCreate());
     int tasks = Math.max(1, Math.min(files.paths().size(), context.defaultParallelism()));
     JavaRDD<Survey> found =
@@ -94,11 +94,12 @@ record Footers(
         parts.stream().allMatch(Survey::isWhole));
   }
 
-  private Survey findIn(Iterator<String> files, boolean mayPassOverFailures) throws IOException {
+  private Survey findIn(Iterator<Scan.Listed> files, boolean mayPassOverFailures)
+      throws IOException {
     Map<Mark, Finding> findings = new LinkedHashMap<>();
     boolean isWhole = true;
     while (files.hasNext()) {
-      String file = files.next();
+      Scan.Listed file = files.next();
       try {
         findIn(file).forEach(found -> findings.merge(found.mark, found, Finding::orHigher));
       } catch (IOException | RuntimeException unreadable) {
@@ -112,8 +113,9 @@ record Footers(
     return new Survey(new ArrayList<>(findings.values()), isWhole);
   }
 
-  private List<Finding> findIn(String file) throws IOException {
-    try (ParquetFileReader reader = open(new Path(file))) {
+  private List<Finding> findIn(Scan.Listed listed) throws IOException {
+    String file = listed.path();
+    try (ParquetFileReader reader = open(listed)) {
       if (reader == null) {
         return List.of();
       }
@@ -184,11 +186,12 @@ record Footers(
     return keys;
   }
 
-  private @Nullable ParquetFileReader open(Path file) throws IOException {
+  private @Nullable ParquetFileReader open(Scan.Listed listed) throws IOException {
+    Path file = new Path(listed.path());
     ParquetReadOptions options = HadoopReadOptions.builder(hadoop.value(), file).build();
     try {
       FileStatus status = file.getFileSystem(hadoop.value()).getFileStatus(file);
-      if (status.getModificationTime() <= readAtMillis) {
+      if (!wereRead || status.getModificationTime() == listed.writtenMillis()) {
         return ParquetFileReader.open(HadoopInputFile.fromStatus(status, hadoop.value()), options);
       }
     } catch (FileNotFoundException gone) {

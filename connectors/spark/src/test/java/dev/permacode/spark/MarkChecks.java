@@ -433,7 +433,7 @@ class MarkChecks extends Checks {
   }
 
   @Test
-  void anArrayMayHoldOtherNumbersBesideItsCodes() {
+  void anArrayMayHoldOtherNumbersBesideItsCodes() throws Exception {
     Function<Dataset<Row>, Dataset<Row>> throughFiles =
         codes ->
             stored(
@@ -446,6 +446,10 @@ class MarkChecks extends Checks {
         .hasMessageContaining(FORKED);
     Dataset<Row> forks = stored("forks", List.of(ours, goneOn(7), goneOn(8)));
     assertThatThrownBy(() -> decoded(throughFiles.apply(forks))).hasMessageContaining("assumeSame");
+    Dataset<Row> aliased = throughFiles.apply(theirs);
+    KnownIssue.expectFailure(
+        "lambdas-and-stored-arrays-hide-marks",
+        () -> assertThatThrownBy(() -> decoded(aliased)).hasMessageContaining(FORKED));
   }
 
   @Test

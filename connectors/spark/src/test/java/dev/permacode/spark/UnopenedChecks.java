@@ -10,6 +10,7 @@ import dev.permacode.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -47,8 +48,9 @@ class UnopenedChecks extends Checks {
   private Dataset<Row> checkpointOfAReplacedFile() throws Exception {
     mixed("hours");
     Path file = Files.copy(onlyFileOf("hours/hour=0"), folder.resolve("hour.parquet"));
+    Files.setLastModifiedTime(onlyFileOf("hours/hour=1"), FileTime.fromMillis(1_000));
     Dataset<Row> codes = spark.read().parquet(file.toString()).localCheckpoint();
-    Files.copy(onlyFileOf("hours/hour=1"), file, StandardCopyOption.REPLACE_EXISTING);
+    Files.move(onlyFileOf("hours/hour=1"), file, StandardCopyOption.REPLACE_EXISTING);
     return codes;
   }
 

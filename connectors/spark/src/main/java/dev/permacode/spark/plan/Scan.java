@@ -1,5 +1,6 @@
 package dev.permacode.spark.plan;
 
+import java.io.Serializable;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,19 +38,23 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  * @param runs whether it is in a plan that runs. A recursive query has logical nodes even there.
  */
 public record Scan(QueryPlan<?> node, Attribute column, boolean runs) {
+  /** A file, and its time of writing when Spark listed it. */
+  public record Listed(String path, long writtenMillis) implements Serializable {}
+
   /**
    * Parquet files, and how Spark reads them.
    *
-   * @param readAtMillis a file that was written after this is no longer the one that Spark read
+   * @param wereRead whether Spark has their rows already, so that a file of another time is not
+   *     theirs
    */
   public record Files(
-      List<String> paths, Configuration hadoop, boolean ignoreCorrupt, long readAtMillis) {
-    Files(List<String> paths, Configuration hadoop, boolean ignoreCorrupt) {
-      this(paths, hadoop, ignoreCorrupt, Long.MAX_VALUE);
+      List<Listed> paths, Configuration hadoop, boolean ignoreCorrupt, boolean wereRead) {
+    Files(List<Listed> paths, Configuration hadoop, boolean ignoreCorrupt) {
+      this(paths, hadoop, ignoreCorrupt, false);
     }
 
-    public Files readAt(long millis) {
-      return new Files(paths, hadoop, ignoreCorrupt, Math.min(readAtMillis, millis));
+    public Files asRead() {
+      return new Files(paths, hadoop, ignoreCorrupt, true);
     }
   }
 
@@ -109,7 +114,7 @@ public record Scan(QueryPlan<?> node, Attribute column, boolean runs) {
     return table.fileFormat() instanceof ParquetFileFormat;
   }
 
-  private static Files of(HadoopFsRelation table, List<String> paths) {
+  private static Files of(HadoopFsRelation table, List<Listed> paths) {
     return new Files(
         paths,
         table.sparkSession().sessionState().newHadoopConfWithOptions(table.options()),
@@ -117,28 +122,28 @@ public record Scan(QueryPlan<?> node, Attribute column, boolean runs) {
   }
 
   private static Files of(
-      CaseInsensitiveStringMap options, Configuration hadoop, List<String> paths) {
+      CaseInsensitiveStringMap options, Configuration hadoop, List<Listed> paths) {
     return new Files(
         paths,
         hadoop,
         options.getBoolean("ignoreCorruptFiles", SQLConf.get().ignoreCorruptFiles()));
   }
 
-  private static List<String> pathsIn(Object[] filePartitions) {
+  private static List<Listed> pathsIn(Object[] filePartitions) {
     return Stream.of(filePartitions)
         .flatMap(partition -> Stream.of(((FilePartition) partition).files()))
-        .map(file -> file.toPath().toString())
+        .map(file -> new Listed(file.toPath().toString(), file.modificationTime()))
         .distinct()
         .toList();
   }
 
-  private static List<String> pathsIn(FileIndex index, List<Expression> conditions) {
+  private static List<Listed> pathsIn(FileIndex index, List<Expression> conditions) {
     Set<String> keys = Set.copyOf(List.of(index.partitionSchema().fieldNames()));
     List<Expression> ofFolders =
         conditions.stream().flatMap(each -> implied(keys, each).stream()).toList();
     return Catalyst.folders(index, ofFolders).stream()
         .flatMap(folder -> Catalyst.<FileStatusWithMetadata>list(folder, "files").stream())
-        .map(file -> file.getPath().toString())
+        .map(file -> new Listed(file.getPath().toString(), file.getModificationTime()))
         .toList();
   }
 

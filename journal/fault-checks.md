@@ -498,3 +498,11 @@ Three mistakes were the check's own:
 | With fewer than five seeds, a watcher runs whatever `give-up` `status` prints | No: it would have hidden a cluster that needs an operator for a plain lost disk. It must now find that another node has restarted since all was last well, which is the documented price. |
 
 [The README](../verification/faults/README.md#the-record) says what the record still lacks. No machine lost power in these runs.
+
+## The runs for 0.4.0
+
+| At | Run | Result |
+|---|---|---|
+| d4bcf397. Of what servers run, only the rules for spellings changed later. | `bin/faults run --at-once 4`, on 14 cores | All 35 trials: 3,981 faults, 78,714 confirmed loads, 377,708 reads and no violation |
+| 5277f4ef | `bin/simulate run 700001 5000` | None failed. At 8df2a975 one of these seeds had shown [a fault of the simulator](bugs/simulated-rename-undoes-a-replacement.md). |
+| 72395e17 | An independent tester's (a model's) own recorder, with crews, JSON, Flight, commands and Spark, and 8 restores | 2,738 confirmed loads, 11,192 reads and no violation |

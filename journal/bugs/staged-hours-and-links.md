@@ -12,7 +12,7 @@
 | forgotten-staged-day-undoes-restatement | `forget` found none of the listed files missing, and left no tombstone | It leaves one if the failure came before the listing, and a restatement has followed |
 | glob-retry-of-staged-hour-undoes-restatement | The failure was known only by its command, and the glob gave other words once Spark had finished | It keeps the paths of the files that it found beside `_temporary` |
 | The same, where no file had come out yet, or the retry has one more PATH | It had no file to be known by | It keeps the digests of the places that it read. Files there that are older than a restatement since count as its own |
-| A restating glob was refused whenever an export had one of a staged night's paths | The tombstone kept the paths that were found beside `_temporary` | A restating job keeps only the places |
+| A restating glob was refused whenever an export had one of a staged night's paths (staged-night-stops-later-exports) | The tombstone kept the paths that were found beside `_temporary` | A restating job keeps only the places |
 
 The bound by time is what lets a landing folder, or a nightly export, go on after such a restatement.
 

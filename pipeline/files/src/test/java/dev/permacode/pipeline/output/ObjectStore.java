@@ -151,6 +151,38 @@ final class ObjectStore {
     }
 
     @Override
+    public boolean create(Audience audience, byte[] bytes) throws IOException {
+      hook.beforeRequest();
+      return store.objects.putIfAbsent(key, bytes) == null;
+    }
+
+    @Override
+    public void draft(Location draft, Audience audience, boolean durable, Contents contents)
+        throws IOException {
+      ByteArrayOutputStream out = new ByteArrayOutputStream();
+      contents.writeTo(out);
+      store.uploads.put(draft.toString(), out.toByteArray());
+      var _ = draft.create(audience, new byte[0]);
+    }
+
+    @Override
+    public void publish(Location draft) throws IOException {
+      hook.beforeRequest();
+      byte[] bytes = store.uploads.remove(draft.toString());
+      if (bytes != null) {
+        store.objects.put(key, bytes);
+      }
+      draft.delete();
+    }
+
+    @Override
+    public void discard() throws IOException {
+      hook.beforeRequest();
+      store.uploads.remove(key);
+      delete();
+    }
+
+    @Override
     public void discardDraft(String tag) throws IOException {
       hook.beforeRequest();
       store.uploads.remove(tag);

@@ -147,6 +147,86 @@ public record LocalFile(Path path) implements Location {
     return links;
   }
 
+  @Override
+  public boolean isSafeToShare() throws IOException {
+    Path file = Files.createFile(path.resolve(temporaryName()));
+    Path second = path.resolve(temporaryName());
+    try {
+      return link(second, file);
+    } finally {
+      Files.deleteIfExists(second);
+      Files.delete(file);
+    }
+  }
+
+  private static String temporaryName() {
+    return ".permacode-" + UUID.randomUUID();
+  }
+
+  @Override
+  public void makeLikeParent() throws IOException {
+    if (!Files.isDirectory(path)) {
+      LocalPermissions.copy(folder(), Files.createDirectories(path));
+    }
+  }
+
+  @Override
+  public boolean create(Audience audience, byte[] bytes) throws IOException {
+    make(folder(), audience);
+    try {
+      if (bytes.length == 0) {
+        LocalPermissions.create(path, audience).close();
+        return true;
+      }
+      Path whole = path.resolveSibling(temporaryName());
+      write(whole, audience, true, out -> out.write(bytes));
+      try {
+        if (!link(path, whole)) {
+          Files.move(whole, path);
+        }
+      } finally {
+        Files.deleteIfExists(whole);
+      }
+      return true;
+    } catch (FileAlreadyExistsException taken) {
+      return false;
+    }
+  }
+
+  @Override
+  public void draft(Location draft, Audience audience, boolean durable, Contents contents)
+      throws IOException {
+    make(((LocalFile) draft).folder(), audience);
+    write(((LocalFile) draft).path, audience, durable, contents);
+  }
+
+  private static void write(Path file, Audience audience, boolean durable, Contents contents)
+      throws IOException {
+    try (FileChannel channel = LocalPermissions.create(file, audience)) {
+      contents.writeTo(Channels.newOutputStream(channel));
+      if (durable) {
+        channel.force(true);
+      }
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(file);
+      throw e;
+    }
+  }
+
+  @Override
+  public void publish(Location draft) throws IOException {
+    try {
+      Files.move(((LocalFile) draft).path, path, ATOMIC_MOVE);
+    } catch (NoSuchFileException usedUp) {
+      // Another has published it, or discarded it.
+    }
+  }
+
+  @Override
+  public void discard() throws IOException {
+    delete();
+  }
+
   /** Unlike a rename, it leaves it to the server to say whether the name is free. */
   private static boolean link(Path name, Path existing) throws IOException {
     try {
@@ -181,15 +261,7 @@ public record LocalFile(Path path) implements Location {
       throws IOException {
     make(folder(), audience);
     Path draft = path.resolveSibling(tag);
-    try (FileChannel channel = LocalPermissions.create(draft, audience)) {
-      contents.writeTo(Channels.newOutputStream(channel));
-      if (durable) {
-        channel.force(true);
-      }
-    } catch (IOException | RuntimeException e) {
-      Files.deleteIfExists(draft);
-      throw e;
-    }
+    write(draft, audience, durable, contents);
     return mayReplace -> {
       if (mayReplace) {
         Files.move(draft, path, ATOMIC_MOVE);

@@ -63,6 +63,16 @@ final class LocalPermissions {
     }
   }
 
+  /** Gives a new folder another's mode and group, as far as this user may. */
+  static void copy(Path from, Path folder) {
+    try {
+      Files.setAttribute(folder, MODE, Files.getAttribute(from, MODE));
+      Files.setAttribute(folder, GROUP, Files.getAttribute(from, GROUP));
+    } catch (IOException notThisUsers) {
+      // The folder is another user's, or the store has no modes.
+    }
+  }
+
   /** Gives the file the audience's group, if that matters and this user may. */
   private static int modeIn(Audience audience, Path file) {
     int safe = audience.inAnyGroup().mode();

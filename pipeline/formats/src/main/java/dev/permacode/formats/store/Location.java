@@ -103,7 +103,40 @@ public interface Location {
    *
    * @param tag as for a draft
    */
-  boolean isSafeToShare(String tag) throws IOException;
+  default boolean isSafeToShare(String tag) throws IOException {
+    return isSafeToShare();
+  }
+
+  /** Whether {@link #create} can be trusted between machines in this folder, which exists. */
+  default boolean isSafeToShare() throws IOException {
+    return true;
+  }
+
+  /** Makes this folder unless it is there, for all who may use the one above, which exists. */
+  default void makeLikeParent() throws IOException {}
+
+  /**
+   * Writes this file unless there is one, and makes the folders above it. Its bytes outlast a power
+   * failure.
+   *
+   * @return false if there was one. After a lost answer, that may be this call's own.
+   */
+  boolean create(Audience audience, byte[] bytes) throws IOException;
+
+  /**
+   * Writes what is to become this file, which no reader of this folder sees yet.
+   *
+   * @param draft a new name in the same store. Any process can list it, and publish or discard it.
+   * @param durable whether its bytes must outlast a power failure
+   */
+  void draft(Location draft, Audience audience, boolean durable, Contents contents)
+      throws IOException;
+
+  /** Puts the draft in this file's place, and uses it up. It does nothing if the draft has gone. */
+  void publish(Location draft) throws IOException;
+
+  /** Removes this draft, if it is there, so that it can't be published. */
+  void discard() throws IOException;
 
   /**
    * Writes what is to become this file, and makes the folders above it.
@@ -111,10 +144,13 @@ public interface Location {
    * @param tag a name that readers pass over, and that no other draft in the folder has
    * @param durable whether its bytes must outlast a power failure
    */
-  Draft draft(String tag, Audience audience, boolean durable, Contents contents) throws IOException;
+  default Draft draft(String tag, Audience audience, boolean durable, Contents contents)
+      throws IOException {
+    throw new UnsupportedOperationException("Outputs can't be written to " + this);
+  }
 
   /** Removes any such draft, whichever process wrote it, so that it can't be published. */
-  void discardDraft(String tag) throws IOException;
+  default void discardDraft(String tag) throws IOException {}
 
   /** Removes the file, if it is there. */
   void delete() throws IOException;

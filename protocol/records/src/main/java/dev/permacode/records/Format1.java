@@ -20,7 +20,7 @@ final class Format1 {
   static final Map<Class<?>, Class<?>> PREDECESSORS =
       Map.of(
           NodeIdentity.class, Identity.class,
-          WitnessRecord.class, Witness.class,
+          SeenVersionsRecord.class, SeenVersions.class,
           PackDirectory.class, Directory.class,
           Command.class, LogEntry.class,
           CatalogSnapshot.class, Snapshot.class,
@@ -43,9 +43,9 @@ final class Format1 {
 
   record Identity(@Tag(1) long cluster, @Tag(2) int node) {}
 
-  record Witness(@Tag(1) List<Witnessed> versions) {}
+  record SeenVersions(@Tag(1) List<Sighting> versions) {}
 
-  record Witnessed(@Tag(1) long dictionary, @Tag(2) Head head) {}
+  record Sighting(@Tag(1) long dictionary, @Tag(2) Head head) {}
 
   record Head(@Tag(1) long version, @Tag(2) long size, @Tag(3) long digest) {}
 

@@ -21,7 +21,7 @@ class SchemaTest {
   private static final Schema STORED =
       Schema.of(
           NodeIdentity.class,
-          WitnessRecord.class,
+          SeenVersionsRecord.class,
           MilestoneRecord.class,
           CheckTimes.class,
           PackDirectory.class,

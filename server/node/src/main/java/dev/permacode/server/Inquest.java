@@ -26,7 +26,7 @@ final class Inquest {
     return calls.stream()
         .flatMap(Inquest::answer)
         .filter(node -> node.cluster() == catalog.topology().cluster())
-        .flatMap(node -> node.witnessed().stream())
+        .flatMap(node -> node.sightings().stream())
         .filter(seen -> seen.dictionary() == dictionary && !catalog.knows(dictionary, seen.head()))
         .mapToLong(seen -> seen.head().size())
         .max()

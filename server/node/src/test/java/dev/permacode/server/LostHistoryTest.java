@@ -24,7 +24,7 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.records.WitnessRecord;
+import dev.permacode.records.SeenVersionsRecord;
 import dev.permacode.storage.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -135,9 +135,9 @@ class LostHistoryTest {
   /** A node may take a second to write down the last of many quick loads. */
   private boolean hasWrittenDown(int node, long version) {
     Disk data = new LocalDisk(nodes.folderOf(node).resolve("data"));
-    return new RecordFile<>(new SystemScheduler(), data, "witness", WitnessRecord.class)
+    return new RecordFile<>(new SystemScheduler(), data, "witness", SeenVersionsRecord.class)
         .read().stream()
-            .flatMap(record -> record.toWitnessed().stream())
+            .flatMap(record -> record.toSightings().stream())
             .anyMatch(seen -> seen.head().version() == version);
   }
 

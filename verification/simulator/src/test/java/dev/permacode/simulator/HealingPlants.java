@@ -5,8 +5,8 @@ import java.util.List;
 
 /** Bugs in what follows a restore or an absence, each with the scripted test that must catch it. */
 final class HealingPlants {
-  private static final String LATE_WITNESS =
-      "test LatestTest aWitnessThatStartsSecondsAfterTheRestIsHeard";
+  private static final String LATE_NODE =
+      "test LatestTest aNodeThatStartsSecondsAfterTheRestIsHeard";
   private static final Edit STAGE_EVERYTHING =
       new Edit("server.replica.Shards", "lacks(holding, near)", "false");
 
@@ -14,19 +14,19 @@ final class HealingPlants {
       List.of(
           new Plant(
               "R11 latest is told before the nodes have started",
-              LATE_WITNESS,
+              LATE_NODE,
               new Edit(
                   "server.leader.Leader", "!pulses.awaitEvidence()", "!pulses.awaitFirstRound()")),
           new Plant(
               "a load commits before the nodes have started",
-              LATE_WITNESS,
+              LATE_NODE,
               new Edit(
                   "server.leader.Coordinator",
                   "pulses.awaitEvidence()",
                   "pulses.awaitFirstRound()")),
           new Plant(
               "a node keeps its evidence until it has joined",
-              "test LatestTest aWitnessThatCannotJoinIsHeard",
+              "test LatestTest aNodeThatCannotJoinIsHeard",
               new Edit("server.replica.ReplicaService", "membership.isNamedIn(envelope)", "false")),
           new Plant(
               "latest ignores the version in the state folder",

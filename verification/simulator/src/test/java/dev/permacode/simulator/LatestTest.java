@@ -20,7 +20,8 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /**
- * A catalog that has gone back says nothing of "latest", and commits nothing, before its witnesses.
+ * A catalog that has gone back says nothing of "latest", and commits nothing, before it hears the
+ * nodes.
  */
 class LatestTest {
   private static final int SEEDS = 6;
@@ -51,7 +52,7 @@ class LatestTest {
     return ids.latest().version();
   }
 
-  private static void startWithWitnessAfter(Scene scene, Duration delay) {
+  private static void startWithKnowingNodeAfter(Scene scene, Duration delay) {
     scene.cluster.hosts().subList(0, 4).forEach(Host::startIfDown);
     scene.world.after(delay, scene.host(4)::startIfDown);
   }
@@ -66,23 +67,23 @@ class LatestTest {
   }
 
   @Test
-  void aWitnessThatStartsSecondsAfterTheRestIsHeard() {
+  void aNodeThatStartsSecondsAfterTheRestIsHeard() {
     for (int seed = 1; seed <= SEEDS; seed++) {
       Scene scene = restoredButForOneNode(seed);
-      startWithWitnessAfter(scene, Duration.ofMillis(700L * (seed - 1)));
+      startWithKnowingNodeAfter(scene, Duration.ofMillis(700L * (seed - 1)));
       assertHalted(scene);
     }
   }
 
   @Test
-  void aWitnessThatCannotJoinIsHeard() {
+  void aNodeThatCannotJoinIsHeard() {
     Scene scene = restoredButForOneNode(1);
     scene.cluster.network.setDetainer(
         (request, _, _) ->
             request[0] == Envelope.SERVICE
                 && Envelope.decode(request).request() instanceof CatalogRequest.Join join
                 && join.address().equals(scene.host(4).address()));
-    startWithWitnessAfter(scene, Duration.ZERO);
+    startWithKnowingNodeAfter(scene, Duration.ZERO);
     assertHalted(scene);
   }
 
@@ -109,7 +110,7 @@ class LatestTest {
   void aNodeThatStaysDownCostsAStartFiveSeconds() {
     Scene scene = restoredButForOneNode(1);
     long start = scene.world.nanos();
-    startWithWitnessAfter(scene, Scene.LIMIT);
+    startWithKnowingNodeAfter(scene, Scene.LIMIT);
     assertThat(scene.finish(ask(scene, LatestTest::latest))).isCompletedWithValue(1L);
     assertThat(scene.since(start)).isBetween(Duration.ofSeconds(5), Duration.ofSeconds(8));
   }

@@ -150,7 +150,7 @@ record Plant(String name, String command, Edit... edits) {
               "test OldCatalogTest theWordOnOneDictionaryOpensNoOther",
               new Edit("server.catalog.Catalog", "closeAll(halt.reason());", "{}")),
           new Plant(
-              "a resume below a witnessed code is taken",
+              "a resume below a code that a node has seen is taken",
               new Edit("server.catalog.LostHistory", "after < highestSeen", "false"),
               new Edit(
                   "server.catalog.Catalog", "resume.after() < closure.highestCode()", "false")),

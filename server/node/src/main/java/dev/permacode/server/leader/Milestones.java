@@ -73,7 +73,7 @@ final class Milestones {
   }
 
   /** The nodes that have seen a change which the catalog has lost. */
-  List<Integer> witnessesOfLoss() {
+  List<Integer> nodesThatSawALoss() {
     return judged.entrySet().stream()
         .filter(it -> it.getValue().finding() == Finding.LOST)
         .map(Map.Entry::getKey)

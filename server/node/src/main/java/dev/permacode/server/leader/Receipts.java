@@ -31,7 +31,7 @@ final class Receipts {
   private final Pulses pulses;
 
   /** By dictionary, the newest version that is known to be written down. */
-  private final Map<Long, Long> witnessed = new ConcurrentHashMap<>();
+  private final Map<Long, Long> noted = new ConcurrentHashMap<>();
 
   /** Asked for until it is written down, since a slow disk would never have the newest in time. */
   private final Map<Long, Head> asked = new ConcurrentHashMap<>();
@@ -44,9 +44,9 @@ final class Receipts {
     this.pulses = pulses;
   }
 
-  LoadState onceWitnessed(long dictionary, LoadState state) {
+  LoadState onceNoted(long dictionary, LoadState state) {
     if (state instanceof LoadState.Committed load && office.catalog.closure(dictionary).isEmpty()) {
-      while (witnessed.getOrDefault(dictionary, 0L) < load.version().version()) {
+      while (noted.getOrDefault(dictionary, 0L) < load.version().version()) {
         if (!office.scheduler.join(round(dictionary))) {
           throw PermacodeException.unavailable(
               "The load is committed, but too few nodes have written its version down. 'permacode status' tells which are down or short of space.");
@@ -59,14 +59,14 @@ final class Receipts {
   private synchronized CompletableFuture<Boolean> round(long dictionary) {
     CompletableFuture<Boolean> round = rounds.get(dictionary);
     if (round == null || round.isDone()) {
-      round = office.scheduler.fork(() -> witnessHead(dictionary));
+      round = office.scheduler.fork(() -> haveHeadNoted(dictionary));
       rounds.put(dictionary, round);
     }
     return round;
   }
 
   /** A majority of one shard's holders, which every load needs anyway. */
-  private boolean witnessHead(long dictionary) {
+  private boolean haveHeadNoted(long dictionary) {
     Topology topology = office.catalog.topology();
     Layout layout = topology.layout(dictionary);
     Head head = asked.computeIfAbsent(dictionary, office.catalog::head);
@@ -83,7 +83,7 @@ final class Receipts {
     boolean enough = successes(calls) >= needed;
     calls.forEach(Call::cancel);
     if (enough) {
-      witnessed.merge(dictionary, head.version(), Math::max);
+      noted.merge(dictionary, head.version(), Math::max);
       asked.remove(dictionary);
     }
     return enough;
@@ -104,7 +104,7 @@ final class Receipts {
 
   /** Returns once most of the running nodes have written down the catalog's present milestone. */
   void awaitMilestone() {
-    Milestone wanted = pulses.witnesses.milestones.current();
+    Milestone wanted = pulses.sightings.milestones.current();
     Deadline deadline = new Deadline(office.scheduler, PATIENCE);
     while (!isKeptByMost(wanted)) {
       if (deadline.passed()) {

@@ -38,7 +38,7 @@ final class Resumptions {
   /** The catalog must be current, and the nodes heard. */
   Reply.Resumed resume(Layout layout, CatalogRequest.Resume request) {
     if (request.nothingLost()) {
-      pulses.witnesses.refuseIfChangesAreLost();
+      pulses.sightings.refuseIfChangesAreLost();
     }
     long dictionary = layout.spec().id();
     Optional<Closure> closure = catalog.closure(dictionary);
@@ -47,7 +47,7 @@ final class Resumptions {
       long highest =
           Math.max(
               closure.map(Closure::highestCode).orElse(0L),
-              pulses.witnesses.highestLostCode(dictionary));
+              pulses.sightings.highestLostCode(dictionary));
       LostHistory.requireAbove(highest, request.name(), request.after());
       requireEveryShard(layout, before.head());
       long token =
@@ -118,7 +118,7 @@ final class Resumptions {
   private void awaitNodes(long dictionary) {
     Deadline deadline = new Deadline(office.scheduler, PATIENCE);
     while (!deadline.passed()
-        && pulses.witnesses.abandoned().stream().anyMatch(v -> v.dictionary() == dictionary)) {
+        && pulses.sightings.abandoned().stream().anyMatch(v -> v.dictionary() == dictionary)) {
       office.scheduler.sleep(pulses.interval().dividedBy(4));
     }
   }

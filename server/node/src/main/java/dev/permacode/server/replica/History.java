@@ -98,13 +98,13 @@ final class History {
         parent = change.head();
       }
     } while (parent.version() < end && roomForSteps / numbers.length >= FEW_VERSIONS);
-    machine.witness().saw(dictionary, parent);
+    machine.seenVersions().saw(dictionary, parent);
     return new Window(from, parent, steps);
   }
 
   /**
    * The changes of those versions, seen committed by this node, that the catalog still has. The
-   * others become its witness's doubts.
+   * others become doubts.
    */
   Map<Head, Change> recall(List<Head> seen, int[] shards) {
     Map<Head, Change> changes = new HashMap<>();
@@ -123,24 +123,24 @@ final class History {
       Lineage surviving = ask(new long[0], NO_SHARDS).lineage();
       askAll(numbers(seen.stream().filter(surviving::contains)), shards, keep);
     }
-    Witness witness = machine.witness();
-    witness.doubt(
+    SeenVersions seenVersions = machine.seenVersions();
+    seenVersions.doubt(
         dictionary, seen.stream().filter(head -> !changes.containsKey(head)).distinct().toList());
-    witness.saw(dictionary, lineage.head());
+    seenVersions.saw(dictionary, lineage.head());
     return changes;
   }
 
   /** Returns once this node's disk has a record of that committed version, or of a later one. */
-  void witness(Head version) {
-    Witness witness = machine.witness();
+  void note(Head version) {
+    SeenVersions seenVersions = machine.seenVersions();
     if (!lineage.contains(version)) {
       askAll(new long[] {version.version()}, NO_SHARDS, _ -> {});
     }
-    witness.saw(dictionary, lineage.head());
-    if (witness.newest(dictionary).filter(it -> it.version() >= version.version()).isEmpty()) {
+    seenVersions.saw(dictionary, lineage.head());
+    if (seenVersions.newest(dictionary).filter(it -> it.version() >= version.version()).isEmpty()) {
       throw forked(version);
     }
-    witness.saveUnless(
+    seenVersions.saveUnless(
         dictionary, saved -> saved.version() >= version.version() && lineage.contains(saved));
   }
 
@@ -162,7 +162,7 @@ final class History {
       long first = Math.max(1, last - count + 1);
       List<Change> changes = new ArrayList<>();
       askAll(LongStream.rangeClosed(first, last).toArray(), NO_SHARDS, changes::add);
-      machine.witness().saw(dictionary, lineage.head());
+      machine.seenVersions().saw(dictionary, lineage.head());
       changes.stream()
           .filter(change -> stagings.contains(change.staging()))
           .forEach(change -> versions.put(change.staging(), change.head().version()));

@@ -21,7 +21,7 @@ record Machine(
     Scheduler scheduler,
     Disk disk,
     Membership membership,
-    Witness witness,
+    SeenVersions seenVersions,
     Throttle throttle,
     long memoryBytes,
     AtomicLong candidateMemory,
@@ -42,14 +42,18 @@ record Machine(
   private static final long LEAST_PIECE_MEMORY = 16 << 20;
 
   static Machine of(
-      Scheduler scheduler, Disk disk, Membership membership, Witness witness, long memoryBytes) {
+      Scheduler scheduler,
+      Disk disk,
+      Membership membership,
+      SeenVersions seenVersions,
+      long memoryBytes) {
     // Twice one load's workers, so that a backfill leaves as many for the others.
     int turns = 2 * workers(scheduler, memoryBytes);
     return new Machine(
         scheduler,
         disk,
         membership,
-        witness,
+        seenVersions,
         new Throttle(scheduler),
         memoryBytes,
         new AtomicLong(memoryBytes / 5),

@@ -4,7 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
-import dev.permacode.core.protocol.Reply.Witnessed;
+import dev.permacode.core.protocol.Reply.Sighting;
 import dev.permacode.storage.Holdings;
 import java.util.Collection;
 import java.util.List;
@@ -47,12 +47,12 @@ final class Replicas implements AutoCloseable {
   }
 
   /** Gives up a lost version on the leader's word. The replica starts again from its files. */
-  void abandon(Witnessed version) {
-    if (machine.witness().newest(version.dictionary()).equals(Optional.of(version.head()))) {
+  void abandon(Sighting version) {
+    if (machine.seenVersions().newest(version.dictionary()).equals(Optional.of(version.head()))) {
       opening.run(
           () -> {
             ifOpen(version.dictionary()).ifPresent(this::close);
-            machine.witness().forget(version);
+            machine.seenVersions().forget(version);
           });
     }
   }
@@ -74,9 +74,9 @@ final class Replicas implements AutoCloseable {
   }
 
   /** What this node has seen, less the lost dictionaries whose files an operator has deleted. */
-  List<Witnessed> evidence(List<Progress> dictionaries) {
+  List<Sighting> evidence(List<Progress> dictionaries) {
     Set<Long> listed = dictionaries.stream().map(Progress::dictionary).collect(Collectors.toSet());
-    return machine.witness().evidence().stream()
+    return machine.seenVersions().evidence().stream()
         .filter(seen -> listed.contains(seen.dictionary()) || hasFiles(seen.dictionary()))
         .toList();
   }

@@ -39,8 +39,8 @@ final class Scrub {
     this.records =
         List.of(
             machine.membership().file(),
-            machine.witness().file(),
-            machine.witness().milestones.file(),
+            machine.seenVersions().file(),
+            machine.seenVersions().milestones.file(),
             log.file());
     this.catalogCheck = catalogCheck;
   }

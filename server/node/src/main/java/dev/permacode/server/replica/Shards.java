@@ -112,7 +112,7 @@ final class Shards {
   }
 
   private void confirmWhatWasFound(int[] placed) {
-    List<Head> seen = new ArrayList<>(machine.witness().newest(spec.id()).stream().toList());
+    List<Head> seen = new ArrayList<>(machine.seenVersions().newest(spec.id()).stream().toList());
     holdings.unconfirmed().forEach(header -> seen.add(merged(header).last()));
     Map<Head, Change> changes = history.recall(seen, placed);
     changes.keySet().forEach(head -> noteConfirmed(head.version()));
@@ -134,7 +134,7 @@ final class Shards {
 
   /** Whether this node has seen versions that the catalog seems to lack. */
   boolean isInDoubt() {
-    return !machine.witness().doubts(spec.id()).isEmpty();
+    return !machine.seenVersions().doubts(spec.id()).isEmpty();
   }
 
   /** Such a slab may also hold the only copy of earlier versions, until its shard is repaired. */

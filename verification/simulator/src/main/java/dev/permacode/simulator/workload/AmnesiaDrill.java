@@ -22,7 +22,7 @@ import java.util.TreeMap;
  */
 public final class AmnesiaDrill {
   /** Nodes write down the newest version about once a second. */
-  private static final Duration TIME_TO_WITNESS = Duration.ofSeconds(3);
+  private static final Duration TIME_TO_NOTE = Duration.ofSeconds(3);
 
   /** So many that the surviving versions' files are merged with lost ones. */
   private static final int COMMITS_FOR_A_MERGE = 12;
@@ -73,7 +73,7 @@ public final class AmnesiaDrill {
   /** One node misses a commit and all others lose their disks, so no node has seen it. */
   private static Resumption loseDisks(Workload workload) {
     Cluster cluster = workload.cluster;
-    cluster.world.runFor(TIME_TO_WITNESS);
+    cluster.world.runFor(TIME_TO_NOTE);
     Host survivor = cluster.chance.pick(cluster.hosts());
     survivor.losePower();
     Resumption resumption = commit(workload, 1);
@@ -94,7 +94,7 @@ public final class AmnesiaDrill {
       workload.commitOneMore();
     }
     Resumption resumption = new Resumption(workload, kept);
-    workload.cluster.world.runFor(TIME_TO_WITNESS);
+    workload.cluster.world.runFor(TIME_TO_NOTE);
     return resumption;
   }
 
@@ -106,7 +106,7 @@ public final class AmnesiaDrill {
         .hosts()
         .forEach(host -> cluster.world.after(cluster.chance.millis(1, 3_000), host::startIfDown));
     awaitHalt(workload);
-    cluster.world.runFor(TIME_TO_WITNESS);
+    cluster.world.runFor(TIME_TO_NOTE);
   }
 
   private static void awaitHalt(Workload workload) {

@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node that has seen a version keeps a catalog that has lost it from giving its codes again. */
-class WitnessTest {
+class SeenVersionsTest {
   private static final long SEED = 7;
 
   private final StoppableClock clock = new StoppableClock();

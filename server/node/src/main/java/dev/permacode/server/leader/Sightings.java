@@ -4,7 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.Milestone;
 import dev.permacode.core.protocol.Reply;
-import dev.permacode.core.protocol.Reply.Witnessed;
+import dev.permacode.core.protocol.Reply.Sighting;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
@@ -19,17 +19,17 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * closes every dictionary. A lost version closes its own until an operator has given it up; the
  * nodes are then told to forget it.
  */
-final class Witnesses {
-  private static final System.Logger LOG = System.getLogger(Witnesses.class.getName());
+final class Sightings {
+  private static final System.Logger LOG = System.getLogger(Sightings.class.getName());
 
   final Milestones milestones;
   private final Office office;
   private final Catalog catalog;
 
   /** By node. All have been judged after a barrier, so none is merely news to this leader. */
-  private final Map<Integer, List<Witnessed>> lost = new ConcurrentSkipListMap<>();
+  private final Map<Integer, List<Sighting>> lost = new ConcurrentSkipListMap<>();
 
-  Witnesses(Office office) {
+  Sightings(Office office) {
     this.office = office;
     this.catalog = office.catalog;
     this.milestones = new Milestones(office);
@@ -37,7 +37,7 @@ final class Witnesses {
 
   void hear(int node, Reply.Health health) {
     try {
-      List<Witnessed> unknown = lostOf(node, health.witnessed());
+      List<Sighting> unknown = lostOf(node, health.sightings());
       Milestone seen =
           health.testimony().map(Milestone.Testimony::milestone).orElse(Milestone.NONE);
       boolean isOld =
@@ -53,15 +53,15 @@ final class Witnesses {
 
   /**
    * A folder whose id a restored catalog has given to another is refused, but may be the last
-   * witness.
+   * to know of lost versions.
    */
-  void hearRefused(Address address, List<Witnessed> seen) {
+  void hearRefused(Address address, List<Sighting> seen) {
     office.barrier();
-    List<Witnessed> unknown = unknown(seen);
+    List<Sighting> unknown = unknown(seen);
     record("the folder at " + address, unknown.stream().anyMatch(this::isNews), unknown);
   }
 
-  private void record(String who, boolean isOld, List<Witnessed> unknown) {
+  private void record(String who, boolean isOld, List<Sighting> unknown) {
     if (isOld && catalog.isAnyOpen()) {
       String evidence =
           "The catalog has lost committed history: %s has seen a load, an alter or a move of replicas that it lacks."
@@ -78,8 +78,8 @@ final class Witnesses {
   }
 
   /** A version that is news may only have been committed since this leader last looked. */
-  private List<Witnessed> lostOf(int node, List<Witnessed> seen) {
-    List<Witnessed> suspects = unknown(seen);
+  private List<Sighting> lostOf(int node, List<Sighting> seen) {
+    List<Sighting> suspects = unknown(seen);
     if (lost.getOrDefault(node, List.of()).containsAll(suspects)) {
       return suspects;
     }
@@ -87,11 +87,11 @@ final class Witnesses {
     return unknown(suspects);
   }
 
-  private List<Witnessed> unknown(List<Witnessed> seen) {
+  private List<Sighting> unknown(List<Sighting> seen) {
     return seen.stream().filter(each -> !catalog.knows(each.dictionary(), each.head())).toList();
   }
 
-  private boolean isNews(Witnessed version) {
+  private boolean isNews(Sighting version) {
     return catalog.has(version.dictionary())
         && !isAbandoned(version)
         && catalog
@@ -100,7 +100,7 @@ final class Witnesses {
             .isEmpty();
   }
 
-  private static Closure closure(String who, Witnessed version) {
+  private static Closure closure(String who, Sighting version) {
     long size = version.head().size();
     String evidence =
         "The catalog has lost committed history: %s has seen a version %d, with codes up to %d."
@@ -108,12 +108,12 @@ final class Witnesses {
     return new Closure(version.dictionary(), evidence, size);
   }
 
-  private boolean isAbandoned(Witnessed version) {
+  private boolean isAbandoned(Sighting version) {
     return catalog.has(version.dictionary())
         && catalog.lineage(version.dictionary()).isResumedAfter(version.head().size());
   }
 
-  List<Witnessed> abandoned() {
+  List<Sighting> abandoned() {
     return lost.values().stream()
         .flatMap(List::stream)
         .distinct()
@@ -136,7 +136,7 @@ final class Witnesses {
   /** Refuses if a node has seen a lost change that made no version of a known dictionary. */
   void refuseIfChangesAreLost() {
     List<String> signs = new ArrayList<>(lostDictionaries());
-    for (int node : milestones.witnessesOfLoss()) {
+    for (int node : milestones.nodesThatSawALoss()) {
       signs.add(
           "Something is lost: %s has seen an alter, a new dictionary or a move of replicas that the catalog lacks.%s Failing that, resume each dictionary with --after, and repeat each lost 'alter'."
               .formatted(catalog.topology().member(node), catalog.adviceOnGoingBack()));
@@ -150,7 +150,7 @@ final class Witnesses {
   List<String> lostDictionaries() {
     return lost.values().stream()
         .flatMap(List::stream)
-        .map(Witnessed::dictionary)
+        .map(Sighting::dictionary)
         .distinct()
         .filter(dictionary -> !catalog.has(dictionary))
         .map(

@@ -4,8 +4,8 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Head;
-import dev.permacode.core.protocol.Reply.Witnessed;
-import dev.permacode.records.WitnessRecord;
+import dev.permacode.core.protocol.Reply.Sighting;
+import dev.permacode.records.SeenVersionsRecord;
 import dev.permacode.storage.RecordFile;
 import java.util.List;
 import java.util.Map;
@@ -19,22 +19,22 @@ import java.util.stream.Stream;
  * The newest committed version of each dictionary that this node has seen. If every voter that held
  * a version goes back in time, this is what keeps its codes from being issued again.
  */
-final class Witness {
+final class SeenVersions {
 
   final MilestoneKeeper milestones;
-  private final RecordFile<WitnessRecord> file;
+  private final RecordFile<SeenVersionsRecord> file;
   private final Permits saving;
-  private final Map<Long, Witnessed> seen = new TreeMap<>();
-  private volatile List<Witnessed> saved;
+  private final Map<Long, Sighting> seen = new TreeMap<>();
+  private volatile List<Sighting> saved;
 
   /** By dictionary, the versions that this node's files tell of and the catalog seems to lack. */
   private final Map<Long, List<Head>> doubts = new TreeMap<>();
 
-  Witness(Scheduler scheduler, Disk disk) {
-    this.file = new RecordFile<>(scheduler, disk, "witness", WitnessRecord.class);
+  SeenVersions(Scheduler scheduler, Disk disk) {
+    this.file = new RecordFile<>(scheduler, disk, "witness", SeenVersionsRecord.class);
     this.milestones = new MilestoneKeeper(scheduler, disk);
     this.saving = new Permits(scheduler, 1);
-    this.saved = file.read().map(WitnessRecord::toWitnessed).orElse(List.of());
+    this.saved = file.read().map(SeenVersionsRecord::toSightings).orElse(List.of());
     saved.forEach(version -> seen.put(version.dictionary(), version));
   }
 
@@ -47,7 +47,7 @@ final class Witness {
     Optional<Head> known = newest(dictionary);
     if (head.version() > known.map(Head::version).orElse(0L)
         && known.filter(doubts(dictionary)::contains).isEmpty()) {
-      seen.put(dictionary, new Witnessed(dictionary, head));
+      seen.put(dictionary, new Sighting(dictionary, head));
     }
   }
 
@@ -59,24 +59,24 @@ final class Witness {
     return doubts.getOrDefault(dictionary, List.of());
   }
 
-  synchronized void forget(Witnessed abandoned) {
+  synchronized void forget(Sighting abandoned) {
     seen.remove(abandoned.dictionary(), abandoned);
   }
 
   /** All that the leader must hold against the catalog. */
-  synchronized List<Witnessed> evidence() {
-    Stream<Witnessed> doubted =
+  synchronized List<Sighting> evidence() {
+    Stream<Sighting> doubted =
         doubts.entrySet().stream()
             .flatMap(
-                each -> each.getValue().stream().map(head -> new Witnessed(each.getKey(), head)));
+                each -> each.getValue().stream().map(head -> new Sighting(each.getKey(), head)));
     return Stream.concat(seen.values().stream(), doubted).distinct().toList();
   }
 
   synchronized Optional<Head> newest(long dictionary) {
-    return Optional.ofNullable(seen.get(dictionary)).map(Witnessed::head);
+    return Optional.ofNullable(seen.get(dictionary)).map(Sighting::head);
   }
 
-  private synchronized List<Witnessed> all() {
+  private synchronized List<Sighting> all() {
     return List.copyOf(seen.values());
   }
 
@@ -100,9 +100,9 @@ final class Witness {
   }
 
   private boolean write() {
-    List<Witnessed> now = all();
+    List<Sighting> now = all();
     if (!now.equals(saved)) {
-      file.write(WitnessRecord.of(now));
+      file.write(SeenVersionsRecord.of(now));
       saved = now;
       return true;
     }

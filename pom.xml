@@ -11,6 +11,7 @@
   <!-- Each module depends only on those above it. -->
   <modules>
     <module>core</module>
+    <module>store/locations</module>
     <module>protocol/messages</module>
     <module>protocol/records</module>
     <module>protocol/authority</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.permacode</groupId>
-      <artifactId>permacode-core</artifactId>
+      <artifactId>permacode-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -35,6 +35,25 @@ final class InputTest extends Workbench {
   }
 
   @Test
+  void noOptionTakesAUrlForALocalFolder() throws Exception {
+    write("a.txt", "ann\n");
+    String url = "gs://lake/coded";
+    run("load", url).failed(1, "is a URL");
+    run("load", "a.txt", "--out", url).failed(1, "is a URL");
+    run("load", "a.txt", "--out", "s3:/lake/coded").failed(1, "is a URL");
+    run("load", "a.txt", "--spill-dir", url).failed(2, "is a URL");
+    run("load", "a.txt", "--credential", url).failed(1, "is a URL");
+    run("export", "--out", url).failed(1, "is a URL");
+    cli.run("forget", url).failed(1, "is a URL");
+    cli.run("cluster", "start", "--dir", url).failed(1, "is a URL");
+    cli.run("credential", "init", "--dir", url).failed(1, "is a URL");
+    cli.run("node", "--data", url, "--listen", "127.0.0.1:1", "--seeds", "127.0.0.1:1")
+        .failed(1, "is a URL");
+    assertThat(filesIn("")).containsExactly("a.txt");
+    assertThat(committedLoads()).isEmpty();
+  }
+
+  @Test
   void everyFormatGivesTheSameCodes() throws Exception {
     write("in/a.txt", "id\n007\n7\n É \n");
     write("in/b.csv", "n,id\n1,7\n2,\n3,\"\"\n");
@@ -233,7 +252,6 @@ final class InputTest extends Workbench {
       run("load", "good.csv", bad, "--column", "id", "--out", "out").failed(1, bad);
     }
     run("load", "good.csv", "README.txt").failed(1, "README.txt", "leave it out");
-    run("load", "s3://bucket/a.txt").failed(1, "not a URL");
     assertWroteNothing("out");
     assertThat(committedLoads()).isEmpty();
     assertThat(loadAndCheck(List.of("x".repeat(65_535))).get("size").asLong()).isEqualTo(1);

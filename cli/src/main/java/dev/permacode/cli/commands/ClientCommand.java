@@ -5,6 +5,7 @@ import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.security.Credential;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.store.Locations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -72,6 +73,6 @@ abstract class ClientCommand implements Callable<Integer> {
   }
 
   private @Nullable Credential credential() {
-    return credential.isEmpty() ? null : Credential.read(Path.of(credential));
+    return credential.isEmpty() ? null : Credential.read(Locations.localPath(credential));
   }
 }

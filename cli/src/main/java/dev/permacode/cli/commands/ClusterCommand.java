@@ -6,8 +6,8 @@ import dev.permacode.cli.local.Wishes;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Size;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.store.Locations;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -28,7 +28,7 @@ final class ClusterCommand {
 
     LocalCluster cluster() throws IOException {
       UsageException.check(!folder.isEmpty(), "--dir is empty.");
-      return new LocalCluster(Path.of(folder));
+      return new LocalCluster(Locations.localPath(folder));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.Identity;
 import dev.permacode.core.security.Role;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.store.Locations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -46,7 +47,7 @@ final class CredentialCommand {
 
     CredentialFolder folder() {
       UsageException.check(!folder.isEmpty(), "--dir is empty.");
-      return new CredentialFolder(Path.of(folder));
+      return new CredentialFolder(Locations.localPath(folder));
     }
 
     Row row(Identity identity, boolean withdrawn) {

@@ -3,14 +3,13 @@ package dev.permacode.cli.commands;
 import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.Exit;
-import dev.permacode.formats.store.LocalFile;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.output.Forgetting;
 import dev.permacode.pipeline.output.LostParts;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -45,7 +44,7 @@ final class ForgetCommand implements Callable<Integer> {
     int claims = 0;
     int parts = 0;
     for (String path : paths) {
-      Location location = new LocalFile(Path.of(path));
+      Location location = Locations.of(path);
       if (Claim.isClaim(location.name())) {
         claims += Forgetting.dropClaim(location) ? 1 : 0;
       } else {

@@ -8,7 +8,7 @@ import dev.permacode.monitor.Monitor;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.server.NodeProcess;
-import java.nio.file.Path;
+import dev.permacode.store.Locations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,7 +97,9 @@ final class NodeCommand implements Callable<Integer> {
     PortSecurity security = ports.security();
     try (NodeProcess process =
             NodeProcess.start(
-                Path.of(data), rack == null ? options : options.withRack(rack), security);
+                Locations.localPath(data),
+                rack == null ? options : options.withRack(rack),
+                security);
         var _ = http == null ? null : Monitor.start(http, security, process.node())) {
       // As wrong usage, which no supervisor should retry: a copy would wait for the original's
       // place.

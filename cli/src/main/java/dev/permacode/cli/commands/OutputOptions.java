@@ -2,8 +2,6 @@ package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.cli.support.StandardOutput;
-import dev.permacode.formats.store.LocalFile;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manner;
@@ -11,9 +9,10 @@ import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -102,7 +101,7 @@ final class OutputOptions {
     List<String> request = new ArrayList<>(List.of(name, dictionary, part.toString()));
     request.addAll(
         id == null ? Selection.of(inputs.toArray(Location[]::new)).request(options) : List.of(id));
-    folder = new FolderOutlet(new LocalFile(Path.of(out)), manner, chosen);
+    folder = new FolderOutlet(Locations.of(out), manner, chosen);
     folder.announce(
         Job.announced(name, dictionary, Objects.toString(id, ""), part),
         Job.digest(request),

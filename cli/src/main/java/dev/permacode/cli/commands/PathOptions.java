@@ -8,13 +8,14 @@ import dev.permacode.cli.support.Signals;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
-import dev.permacode.formats.store.LocalFile;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.Hidden;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -101,18 +102,7 @@ final class PathOptions {
   }
 
   static List<Location> locationsOf(List<String> paths) {
-    return paths.stream()
-        .filter(path -> !path.equals(STANDARD_STREAM))
-        .map(PathOptions::at)
-        .toList();
-  }
-
-  private static Location at(String path) {
-    if (path.contains("://") && !Files.exists(Path.of(path))) {
-      throw PermacodeException.invalid(
-          "A PATH is a local file or folder, not a URL. Copy or mount the data, or use Spark.");
-    }
-    return new LocalFile(Path.of(path));
+    return paths.stream().filter(path -> !path.equals(STANDARD_STREAM)).map(Locations::of).toList();
   }
 
   private static NamelessFile copyStandardInput(Path scratch) throws InterruptedException {

@@ -1,8 +1,8 @@
 package dev.permacode.formats;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.formats.store.LocalFile;
-import dev.permacode.formats.store.Location;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.AccessDeniedException;

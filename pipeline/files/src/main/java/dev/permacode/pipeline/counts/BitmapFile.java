@@ -4,7 +4,7 @@ import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.formats.bitmap.RunningUnion;
-import dev.permacode.formats.store.Location;
+import dev.permacode.store.Location;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.permacode.pipeline.input;
 
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Sought;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.FileSystems;

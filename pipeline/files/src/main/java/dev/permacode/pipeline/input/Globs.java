@@ -1,9 +1,9 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.formats.Formats;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;

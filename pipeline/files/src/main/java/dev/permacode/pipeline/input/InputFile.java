@@ -1,7 +1,7 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.formats.Source;
-import dev.permacode.formats.store.Location;
+import dev.permacode.store.Location;
 import org.jspecify.annotations.Nullable;
 
 /**

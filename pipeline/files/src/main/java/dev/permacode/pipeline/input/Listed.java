@@ -1,9 +1,9 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.formats.Source;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;

@@ -1,13 +1,13 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;

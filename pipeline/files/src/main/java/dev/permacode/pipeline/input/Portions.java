@@ -1,7 +1,7 @@
 package dev.permacode.pipeline.input;
 
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

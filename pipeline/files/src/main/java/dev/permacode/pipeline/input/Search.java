@@ -1,8 +1,8 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.NoSuchFileException;

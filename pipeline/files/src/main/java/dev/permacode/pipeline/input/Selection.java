@@ -1,6 +1,6 @@
 package dev.permacode.pipeline.input;
 
-import dev.permacode.formats.store.Location;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.formats.store.Location;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.HashSet;

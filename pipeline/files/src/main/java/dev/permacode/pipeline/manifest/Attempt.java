@@ -1,6 +1,6 @@
 package dev.permacode.pipeline.manifest;
 
-import dev.permacode.formats.store.Location;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;

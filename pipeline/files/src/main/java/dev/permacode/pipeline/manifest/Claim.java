@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
 import dev.permacode.client.Mark;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.support.Json;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.permacode.pipeline.manifest;
 
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.support.Json;
 import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;

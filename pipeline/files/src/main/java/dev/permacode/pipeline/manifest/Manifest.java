@@ -3,8 +3,8 @@ package dev.permacode.pipeline.manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.client.Mark;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.support.Json;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;

@@ -1,13 +1,13 @@
 package dev.permacode.pipeline.output;
 
 import dev.permacode.formats.Formats;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Standing;
 import dev.permacode.pipeline.manifest.Withdrawal;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,13 +2,13 @@ package dev.permacode.pipeline.output;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Withdrawal;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Collection;

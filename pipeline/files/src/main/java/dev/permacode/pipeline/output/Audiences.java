@@ -1,8 +1,8 @@
 package dev.permacode.pipeline.output;
 
-import dev.permacode.formats.store.Audience;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.IdentityHashMap;

@@ -1,6 +1,5 @@
 package dev.permacode.pipeline.output;
 
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.Arrivals;
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.manifest.Claim;
@@ -10,6 +9,7 @@ import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Sought;
 import dev.permacode.pipeline.manifest.Standing;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.Collection;

@@ -1,10 +1,10 @@
 package dev.permacode.pipeline.output;
 
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.permacode.pipeline.output;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Optional;

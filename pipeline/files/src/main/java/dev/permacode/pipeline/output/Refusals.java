@@ -1,11 +1,11 @@
 package dev.permacode.pipeline.output;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.permacode.pipeline.output;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.store.Location;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

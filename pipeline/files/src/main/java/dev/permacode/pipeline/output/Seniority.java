@@ -6,7 +6,6 @@ import static java.util.function.Predicate.not;
 
 import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
@@ -15,6 +14,7 @@ import dev.permacode.pipeline.manifest.Manner;
 import dev.permacode.pipeline.manifest.PathDigests;
 import dev.permacode.pipeline.manifest.Standing;
 import dev.permacode.pipeline.manifest.Withdrawal;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,13 +1,13 @@
 package dev.permacode.pipeline.output;
 
-import dev.permacode.formats.store.Audience;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;

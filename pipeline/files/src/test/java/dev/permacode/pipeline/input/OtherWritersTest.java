@@ -3,8 +3,8 @@ package dev.permacode.pipeline.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.permacode.formats.store.LocalFile;
-import dev.permacode.formats.store.Location;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

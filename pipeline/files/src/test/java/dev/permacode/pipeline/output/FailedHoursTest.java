@@ -4,12 +4,12 @@ import static dev.permacode.pipeline.output.FolderOutlet.Option.REPLACE_PARTITIO
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.permacode.formats.store.LocalFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Claim;
 import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet.Option;
+import dev.permacode.store.LocalFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.formats.store.LocalFile;
-import dev.permacode.formats.store.Location;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
@@ -15,6 +13,8 @@ import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet.Option;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

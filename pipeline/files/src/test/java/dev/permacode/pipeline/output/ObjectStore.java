@@ -1,7 +1,7 @@
 package dev.permacode.pipeline.output;
 
-import dev.permacode.formats.store.Audience;
-import dev.permacode.formats.store.Location;
+import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;

@@ -12,7 +12,7 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Source;
-import dev.permacode.formats.store.LocalFile;
+import dev.permacode.store.LocalFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

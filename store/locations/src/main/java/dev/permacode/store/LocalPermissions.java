@@ -1,4 +1,4 @@
-package dev.permacode.formats.store;
+package dev.permacode.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;

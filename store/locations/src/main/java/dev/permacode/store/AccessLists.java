@@ -1,4 +1,4 @@
-package dev.permacode.formats.store;
+package dev.permacode.store;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;

@@ -1,4 +1,4 @@
-package dev.permacode.formats.store;
+package dev.permacode.store;
 
 /**
  * Who may use a file, before the umask has had its say.

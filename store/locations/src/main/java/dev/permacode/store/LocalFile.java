@@ -1,4 +1,4 @@
-package dev.permacode.formats.store;
+package dev.permacode.store;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;

@@ -1,4 +1,4 @@
-package dev.permacode.formats.store;
+package dev.permacode.store;
 
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,4 +1,4 @@
-package dev.permacode.formats.store;
+package dev.permacode.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -72,6 +72,7 @@ final class MakeStoredCluster extends Workbench {
         load(users, "uuids", IntStream.range(0, 200).mapToObj(i -> user(5 * i + 1003)).toList());
         writeOutputs();
         alterAndResume("tablets");
+        new MakeStoredJobs(cli).make();
         answers = List.of(answers(users, Long.SIZE), answers(pages, 6));
         for (Dictionary each : List.of(users, pages)) {
           assertThat(each.verify(each.latest().version()).problems()).isEmpty();

@@ -1,5 +1,6 @@
 package dev.permacode.cli.stored;
 
+import static dev.permacode.cli.stored.MakeStoredJobs.ids;
 import static dev.permacode.cli.stored.StoredCluster.filesNamed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -73,7 +74,7 @@ final class StoredClusterTest {
     try (TestCluster cluster = new TestCluster()) {
       copyToFreePorts(stored, cluster);
       StoredCluster.copy(stored.outputs(), folder, ".*");
-      cluster.start().succeeded();
+      start(stored, cluster);
       boolean isEarly = Stream.of("1", "2").map(StoredCluster::ofFormat).anyMatch(stored::equals);
       try (Permacode client = Permacode.connect(cluster.address())) {
         assertThat(client.status().nodes()).hasSize(StoredCluster.NODES);
@@ -106,13 +107,13 @@ final class StoredClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2", "3"})
+  @ValueSource(strings = {"2", "3", "3-0.4.0"})
   void kindsAndRetiredCodesStillHold(String format) throws Exception {
     StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {
       copyToFreePorts(stored, cluster);
       StoredCluster.copy(stored.outputs(), folder, ".*");
-      cluster.start().succeeded();
+      start(stored, cluster);
       Cli cli = cluster.cli(folder);
       for (String name : List.of("devices", "tablets")) {
         List<String> rows = Files.readAllLines(folder.resolve(name + "/" + name + "-1.csv"));
@@ -131,6 +132,43 @@ final class StoredClusterTest {
   }
 
   @Test
+  void everyKindOfOutputFolderIsRead() throws Exception {
+    StoredCluster stored = StoredCluster.ofFormat("3-0.4.0");
+    try (TestCluster cluster = new TestCluster()) {
+      copyToFreePorts(stored, cluster);
+      StoredCluster.copy(stored.outputs(), folder, ".*");
+      start(stored, cluster);
+      Cli cli = cluster.cli(folder);
+      assertThat(idsIn(cli, "finished")).isEqualTo(ids(0, 20));
+      assertThat(idsIn(cli, "restated")).isEqualTo(ids(20, 45));
+      assertThat(idsIn(cli, "partitioned"))
+          .isEqualTo(Stream.concat(ids(40, 50).stream(), ids(55, 70).stream()).toList());
+      assertThat(idsIn(cli, "appended")).isEqualTo(ids(70, 95));
+      assertThat(idsIn(cli, "parts")).isEqualTo(ids(95, 110));
+
+      cli.run("bitmap", "jobs/unfinished", "--column", "id_code", "--out", "refused")
+          .failed(1, "--allow-incomplete");
+      assertThat(idsIn(cli, "unfinished", "--allow-incomplete")).isEqualTo(ids(110, 120));
+
+      cli.run("bitmap", "jobs/parquet", "--column", "value_code", "--out", "all").succeeded();
+      assertThat(cli.run("count", "jobs/bitmap").succeeded().out()).isEqualTo("20\n");
+      assertThat(cli.run("count", "jobs/bitmap", "all").succeeded().out()).isEqualTo("110\n");
+    }
+  }
+
+  /** The distinct ids whose codes a stored job holds, by way of a bitmap. */
+  private static List<String> idsIn(Cli cli, String job, String... options) throws Exception {
+    cli.run("bitmap", "jobs/" + job, "--column", "id_code", "--out", job, List.of(options))
+        .succeeded();
+    return cli.run("decode", "hours", job, "--out", "-")
+        .succeeded()
+        .out()
+        .lines()
+        .sorted()
+        .toList();
+  }
+
+  @Test
   void aNewerPackFileIsReportedAndKeptWhileOtherNodesServe() throws Exception {
     StoredCluster stored = StoredCluster.ofFormat("1");
     Answers answers = stored.answers().getFirst();
@@ -140,7 +178,7 @@ final class StoredClusterTest {
       List<Path> packs = filesNamed(data, answers.identity() + ".*");
       NewerFormatTest.raiseVersion(packs.getFirst());
       byte[] newer = Files.readAllBytes(packs.getFirst());
-      cluster.start().succeeded();
+      start(stored, cluster);
       try (Permacode client = Permacode.connect(cluster.address())) {
         Cli.waitUntil(() -> client.status().problems().toString().contains("format version 9"));
         loadMore(client.dictionary(answers.name()), answers);
@@ -148,6 +186,15 @@ final class StoredClusterTest {
       assertThat(filesNamed(data, answers.identity() + ".*")).isEqualTo(packs);
       assertThat(packs.getFirst()).hasBinaryContent(newer);
     }
+  }
+
+  /** From 0.4.0 on a voter's folder shows that it is a copy, so the operator must vouch for it. */
+  private void start(StoredCluster stored, TestCluster cluster) throws Exception {
+    if (Stream.of("1", "2", "3").map(StoredCluster::ofFormat).noneMatch(stored::equals)) {
+      cluster.start().failed(1, "resume --nothing-lost");
+      cluster.cli(folder).run("resume", "--nothing-lost").succeeded();
+    }
+    cluster.start().succeeded();
   }
 
   private static void copyToFreePorts(StoredCluster stored, TestCluster cluster)

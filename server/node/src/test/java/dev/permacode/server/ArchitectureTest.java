@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import dev.permacode.testkit.Ports;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -90,7 +91,7 @@ class ArchitectureTest {
 
   @Test
   void theRuleCatchesCodeThatDoes() {
-    JavaClasses offender = new ClassFileImporter().importClasses(LocalNodes.class);
+    JavaClasses offender = new ClassFileImporter().importClasses(LocalNodes.class, Ports.class);
     assertThat(String.join("\n", RULE.evaluate(offender).getFailureReport().getDetails()))
         .contains("nanoTime", "Thread.sleep", "ThreadLocalRandom", "ServerSocket");
   }

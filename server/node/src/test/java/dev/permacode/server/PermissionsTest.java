@@ -18,7 +18,7 @@ import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.net.NettyTransport;
-import dev.permacode.testkit.TestCluster;
+import dev.permacode.testkit.Ports;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
@@ -64,7 +64,7 @@ class PermissionsTest {
   void aClientMaySendOnlyItsRolesRequests(Role role, String allowed, @TempDir Path folder)
       throws Exception {
     Authority authority = Authority.create();
-    Address at = new Address("127.0.0.1", TestCluster.ports());
+    Address at = new Address("127.0.0.1", Ports.reserve());
     // Its seed never starts, so a request that is let through changes nothing.
     NodeOptions options = NodeOptions.defaults(at, List.of(new Address(at.host(), at.port() + 1)));
     try (var _ = NodeProcess.start(folder, options, PortSecurity.tls(authority.issue(Role.NODE)));

@@ -1,6 +1,7 @@
 package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.File;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -21,17 +23,29 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The checks can fail: each bug, compiled in place of the product's own class, is caught. */
 @Execution(ExecutionMode.CONCURRENT)
 class PlantedBugTest {
-  @ParameterizedTest
-  @FieldSource({
-    "dev.permacode.simulator.Plant#ALL",
-    "dev.permacode.simulator.LogPlants#ALL",
-    "dev.permacode.simulator.HealingPlants#ALL"
-  })
+  /** The classes, by their simple names, that {@code bin/test --changed} found changed. */
+  private static final Optional<List<String>> CHANGED =
+      Optional.ofNullable(System.getProperty("plants.in")).map(names -> List.of(names.split(",")));
+
+  static Stream<Plant> plants() {
+    return Stream.of(Plant.ALL, LogPlants.ALL, HealingPlants.ALL)
+        .flatMap(List::stream)
+        .filter(plant -> CHANGED.map(names -> concerns(plant, names)).orElse(true));
+  }
+
+  private static boolean concerns(Plant plant, List<String> classes) {
+    return Stream.of(plant.edits())
+            .anyMatch(edit -> classes.contains(edit.className().replaceAll(".*\\.", "")))
+        || Stream.of(plant.command().split(" ")).anyMatch(classes::contains);
+  }
+
+  @ParameterizedTest(allowZeroInvocations = true)
+  @MethodSource("plants")
   void isCaught(Plant plant, @TempDir Path folder) throws IOException {
     List<String> javac =
         new ArrayList<>(List.of("-proc:none", "-cp", Fork.CLASS_PATH, "-d", folder.toString()));
@@ -44,6 +58,9 @@ class PlantedBugTest {
     int status =
         ToolProvider.getSystemJavaCompiler().run(null, null, errors, javac.toArray(String[]::new));
     assertThat(status).as(errors.toString(StandardCharsets.UTF_8)).isZero();
+    assumeTrue(
+        CHANGED.isEmpty() || plant.command().matches("(log|test) (?!LogStormTest).*"),
+        "It compiles. The search for it is left to the whole suite.");
 
     String classPath = folder + File.pathSeparator + Fork.CLASS_PATH;
     String output = Fork.simulate(classPath, 2, plant.command().split(" "));

@@ -1,14 +1,15 @@
 package dev.permacode.testkit;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Blocks of ports. A process claims one from all other tests by listening on its last port. */
-final class Ports {
+/** A block of ports, claimed from all other tests by listening on its last. */
+public final class Ports implements AutoCloseable {
   private static final int BLOCK = 20;
   private static final int FIRST = 2_000;
 
@@ -16,28 +17,57 @@ final class Ports {
   private static final int END = 10_000;
 
   private static final int TRIES = 1_000;
-  private static final List<ServerSocket> CLAIMS = new ArrayList<>();
+  private static final List<Ports> RESERVED = new ArrayList<>();
 
-  private Ports() {}
+  private final int first;
+  private final ServerSocket claim;
+  private int used;
 
-  static synchronized int reserve() {
-    return ThreadLocalRandom.current()
-        .ints(TRIES, FIRST / BLOCK, END / BLOCK)
-        .map(block -> block * BLOCK)
-        .filter(Ports::claim)
-        .findFirst()
-        .orElseThrow(() -> new IllegalStateException("No block of ports is free."));
-  }
-
-  private static boolean claim(int first) {
+  private Ports(int first) throws IOException {
+    this.first = first;
+    claim = listen(first + BLOCK - 1);
     try {
-      CLAIMS.add(listen(first + BLOCK - 1));
       for (int port = first; port < first + BLOCK - 1; port++) {
         listen(port).close();
       }
-      return true;
     } catch (IOException taken) {
-      return false;
+      claim.close();
+      throw taken;
+    }
+  }
+
+  public static Ports claim() {
+    for (int tries = 1; ; tries++) {
+      try {
+        return new Ports(BLOCK * ThreadLocalRandom.current().nextInt(FIRST / BLOCK, END / BLOCK));
+      } catch (IOException taken) {
+        if (tries == TRIES) {
+          throw new UncheckedIOException("No block of ports is free.", taken);
+        }
+      }
+    }
+  }
+
+  /** The first port of a block that stays claimed until this process ends. */
+  public static synchronized int reserve() {
+    Ports ports = claim();
+    RESERVED.add(ports);
+    return ports.first;
+  }
+
+  public int next() {
+    if (used == BLOCK - 1) {
+      throw new IllegalStateException("Every port of the block has been used.");
+    }
+    return first + used++;
+  }
+
+  @Override
+  public void close() {
+    try {
+      claim.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,0 +1,108 @@
+"""Runs commands side by side, without giving the machine more than it can do."""
+
+import os
+import shlex
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+GIB_PER_CORE = 3
+
+
+def usable_cores() -> int:
+    """The cores that this process may use, or fewer if memory would run out first."""
+    memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return max(1, min(len(os.sched_getaffinity(0)), memory // (GIB_PER_CORE << 30)))
+
+
+@dataclass(eq=False)
+class Job:
+    name: str
+    command: list[str]
+    folder: Path
+    output: Path
+    cores: int = 1
+    expected_seconds: float = float("inf")
+    # Work that no real clock times. It gets only what the rest leave, so that they don't time out.
+    in_background: bool = False
+    after: "Job | None" = None
+    # The classes that it gives JUnit, each with its name in reports.
+    classes: dict[str, str] = field(default_factory=dict)
+
+    started: float | None = field(default=None, init=False)
+    seconds: float = field(default=0, init=False)
+    core_seconds: float = field(default=0, init=False)
+    status: int | None = field(default=None, init=False)
+
+    @property
+    def log(self) -> Path:
+        return self.output / "log"
+
+
+class Scheduler:
+    """Starts the longest job first. Foreground and background may each fill all the cores."""
+
+    def __init__(self, cores: int, on_end: Callable[[Job], None]) -> None:
+        self.jobs: list[Job] = []
+        self._cores = cores
+        self._on_end = on_end
+        self._began = time.monotonic()
+        self._running: dict[int, tuple[Job, subprocess.Popen[bytes]]] = {}
+
+    def elapsed(self) -> float:
+        return time.monotonic() - self._began
+
+    def add(self, jobs: Iterable[Job]) -> None:
+        self.jobs += jobs
+
+    def run(self, until: Job | None = None) -> None:
+        """Returns once that job has ended, or else all of them."""
+        while until is None or until.status is None:
+            self._start_what_fits(in_background=False)
+            self._start_what_fits(in_background=True)
+            if not self._running:
+                return
+            self._collect_one()
+
+    def stop(self) -> None:
+        for pid in self._running:
+            os.killpg(pid, signal.SIGTERM)
+        while self._running:
+            self._collect_one()
+
+    def _start_what_fits(self, in_background: bool) -> None:
+        jobs = [job for job in self.jobs if job.in_background == in_background]
+        busy = sum(job.cores for job in jobs if job.started is not None and job.status is None)
+        for job in sorted(jobs, key=lambda job: -job.expected_seconds):
+            if job.started is None and (job.after is None or job.after.status is not None):
+                if busy > 0 and busy + job.cores > self._cores:
+                    # Narrower jobs wait too, or they would keep this one out until the end.
+                    return
+                self._start(job)
+                busy += job.cores
+
+    def _start(self, job: Job) -> None:
+        job.output.mkdir(parents=True, exist_ok=True)
+        (job.output / "command").write_text(shlex.join(job.command) + "\n")
+        with job.log.open("wb") as log:
+            process = subprocess.Popen(
+                ["nice", "-n", "19" if job.in_background else "0", *job.command],
+                cwd=job.folder,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=subprocess.STDOUT,
+                process_group=0,
+            )
+        job.started = self.elapsed()
+        self._running[process.pid] = job, process
+
+    def _collect_one(self) -> None:
+        pid, status, usage = os.wait4(-1, 0)
+        job, process = self._running.pop(pid)
+        job.status = process.returncode = os.waitstatus_to_exitcode(status)
+        job.seconds = self.elapsed() - (job.started or 0)
+        job.core_seconds = usage.ru_utime + usage.ru_stime
+        self._on_end(job)

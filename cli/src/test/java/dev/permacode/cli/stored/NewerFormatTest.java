@@ -7,9 +7,14 @@ import dev.permacode.core.Bytes;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -21,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a later release wrote is refused by name, and left exactly as it is. */
+/** What another release wrote, or runs, is refused by name, and left exactly as it is. */
 final class NewerFormatTest {
   private static final byte NEWER = 9;
 
@@ -84,8 +89,27 @@ final class NewerFormatTest {
     assertRefused("The catalog in", node());
   }
 
-  private static List<String> node() {
+  @Test
+  void aFirstStartBesideANodeOfTheLastRelease() throws Exception {
     int port = TestCluster.ports();
+    Files.writeString(folder.resolve("cluster/node-0/data/unfinished.tmp"), "It may go back.");
+    Map<Path, String> before = contents();
+    try (ServerSocket seed = new ServerSocket(port + 2, 50, InetAddress.getLoopbackAddress());
+        Cli.Running node = Cli.in(folder).start(node(port))) {
+      seed.setSoTimeout((int) Duration.ofMinutes(3).toMillis());
+      try (Socket call = seed.accept()) {
+        call.getOutputStream().write("PRMCODE\3".getBytes(StandardCharsets.US_ASCII));
+        node.await().failed(1, ":" + (port + 2), "0.4.0", "Stop every node");
+      }
+    }
+    assertThat(contents()).isEqualTo(before);
+  }
+
+  private static List<String> node() {
+    return node(TestCluster.ports());
+  }
+
+  private static List<String> node(int port) {
     String seeds = "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 1, port + 2);
     return List.of(
         "node",

@@ -15,12 +15,14 @@ import dev.permacode.client.Verification;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -102,6 +104,42 @@ final class StoredClusterTest {
       // Repair must not have hidden a file that could not be read.
       for (Path log : filesNamed(cluster.folder(), ".*\\.log")) {
         assertThat(log).content().doesNotContain("damaged", "checksum");
+      }
+    }
+  }
+
+  /** Each time, all nodes die as soon as one more of the first node's files has been rewritten. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2", "3", "3-0.4.0"})
+  void itsFirstStartMayBeKilled(String format) throws Exception {
+    StoredCluster stored = StoredCluster.ofFormat(format);
+    try (TestCluster cluster = new TestCluster()) {
+      copyToFreePorts(stored, cluster);
+      for (String name : List.of("catalog/voters", "catalog/log", "data/identity")) {
+        Path file = cluster.folder().resolve("node-0").resolve(name);
+        Path old = stored.cluster().resolve("node-0").resolve(name);
+        cluster.start("--no-wait").succeeded();
+        Cli.waitUntil(
+            () -> Files.exists(file) && (Files.notExists(old) || Files.mismatch(old, file) >= 0));
+        cluster.signal("KILL", 0, 1, 2);
+        for (int node = 0; node < StoredCluster.NODES; node++) {
+          long pid = cluster.pid(node);
+          Cli.waitUntil(() -> !TestCluster.isRunning(pid));
+        }
+        // Earlier releases go by this label, and refuse the folder.
+        assertThat(cluster.folder().resolve("node-0/catalog/voters"))
+            .content(StandardCharsets.ISO_8859_1)
+            .startsWith("PCVOTER4");
+      }
+      start(stored, cluster);
+      try (Permacode client = Permacode.connect(cluster.address())) {
+        assertThat(client.upgrade()).isEqualTo(FormatLevel.newest());
+        for (Answers answers : stored.answers()) {
+          Dictionary dictionary = client.dictionary(answers.name());
+          assertThat(dictionary.versions()).isEqualTo(answers.versions());
+          readWhole(dictionary, answers, answers.versions().getLast());
+          loadMore(dictionary, answers);
+        }
       }
     }
   }

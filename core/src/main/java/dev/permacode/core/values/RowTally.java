@@ -112,14 +112,11 @@ public record RowTally(
       sightings.addAll(part.sightings);
       readAs.addAll(part.readAs);
     }
-    if (parts.stream().anyMatch(part -> !part.sightings.isEmpty() && !part.isCurrent())) {
-      sightings.removeIf(each -> each.spelling.equals(Spelling.SCAN_EDITION));
-    }
     return new RowTally(rows, invalid, commonest, spelled, sightings, readAs);
   }
 
-  /** Whether this release's scan saw all of the values, and no earlier release's did. */
-  public boolean isCurrent() {
+  /** Whether a {@link SpellingScan} saw any of the values. */
+  public boolean isScanned() {
     return spellings().contains(Spelling.SCAN_EDITION);
   }
 

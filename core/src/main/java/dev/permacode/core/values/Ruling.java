@@ -39,8 +39,7 @@ public final class Ruling {
     this.added = added;
     this.tally = tally;
     Spellings both = held.plus(tally.spellings());
-    this.all =
-        tally.isCurrent() ? both.withoutRare(held.scanned() + added) : both.withOneTakenForMany();
+    this.all = tally.isScanned() ? both.withoutRare(held.scanned() + added) : both;
     this.doubted =
         tally.sightings().stream()
             .filter(each -> !each.excused() && isOpen(rule, each.spelling()))
@@ -80,8 +79,7 @@ public final class Ruling {
 
   /** Whether the rows bring a spelling that strings which are yet to be scanned could rival. */
   public boolean needsEveryScan() {
-    return tally.isCurrent()
-        && doubted.stream().anyMatch(each -> each.spelling().aspect() != Spelling.Aspect.NONE);
+    return doubted.stream().anyMatch(each -> each.spelling().aspect() != Spelling.Aspect.NONE);
   }
 
   private Optional<String> tooManyNew() {

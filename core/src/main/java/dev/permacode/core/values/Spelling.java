@@ -176,7 +176,7 @@ public record Spelling(
     return new Spelling(Family.TEXT, Style.MANY, SCAN_EDITION.size, Long.toString(strings));
   }
 
-  /** Of an address in mixed case. Earlier releases take this style for no spelling's rival. */
+  /** Of an address in mixed case. */
   static Spelling domain(String name) {
     return new Spelling(Family.EMAIL, Style.MANY, 0, name);
   }

@@ -4,7 +4,6 @@ import dev.permacode.core.values.Spelling.Aspect;
 import dev.permacode.core.values.Spelling.Family;
 import dev.permacode.core.values.Spelling.Style;
 import dev.permacode.core.wire.Tag;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -69,11 +68,6 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     return strings > scanned() ? plus(List.of(Spelling.scanOf(strings))) : this;
   }
 
-  /** Whether it is a census that adds nothing to theirs. */
-  public boolean haveCounted(Spelling spelling) {
-    return Census.isOne(spelling) && plus(List.of(spelling)).equals(this);
-  }
-
   /** Without the varieties that are only junk among so many strings. */
   Spellings withoutRare(long strings) {
     List<Variety> rare =
@@ -82,21 +76,6 @@ public record Spellings(@Tag(1) List<Spelling> all) {
             .toList();
     return new Spellings(
         all.stream().filter(each -> rare.stream().noneMatch(it -> it.has(each))).toList());
-  }
-
-  /** As the third release reads them: its scan tells no levels, so one value shows a variety. */
-  Spellings withOneTakenForMany() {
-    List<Spelling> levels = new ArrayList<>();
-    for (Spelling each : all) {
-      if (each.style() == Style.CODE) {
-        levels.addAll(Variety.CODES.everyLevel(each.size()));
-      } else if (each.style() == Style.BINARY) {
-        levels.addAll(Variety.BINARY.everyLevel(each.size()));
-      } else if (each.family() == Family.HEX && each.aspect() == Aspect.CASE) {
-        levels.addAll(Variety.HEX.everyLevel(each.size()));
-      }
-    }
-    return plus(levels);
   }
 
   /** Those that the others lack. */

@@ -7,14 +7,14 @@ import dev.permacode.core.PermacodeException;
  * and holds them back until the cluster's own level has been raised as far.
  */
 public final class FormatLevel {
-  /** The lowest at which a cluster runs. Formats 1 and 2 are only ever read. */
-  public static final int OLDEST = 3;
+  /** The lowest at which a cluster runs. Formats 1 to 3 are only ever read. */
+  public static final int OLDEST = 4;
 
   private FormatLevel() {}
 
   /** The highest that this release knows. */
   public static int newest() {
-    return 3;
+    return 4;
   }
 
   /** Refuses something that a later release made, under the name given. */

@@ -339,7 +339,6 @@ final class RulingTest {
     List<Spelling> atOnce = tally(words, false).spellings();
     assertThat(held.all()).containsExactlyInAnyOrderElementsOf(atOnce);
     assertThat(RowTally.sum(files).spellings()).containsExactlyInAnyOrderElementsOf(atOnce);
-    assertThat(files.get(7).spellings()).filteredOn(held::haveCounted).hasSize(1);
   }
 
   @Test
@@ -368,14 +367,6 @@ final class RulingTest {
     assertThat(judge(raw)).contains("128 bits");
     hold(List.of(raw(uuid(1))));
     assertThat(judge(raw)).isEmpty();
-  }
-
-  @Test
-  void aLoadIsOfThisReleaseOnlyIfAllOfItsValuesHadItsScan() {
-    RowTally ours = tally(List.of("7"), false);
-    RowTally older = sighted(new Spelling(Family.INTEGER, Style.WHOLE, 0, ""));
-    assertThat(RowTally.sum(List.of(ours, tally(List.of(), false))).isCurrent()).isTrue();
-    assertThat(RowTally.sum(List.of(ours, older)).isCurrent()).isFalse();
   }
 
   /** Each pair is one id in some columns and two in others, with the very same bytes. */
@@ -717,15 +708,9 @@ final class RulingTest {
         .isZero();
   }
 
-  /** The third release takes any {@code CODE} for an id in base 62, and then excuses any case. */
+  /** What the third release stored, with no levels, excuses no second spelling. */
   @Test
-  void hexIsNotStoredAsTheLastReleaseStoresBase62() {
-    assertThat(tally(ids(0, 1_000, n -> hex(n).substring(0, 16)), false).spellings())
-        .noneMatch(each -> each.style() == Style.CODE);
-  }
-
-  @Test
-  void aWriterOfTheLastReleaseIsJudgedAsItsOwnNodesWould() {
+  void oneStoredValueOfAVarietyExcusesNothing() {
     Spelling lower = new Spelling(Family.HEX, Style.LOWER, 8, "");
     Spelling upper = new Spelling(Family.HEX, Style.UPPER, 8, "");
     Spelling bare = new Spelling(Family.TEXT, Style.BARE, 0, "");
@@ -737,11 +722,7 @@ final class RulingTest {
             List.of(lower, upper, new Spelling(Family.TEXT, Style.CODE, 8, "")),
             List.of(bare, padded, new Spelling(Family.TEXT, Style.BINARY, 0, "")),
             List.of(shorter, zeros, lower))) {
-      held = new Spellings(rivalsAndExcuse.subList(0, 1));
-      RowTally old = sighted(rivalsAndExcuse.get(1));
-      assertThat(judge(old)).contains("two codes");
-      held = held.plus(rivalsAndExcuse.subList(2, 3));
-      assertThat(judge(old)).isEmpty();
+      held = new Spellings(List.of(rivalsAndExcuse.get(0), rivalsAndExcuse.get(2)));
       assertThat(judge(sighted(Spelling.SCAN_EDITION, rivalsAndExcuse.get(1))))
           .contains("two codes");
     }

@@ -52,7 +52,7 @@ class CodecTest {
     RED,
     @Tag(1)
     GREEN,
-    @Tag(value = 2, since = 5)
+    @Tag(value = 2, since = 6)
     BLUE,
     @Tag(Tag.SKIPPABLE)
     PINK
@@ -64,11 +64,11 @@ class CodecTest {
   record LaterLine(
       @Tag(1) int length,
       @Tag(2) LaterColour colour,
-      @Tag(value = 3, since = 4) int width,
+      @Tag(value = 3, since = 5) int width,
       @Tag(Tag.SKIPPABLE) String note)
       implements LaterFigure {}
 
-  @Tag(value = 3, since = 6)
+  @Tag(value = 3, since = 7)
   record Circle() implements LaterFigure {}
 
   private static Everything everything(Random random) {
@@ -192,7 +192,7 @@ class CodecTest {
         .containsOnly(Kind.TOO_NEW);
     assertThat(figures)
         .map(figure -> Codec.levelOf(LaterFigure.class, figure))
-        .containsExactly(4, 5, 6);
+        .containsExactly(5, 6, 7);
     assertThat(Codec.levelOf(LaterFigure.class, new LaterLine(5, LaterColour.PINK, 0, "note")))
         .isEqualTo(FormatLevel.OLDEST);
   }

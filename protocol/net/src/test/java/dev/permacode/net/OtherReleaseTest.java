@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class OtherReleaseTest {
   @ParameterizedTest
-  @CsvSource({"-1, TOO_OLD, first two releases", "1, TOO_NEW, later release"})
+  @CsvSource({"-1, TOO_OLD, Stop every node", "1, TOO_NEW, later release"})
   void aPeerWithAnotherPreambleIsTooOldOrTooNew(
       int difference, PermacodeException.Kind kind, String phrase) throws IOException {
     byte[] preamble = Frame.PREAMBLE.clone();

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds the declarations of messages and stored records to their rules. */
 class SchemaTest {
@@ -47,11 +49,11 @@ class SchemaTest {
         @Tag(2) int retyped,
         @Tag(3) int moved,
         @Tag(4) int added,
-        @Tag(value = 5, since = 4) StoredAddress heldBack,
+        @Tag(value = 5, since = 5) StoredAddress heldBack,
         @Tag(Tag.SKIPPABLE) int hint) {}
     List<String> released =
         List.of(
-            "format level 3",
+            "format level 4",
             "SchemaTest.Sample 1 kept long",
             "SchemaTest.Sample 2 retyped long",
             "SchemaTest.Sample 9 moved int");
@@ -99,10 +101,10 @@ class SchemaTest {
             assertThat(shapes(current)).as(current.getSimpleName()).containsAll(shapes(frozen)));
   }
 
-  @Test
-  void soHasEveryPartOfFormatTwo() throws IOException {
-    assertThat(STORED.breaks(Files.readAllLines(Path.of("src/test/resources/format-2.schema"))))
-        .isEmpty();
+  @ParameterizedTest
+  @ValueSource(strings = {"format-2.schema", "format-3.schema"})
+  void soHasEveryPartOfTheLaterFormats(String listing) throws IOException {
+    assertThat(STORED.breaks(Files.readAllLines(Path.of("src/test/resources", listing)))).isEmpty();
   }
 
   private static List<String> shapes(Class<?> root) {

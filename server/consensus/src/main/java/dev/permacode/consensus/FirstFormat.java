@@ -7,6 +7,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.wire.FormatLevel;
 import java.io.DataInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -30,12 +31,15 @@ import java.util.zip.CheckedInputStream;
 /**
  * Converts the catalog's folder as the first release kept it: a file {@code voters}, and the files
  * of Apache Ratis under {@code raft/}. The commands and the snapshot's content stay as they are.
+ * Every later folder is only relabelled, so that the release that wrote it refuses it.
  */
 public final class FirstFormat {
   private static final System.Logger LOG = System.getLogger(FirstFormat.class.getName());
 
   /** "PCVOTER1". The last character is the folder's format. */
   private static final long LABEL = 0x5043_564f_5445_5231L;
+
+  private static final long TODAYS_LABEL = LABEL + FormatLevel.OLDEST - 1;
 
   private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.([0-9]{1,18})_([0-9]{1,18})");
   private static final String VOTERS = "voters";
@@ -60,13 +64,28 @@ public final class FirstFormat {
     conversion.disk.run(() -> conversion.run(setup));
   }
 
-  private void run(Setup setup) throws IOException {
+  /** Whether this release, or a later one, has started on the folder. */
+  public static boolean isConverted(Path folder, Scheduler scheduler) throws IOException {
+    return new FirstFormat(folder, scheduler).label() >= TODAYS_LABEL;
+  }
+
+  /** 0 if there is none, or it is damaged. */
+  private long label() throws IOException {
     Path voters = root.resolve(VOTERS);
     long label = Files.exists(voters) ? labelIfIntact(voters).orElse(0) : 0;
+    return label >>> Byte.SIZE == LABEL >>> Byte.SIZE ? label : 0;
+  }
+
+  private void run(Setup setup) throws IOException {
+    long label = label();
     boolean hasOldLog = Files.exists(root.resolve("raft"));
-    if (label > LABEL + 1 && label >>> Byte.SIZE == LABEL >>> Byte.SIZE) {
-      throw PermacodeException.tooNew("The catalog in " + root, label - LABEL + 1, 2);
-    } else if (label == LABEL + 1) {
+    if (label > TODAYS_LABEL) {
+      throw PermacodeException.tooNew(
+          "The catalog in " + root, label - LABEL + 1, FormatLevel.OLDEST);
+    } else if (label > LABEL) {
+      if (label < TODAYS_LABEL) {
+        markConverted();
+      }
       delete(root.resolve("raft"));
     } else if (label == LABEL || hasOldLog) {
       if (hasOldLog && !writeLog(label == LABEL ? readVoters() : alone(setup))) {
@@ -195,9 +214,9 @@ public final class FirstFormat {
     }
   }
 
-  /** From here on the first release refuses the folder, and does not take it for an empty one. */
+  /** From here on earlier releases refuse the folder, and do not take it for an empty one. */
   private void markConverted() {
-    ByteBuffer mark = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(LABEL + 1);
+    ByteBuffer mark = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(TODAYS_LABEL);
     mark.putInt(Bytes.checksum(mark.array(), 0, Long.BYTES));
     disk.delete("partial");
     try (Disk.File file = disk.create("partial")) {

@@ -61,7 +61,7 @@ class FirstFormatTest {
     assertThat(folder.resolve("raft")).doesNotExist();
     assertThat(folder.resolve("voters"))
         .content(StandardCharsets.ISO_8859_1)
-        .startsWith("PCVOTER2");
+        .startsWith("PCVOTER4");
     assertThat(convert(folder).last()).isEqualTo(log.last());
   }
 

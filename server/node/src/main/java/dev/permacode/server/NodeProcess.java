@@ -83,6 +83,9 @@ public final class NodeProcess implements AutoCloseable {
     started.push(transport);
     transport.listen(options.address(), security, this::route, options.memoryBytes() / 16);
     Path catalogFolder = createDurably(folder.resolve("catalog"));
+    if (!Membership.isNew(disk) && !FirstFormat.isConverted(catalogFolder, scheduler)) {
+      FullStop.require(options, scheduler, transport);
+    }
     Setup setup =
         Setup.of(
                 options.address(),

@@ -87,8 +87,6 @@ public final class Intake {
               sightings.add(
                   new RowTally.Sighting(spelling, source.excuses(spelling), row.example())));
     }
-    // A leader of the third release would keep each census, since it can't merge them.
-    sightings.removeIf(each -> held.haveCounted(each.spelling()));
     return new RowTally(
         sources.stream().mapToLong(source -> source.rows).sum(),
         sources.stream().mapToLong(Source::invalid).sum(),

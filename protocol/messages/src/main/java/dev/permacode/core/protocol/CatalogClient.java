@@ -237,10 +237,7 @@ public final class CatalogClient {
       } catch (PermacodeException unreachable) {
         return null;
       }
-      // The second is from an earlier release, which passes on only what it relays.
-      if (reply instanceof Reply.Elsewhere
-          || (reply instanceof Reply.Failure failure
-              && (failure.kind() == Kind.WRONG_NODE || failure.kind() == Kind.TOO_NEW))) {
+      if (reply instanceof Reply.Elsewhere) {
         return null;
       }
       provenDetour =

@@ -44,7 +44,7 @@ record Conditions(DictionarySpec spec, Lineage lineage, RuleState state, RowTall
   Command.Commit.Values forRecord(long added) {
     long before = lineage.count(spec);
     Spellings all = state.spellings().plus(tally.spellings());
-    if (tally.isCurrent() && state.spellings().scanned() >= before) {
+    if (tally.isScanned() && state.spellings().scanned() >= before) {
       all = all.withScanned(before + added);
     }
     return new Command.Commit.Values(

@@ -8,7 +8,6 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Tree;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,8 +24,6 @@ final class Relays {
   private final Scheduler scheduler;
   private final int fanOut;
   private final Map<Integer, Deadline> suspects = new HashMap<>();
-
-  private final BitSet ofEarlierReleases = new BitSet();
 
   /** By group: how long its last call took beyond the time for which a relay may hold one. */
   private final Map<Integer, Duration> lateness = new HashMap<>();
@@ -83,14 +80,7 @@ final class Relays {
     return until == null ? Duration.ZERO : until.left();
   }
 
-  /** As a relay, a node of an earlier release drops the parts of a request that it doesn't know. */
-  synchronized void noteRelease(int node, boolean isEarlier) {
-    ofEarlierReleases.set(node, isEarlier);
-  }
-
-  /**
-   * The least suspected of the node's group: if possible of this release, and with no other duty.
-   */
+  /** The least suspected of the node's group: if possible, one with no other duty. */
   synchronized int relayFor(Topology topology, int node, List<Address> voters) {
     int width = width(topology);
     return topology.members().stream()
@@ -98,7 +88,6 @@ final class Relays {
         .limit(width)
         .min(
             Comparator.<Member, Duration>comparing(member -> suspicion(member.id()))
-                .thenComparing(member -> ofEarlierReleases.get(member.id()))
                 .thenComparing(member -> member.draining() || voters.contains(member.address())))
         .orElseThrow()
         .id();

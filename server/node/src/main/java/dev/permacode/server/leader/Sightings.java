@@ -52,8 +52,8 @@ final class Sightings {
   }
 
   /**
-   * A folder whose id a restored catalog has given to another is refused, but may be the last
-   * to know of lost versions.
+   * A folder whose id a restored catalog has given to another is refused, but may be the last to
+   * know of lost versions.
    */
   void hearRefused(Address address, List<Sighting> seen) {
     office.barrier();

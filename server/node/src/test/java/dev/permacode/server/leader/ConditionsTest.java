@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** A writer of the third release has added a second string while this load read its rows. */
+/** The dictionary has a second string, which only an earlier release has scanned. */
 class ConditionsTest {
   private static final DictionarySpec SPEC = new DictionarySpec(1, "users", 1, 1, 1, 64, 1);
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.permacode</groupId>
     <artifactId>permacode</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0-dev</version>
   </parent>
   <artifactId>permacode-cli</artifactId>
   <description>The permacode command.</description>

@@ -83,7 +83,7 @@ final class StoredClusterTest {
         for (Answers answers : stored.answers()) {
           Dictionary dictionary = client.dictionary(answers.name());
           assertThat(dictionary.identity()).isEqualTo(answers.identity());
-          assertThat(dictionary.versions()).isEqualTo(answers.versions());
+          assertVersions(stored, dictionary, answers);
           answers.versions().forEach(version -> readWhole(dictionary, answers, version));
           loadMore(dictionary, answers);
         }
@@ -136,7 +136,7 @@ final class StoredClusterTest {
         assertThat(client.upgrade()).isEqualTo(FormatLevel.newest());
         for (Answers answers : stored.answers()) {
           Dictionary dictionary = client.dictionary(answers.name());
-          assertThat(dictionary.versions()).isEqualTo(answers.versions());
+          assertVersions(stored, dictionary, answers);
           readWhole(dictionary, answers, answers.versions().getLast());
           loadMore(dictionary, answers);
         }
@@ -162,7 +162,11 @@ final class StoredClusterTest {
             .isEqualTo(cells.stream().map(row -> row[1]).toList());
         assertThat(cli.run("versions", name, "--json").json().findValues("retired"))
             .map(JsonNode::asLong)
-            .containsExactly(0L, 100L, 0L, 0L);
+            .isEqualTo(
+                // From 0.4.0 on, the alter and the word on the copy are versions too.
+                showsAsACopy(stored)
+                    ? List.of(0L, 0L, 100L, 0L, 0L, 0L)
+                    : List.of(0L, 100L, 0L, 0L));
         cli.run("bitmap", name, "--column", "id_code", "--out", name + "-seen").succeeded();
         assertThat(cli.run("count", name + "-seen").succeeded().out()).isEqualTo("60\n");
       }
@@ -227,8 +231,20 @@ final class StoredClusterTest {
   }
 
   /** From 0.4.0 on a voter's folder shows that it is a copy, so the operator must vouch for it. */
+  private static boolean showsAsACopy(StoredCluster stored) {
+    return Stream.of("1", "2", "3").map(StoredCluster::ofFormat).noneMatch(stored::equals);
+  }
+
+  /** The operator's word is a version, which adds and retires nothing. */
+  private static void assertVersions(StoredCluster stored, Dictionary dictionary, Answers answers) {
+    List<Version> versions = dictionary.versions();
+    assertThat(versions).hasSize(answers.versions().size() + (showsAsACopy(stored) ? 1 : 0));
+    assertThat(versions).startsWith(answers.versions().toArray(Version[]::new));
+    assertThat(versions.getLast().size()).isEqualTo(answers.versions().getLast().size());
+  }
+
   private void start(StoredCluster stored, TestCluster cluster) throws Exception {
-    if (Stream.of("1", "2", "3").map(StoredCluster::ofFormat).noneMatch(stored::equals)) {
+    if (showsAsACopy(stored)) {
       cluster.start().failed(1, "resume --nothing-lost");
       cluster.cli(folder).run("resume", "--nothing-lost").succeeded();
     }

@@ -10,6 +10,6 @@
 **Fix.** `--as-is` settles doubts about a file and nothing else, and those refusals name it. No refusal of a file advises `--exact` now. That still does both: to narrow it would stop
 every script that uses it as it is documented, to let spellings in.
 
-**Test.** `UnnoticedSpellingsTest`: `theOptionThatSettlesAFilesFramingLetsInNoSpelling` and `theOptionThatSettlesAFilesFramingSplitsNoGroup`. Both take whatever option the refusal names.
+**Test.** `SubtleSpellingsTest`: `theOptionThatSettlesAFilesFramingLetsInNoSpelling` and `theOptionThatSettlesAFilesFramingSplitsNoGroup`. Both take whatever option the refusal names.
 
 **Cost.** An option. A script that has `--exact` for its framing stays unguarded until that is changed to `--as-is`.

@@ -15,6 +15,6 @@ Two gaps were closed later. A dictionary of UUIDs ran no scan. It now does, and 
 so `Twins` looks an id up in the other order, for as long as the dictionary doesn't show the id's own. A hit is no chance, so it refuses no sound input. A column of one order soon shows it, and then makes no lookups.
 
 **Test.** `RulingTest`: `oneUuidIsFoundInTheOtherByteOrderWhicheverCameFirst`, `idsOfTheOrderThatIsHeldAreNotLookedUp`, `randomUuidsInTwoByteOrdersAreRefusedWhicheverCameFirst`, `rawGuidsBesideTheirTextAreNotSentToAKind`, `digestsThatComeOneByOneAmongUuidsShowNoByteOrder`
-(2,000 dictionaries, none refused) and six ordinary columns. `UnnoticedSpellingsTest`: those with `Guid` or `guids` in their names.
+(2,000 dictionaries, none refused) and six ordinary columns. `SubtleSpellingsTest`: those with `Guid` or `guids` in their names.
 
 **Cost.** Three more bytes of each UUID are looked at, and a dictionary of UUIDs pays for [the scan](../values.md#cost). Neither was measured again. A column of different ids in the two orders needs `--exact` once. [What is left](respellings-that-may-be-two-ids.md).

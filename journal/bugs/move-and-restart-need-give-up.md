@@ -8,7 +8,7 @@
 
 **Fix.** The new log names the id that it gave up, which then counts as lost, and five voters can spare that. [A move in a full stop](move-in-a-full-stop-needs-give-up.md) is fixed too.
 
-**Still open:** of three voters, one moves and the leader dies for good before the move is over. Until the moved voter sets its log aside that needs `give-up`, and from then on `resume`.
+**A limit:** of three voters, one moves and the leader dies for good before the move is over. Until the moved voter sets its log aside that needs `give-up`, and from then on `resume`.
 
 **No design can go on unaided from every such moment.** Let L lead, F follow, and M's folder start at a new address just as L falls silent. F and the moved log hear the same if that folder is an image of M's machine,
 and M and L run on behind a cut. Those two are a majority, and confirm loads. If F and the image did too, one code would go to two strings.
@@ -23,6 +23,6 @@ and M and L run on behind a cut. Those two are a majority, and confirm loads. If
 The second needs the new id to be announced in a committed entry first. But a leader that finds an announcement goes on to the joint roster, in which F is no majority of the new voters, and that
 is the same wait again. What is left is a voter that holds both ids through the change, which voters of the third release would not count. It was not built.
 
-**Test.** `UnfinishedMovesTest`, of which `threeGoOnWhenTheLeaderDies` is expected to fail.
+**Test.** `UnfinishedMovesTest`, of which `threeWaitForAnOperatorWhenTheLeaderDies` pins the limit.
 
 **Cost.** A field in the log's first page and in the answer to a survey.

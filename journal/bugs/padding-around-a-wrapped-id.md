@@ -20,6 +20,6 @@ Two more cases came from an independent tester (a model), reading that fix:
 | numbered-ids-take-another-padding | `user_17` had no detail of its padding or quotes, so `CHAR(20)` gave way to `CHAR(32)`. | It has those that an integer has, for as long as there are few prefixes. |
 | advised-alter-recodes-padded-ids | `'17   '` was refused beside `17` with the advice `alter --as integer`. No kind reads padding that is inside quotes or invisible, so the `alter` passed over those ids, and each got a second code. | The scan notes such padding, and the advice is then to correct the input. `alter` refuses a held id that has it, unless `--null` names it. To have kinds read it would store forms that the third release can't read. |
 
-**Test.** `UnnoticedSpellingsTest.aKindThatWouldNotReadAHeldIdIsRefused`, `RulingTest.oneRowInASecondSpellingIsRefusedWhicheverCameFirst`, and the ordinary column "in quotes, before a CR".
+**Test.** `SubtleSpellingsTest.aKindThatWouldNotReadAHeldIdIsRefused`, `RulingTest.oneRowInASecondSpellingIsRefusedWhicheverCameFirst`, and the ordinary column "in quotes, before a CR".
 
 **Cost.** A column that has such ids both with padding and without is refused. One held id after a byte order mark stops an `alter --as`.

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.env.Address;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,9 +41,9 @@ class UnfinishedMovesTest {
         });
   }
 
+  /** The moved folder may be an image, whose original runs on with the leader behind a cut. */
   @Test
-  void threeGoOnWhenTheLeaderDies() throws Exception {
-    List<Boolean> wentOn = new ArrayList<>();
+  void threeWaitForAnOperatorWhenTheLeaderDies() {
     Stories.tell(
         3,
         0,
@@ -53,10 +51,9 @@ class UnfinishedMovesTest {
           LogNode leader = cluster.leader();
           moveHalfway(cluster);
           leader.losePower();
-          wentOn.add(cluster.tryToCommit(LONG_ENOUGH));
+          assertThat(cluster.tryToCommit(LONG_ENOUGH)).isFalse();
+          assertThat(cluster.nodes).anyMatch(it -> it.waitingFor().contains("permacode give-up"));
         });
-    KnownIssue.expectFailure(
-        "lost-leader-during-a-move-needs-resume", () -> assertThat(wentOn).containsOnly(true));
   }
 
   @Test

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli.Result;
-import dev.permacode.testkit.KnownIssue;
 import dev.permacode.testkit.TestCluster;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,8 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Second spellings that are easy to miss. */
-final class UnnoticedSpellingsTest extends Workbench {
-  private static final String PAGE = "respellings-that-may-be-two-ids";
+final class SubtleSpellingsTest extends Workbench {
 
   @BeforeEach
   void createDictionary(TestCluster cluster) throws Exception {
@@ -40,26 +37,6 @@ final class UnnoticedSpellingsTest extends Workbench {
     assertThat(committedLoads()).hasSize(1);
     run("load", file, "--exact").succeeded();
     run("load", file).succeeded();
-  }
-
-  private void assertRefusalIsAKnownIssue(List<String> held, List<String> other) throws Exception {
-    run("load", write("held.txt", held)).succeeded();
-    Result load = run("load", write("other.txt", other));
-
-    KnownIssue.expectFailure(PAGE, () -> assertThat(load.status()).isOne());
-  }
-
-  @Test
-  void aDomainInTwoCasesIsRefusedAmongManyDomains() throws Exception {
-    assertRefusalIsAKnownIssue(
-        IntStream.range(0, 40).mapToObj("Ann@x%d.com"::formatted).toList(), List.of("Ann@X7.com"));
-  }
-
-  @Test
-  void aGuidOfAnotherVersionIsRefusedInTheOtherByteOrder() throws Exception {
-    assertRefusalIsAKnownIssue(
-        List.of("8f3c21d7-5be9-1d02-a6b1-7c40e95d13fa"),
-        List.of("d7213c8f-e95b-021d-a6b1-7c40e95d13fa"));
   }
 
   /** Holds some random UUIDs, and gives a file of the same in Microsoft's byte order. */

@@ -6,15 +6,15 @@
 
 **Cause.** The stopped catalog answered the writer's withdrawal as if it knew every version.
 
-**Fix.** A stopped dictionary gives no verdict on a writer that has read all its input, unless this leader opened its attempt. The outcome is then unknown, which is exit status 3.
-A writer that has joined a new attempt before the loss comes to light is still told that it failed.
+**First fix.** A stopped dictionary gave no verdict on a writer that had read all its input, unless that leader had opened its attempt. That left out a restore that
+[doesn't show](restored-snapshot-gives-codes-again.md). Take the snapshot just before the commit: every disk, and all that the writer has heard, are then as after a power cut at that moment, when 1 is the true answer. So no check on the
+server can tell.
 
-**Test.** `OldCatalogTest.aWriterThatMissedItsCommitIsNotToldByAnOldCatalogThatThereWasNone`.
+**Fix.** Only a leader that has led since before the run could commit knows that it did not. Answers carry the leader's era, and the writer believes "stopped" only from the one that it last heard while reading.
+That replaces the first fix.
 
-**Cost.** Some loads that did fail exit with 3.
+**Test.** `OldCatalogTest.aWriterThatMissedItsCommitIsNotToldByAnOldCatalogThatThereWasNone` and the two after it.
 
-**Still open.** Every folder goes back by a restore that [doesn't show](restored-snapshot-gives-codes-again.md), after a commit of which the writer has not heard. If the load then fails, it exits with 1, and putting the newest folders back
-brings its commit back. `OldCatalogTest.norAfterARestoreThatNothingShows` is expected to fail.
+**Cost.** A load that fails after its input was read, under another leader than before, exits with 3. Its rerun then gives the true refusal.
 
-No fix can tell this case apart. Take the snapshot just before the commit: every disk, and all that the writer has heard, are then as after a power cut at that moment, when 1 is the true answer. The only way left is never to exit with 1 once
-a load's strings are sent and the leader has changed. A rerun with the same `--id` is right in both cases.
+A `create` that is retried into a restored catalog can still exit with 1, although the newest folders have the dictionary. It is empty, and has given no code.

@@ -11,3 +11,10 @@
 **Test.** The command's `HistoryTest.aCommandThatHasSeenMoreRefusesARestoredCluster`, and the node's `LostHistoryTest`.
 
 **Cost.** None.
+
+## A table of two dictionaries
+
+A manifest's `size` is that of its own load, so for a table with users and then campaigns the recipe gave 2, and `resume user_id --after 2` passed on 1,000 codes. The next load gave the lost hour's codes to other users.
+
+The recipe now reads every column's mark. And a code below the surviving size is refused, since it can't be the highest. That refusal names no number: whoever typed the surviving size next would give the lost codes again.
+`HistoryTest.theRecipeFindsTheHighestCodeOfAnyColumn` and `OldCatalogTest.aCodeBelowThoseThatSurviveIsRefusedAndGivesNoVoterUp` test them. `--after 0` is no longer a short form of `--nothing-lost`.

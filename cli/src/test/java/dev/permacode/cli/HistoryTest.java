@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.Cli.Result;
 import dev.permacode.testkit.Page;
 import dev.permacode.testkit.TestCluster;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** An operator meets lost history, and does as the messages and docs/history.md say. */
@@ -36,6 +39,10 @@ final class HistoryTest extends Workbench {
 
     run("load", write("next.txt", "fay\ngus\ncat\n"))
         .failed(1, "may have lost its newest versions", "--after CODE", "for good");
+    Result read = run("decode", "coded/first", "--version", 1, "--out", "early");
+    Matcher advice = Pattern.compile("'permacode (give-up [^']+)'").matcher(read.failed(1).err());
+    assertThat(advice.find()).as(read.err()).isTrue();
+    cli.run((Object[]) advice.group(1).split(" "));
     run("decode", "coded/first", "--version", 1, "--out", "back").succeeded();
     assertThat(lines("back/first.txt")).containsExactly("ann", "bob");
   }
@@ -88,7 +95,10 @@ final class HistoryTest extends Workbench {
       cluster.stop().succeeded();
       inFolderOf(cluster, "rm -r node-0; mv copy node-0");
       cluster.start().failed(1, "The nodes are running", "resume --nothing-lost");
-      run("load", write("next.txt", "cat\n")).failed(1, "copies", "permacode resume");
+      run("load", write("next.txt", "cat\n")).failed(1, "copies", "permacode resume --help");
+      assertThat(cli.run("resume", "--help").succeeded().out().replaceAll("\\s+", " "))
+          .contains("permacode status")
+          .doesNotContain("permacode versions");
       run("load", "next.txt", "--out", "coded/lost").failed(1, "permacode resume");
       cli.run("bitmap", "coded", "--out", "b").failed(1, "incomplete", "failed");
       run("resume", "--after", 1).failed(1, "seen codes of", "up to 2");
@@ -96,6 +106,40 @@ final class HistoryTest extends Workbench {
       run("resume", "--after", 2).succeeded();
       load("next", "cat");
       assertThat(lines("coded/next/next.txt")).containsExactly("3");
+    }
+  }
+
+  @Test
+  void theRecipeFindsTheHighestCodeOfAnyColumn() throws Exception {
+    try (TestCluster cluster = TestCluster.of(1)) {
+      create(cluster, new Model(), "--replicas", 1);
+      cli.run("create", "campaign", "--replicas", 1).succeeded();
+      write("hour.csv", "user,campaign\nann,mail\nbob,mail\ncat,mail\n");
+      run("load", "hour.csv", "--column", "user", "--out", "half").succeeded();
+      cli.run("load", "campaign", "half", "--column", "campaign", "--out", "coded").succeeded();
+
+      assertThat(Page.read("docs/history.md").runShell(cli).out().strip()).isEqualTo("3");
+    }
+  }
+
+  @Test
+  void aLostAlterIsShownAndMustBeRepeatedOrGivenUp() throws Exception {
+    try (TestCluster cluster = TestCluster.of(1)) {
+      create(cluster, new Model(), "--replicas", 1);
+      cluster.stop().succeeded();
+      inFolderOf(cluster, "cp -a node-0/catalog copy");
+      cluster.start().succeeded();
+      run("alter", "--null", "opted-out").succeeded();
+      cluster.stop().succeeded();
+      inFolderOf(cluster, "rm -r node-0/catalog; mv copy node-0/catalog");
+      cluster.start().failed(1, "are stopped");
+
+      run("resume", "--after", 0).failed(1, "The lost rule: --null='opted-out'", "--old-rule");
+      cli.run("resume", "--nothing-lost", "--old-rule").failed(2, "--after");
+      assertThat(run("alter", "--json").json().get("nulls")).isEmpty();
+      run("resume", "--after", 0, "--old-rule").succeeded();
+      load("next", "opted-out");
+      assertThat(lines("coded/next/next.txt")).containsExactly("1");
     }
   }
 

@@ -11,7 +11,13 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "Take loads again after lost history. The lost versions are given up for good.")
+    description = "Take loads again after lost history. The lost versions are given up for good.",
+    footer = {
+      "",
+      "If the voters' newest catalog/ folders still exist, don't resume: stop all loads and nodes, put those back, and start the nodes. That loses whatever was committed on the restored ones, so first see in 'permacode status' whether any dictionary has a later version than was restored. After a resume it is too late.",
+      "",
+      "CODE is the largest size that any load of DICT has reported or an output's manifest holds, or any larger number. The lost versions' values get new codes, so make their outputs again. See docs/history.md."
+    })
 final class ResumeCommand extends ClientCommand {
   @Parameters(arity = "0..1", paramLabel = "DICT", description = "The dictionary's name.")
   @Nullable String name;
@@ -28,12 +34,18 @@ final class ResumeCommand extends ClientCommand {
           "Instead of DICT and CODE, after a move or a copy: you vouch that nothing was loaded since the folders were copied. Resumes every stopped dictionary, and retires no codes.")
   boolean nothingLost;
 
+  @Option(
+      names = "--old-rule",
+      description =
+          "With DICT: give up a lost 'alter' too, and go on under the rule that survives.")
+  boolean oldRule;
+
   record Report(String dictionary, long version, long retired, long size) {}
 
   @Override
   void checkUsage() {
     UsageException.check(
-        nothingLost ? name == null && after == null : name != null && after != null,
+        nothingLost ? name == null && after == null && !oldRule : name != null && after != null,
         "Give DICT and --after CODE, or else only --nothing-lost.");
   }
 
@@ -43,7 +55,13 @@ final class ResumeCommand extends ClientCommand {
       String dictionary = name;
       long code = after;
       Report report =
-          report(dictionary, cluster.firstAnswer(() -> permacode.resume(dictionary, code)));
+          report(
+              dictionary,
+              cluster.firstAnswer(
+                  () ->
+                      oldRule
+                          ? permacode.resumeUnderOldRule(dictionary, code)
+                          : permacode.resume(dictionary, code)));
       printer.print(report, describe(report));
     } else {
       List<Report> reports =

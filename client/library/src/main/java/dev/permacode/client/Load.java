@@ -141,7 +141,8 @@ public final class Load implements AutoCloseable {
             shardMap.edition(),
             0,
             "",
-            participation.values);
+            participation.values,
+            0);
     return Ticket.of(
         shardMap.spec,
         participation.committed().map(LoadState.class::cast).orElse(open),

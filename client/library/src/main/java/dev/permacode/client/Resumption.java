@@ -15,26 +15,22 @@ import dev.permacode.core.protocol.Version;
  */
 final class Resumption {
   private final ClientContext context;
-  private final String name;
-  private final long after;
+  private final CatalogRequest.Resume word;
   private boolean mayHaveGivenUpVoters;
   private boolean mayHaveResumed;
 
-  Resumption(ClientContext context, String name, long after) {
+  Resumption(ClientContext context, CatalogRequest.Resume word) {
     this.context = context;
-    this.name = name;
-    this.after = after;
+    this.word = word;
   }
 
   String name() {
-    return name;
+    return word.name();
   }
 
-  /**
-   * Throws if it would be refused, or a node has seen anything that is lost. It changes nothing.
-   */
-  void checkNothingIsLost() {
-    requireAboveAllSeen(context.ask(new CatalogRequest.Resume(name, after, 0, true)));
+  /** Throws if it would be refused. It changes nothing. */
+  void check() {
+    requireAboveAllSeen(context.ask(word));
   }
 
   Version run() {
@@ -48,7 +44,7 @@ final class Resumption {
         requireAboveAllSeen(answer);
         mayHaveResumed |= answer.token() != 0;
         mayHaveGivenUpVoters |= answer.givesUpVoters();
-        answer = context.ask(new CatalogRequest.Resume(name, after, answer.token()));
+        answer = context.ask(word.withToken(answer.token()));
       }
       return answer.version().get();
     } catch (PermacodeException e) {
@@ -74,10 +70,10 @@ final class Resumption {
                         .flatMap(history -> SeenHistory.highestLost(context, spec, history)))
             .map(lost -> lost.size())
             .orElse(0L);
-    if (after < highest) {
+    if (word.after() < highest) {
       throw PermacodeException.invalid(
           "This client has seen codes of '%s' up to %d. Resume after that code, or a higher one."
-              .formatted(name, highest));
+              .formatted(name(), highest));
     }
   }
 

@@ -42,6 +42,8 @@ class OutcomeTest {
   private static final Reply TROUBLE = new Reply.Failure(Kind.DISK_FULL, "A disk is full.");
   private static final Version VERSION = new Version(1, "id", 1, 1, 1, 1, 0);
   private static final RuleState VALUES = RuleState.of(Rule.DEFAULT);
+  private static final long ERA = 11;
+  private static final Reply STOPPED = new LoadState.Stopped(false, ERA);
   private static final Reply COMMITTED =
       new LoadState.Committed(
           VERSION, 7, new long[] {0}, Lineage.empty(SPEC).then(VERSION.head(), false), VALUES);
@@ -51,7 +53,7 @@ class OutcomeTest {
   // The cluster's answers. The last in each queue is repeated.
   private final Queue<Reply> toBegin = new ArrayDeque<>(List.of(open(7)));
   private final Queue<Reply> toDelivered = new ArrayDeque<>();
-  private Reply toWithdraw = new LoadState.Stopped();
+  private Reply toWithdraw = STOPPED;
   private Reply toEncode = TROUBLE;
   private long withdrawnFrom;
 
@@ -63,7 +65,14 @@ class OutcomeTest {
 
   private static LoadState open(long attempt) {
     return new LoadState.Open(
-        attempt, Lineage.empty(SPEC), Strikes.NONE, topology().edition(SPEC.id()), 0, "", VALUES);
+        attempt,
+        Lineage.empty(SPEC),
+        Strikes.NONE,
+        topology().edition(SPEC.id()),
+        0,
+        "",
+        VALUES,
+        ERA);
   }
 
   private static Reply noCode() {
@@ -111,6 +120,12 @@ class OutcomeTest {
   }
 
   @Test
+  void aLeaderThatCameAfterTheRunCouldCommitGivesNoCertainty() {
+    toWithdraw = new LoadState.Stopped(false, ERA + 2);
+    assertThat(failedLoad(TROUBLE).kind()).isEqualTo(Kind.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void theOutcomeIsUnknownWhileTheAttemptStaysOpen() {
     toWithdraw = open(7);
     assertThat(failedLoad(TROUBLE).kind()).isEqualTo(Kind.OUTCOME_UNKNOWN);
@@ -145,7 +160,7 @@ class OutcomeTest {
   @Test
   void aReplacedLeaderCannotLeadTheWriterBackToAnEarlierAttempt() {
     toBegin.add(open(5));
-    assertThat(failedLoad(new LoadState.Stopped(), TROUBLE).kind()).isEqualTo(Kind.DISK_FULL);
+    assertThat(failedLoad(STOPPED, TROUBLE).kind()).isEqualTo(Kind.DISK_FULL);
     assertThat(withdrawnFrom).isEqualTo(7);
   }
 }

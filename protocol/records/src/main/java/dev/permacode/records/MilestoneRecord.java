@@ -4,12 +4,13 @@ import dev.permacode.core.protocol.Milestone;
 import dev.permacode.core.wire.Tag;
 import java.util.List;
 
-/** A {@link Milestone} on disk, in a file that earlier releases pass over. */
+/** A {@link Milestone} on disk. */
 public record MilestoneRecord(
     @Tag(Tag.SKIPPABLE) long term,
     @Tag(Tag.SKIPPABLE + 1) long index,
     @Tag(Tag.SKIPPABLE + 2) long digest,
-    @Tag(Tag.SKIPPABLE + 3) List<Resumption> resumptions) {
+    @Tag(Tag.SKIPPABLE + 3) List<Resumption> resumptions,
+    @Tag(30) List<StoredAlteredRule> rules) {
   public record Resumption(@Tag(Tag.SKIPPABLE) long id) {}
 
   public static MilestoneRecord of(Milestone milestone) {
@@ -17,13 +18,15 @@ public record MilestoneRecord(
         milestone.at().term(),
         milestone.at().index(),
         milestone.digest(),
-        milestone.resumptions().stream().map(it -> new Resumption(it.id())).toList());
+        milestone.resumptions().stream().map(it -> new Resumption(it.id())).toList(),
+        milestone.rules().stream().map(StoredAlteredRule::of).toList());
   }
 
   public Milestone toMilestone() {
     return new Milestone(
         new Milestone.Entry(term, index),
         digest,
-        resumptions.stream().map(it -> new Milestone.Resumption(it.id())).toList());
+        resumptions.stream().map(it -> new Milestone.Resumption(it.id())).toList(),
+        rules.stream().map(StoredAlteredRule::toAlteredRule).toList());
   }
 }

@@ -90,7 +90,7 @@ class CatalogServiceTest {
   }
 
   private static Reply resume(CatalogService service, long token) {
-    CatalogRequest.Resume request = new CatalogRequest.Resume("users", 9, token);
+    CatalogRequest.Resume request = new CatalogRequest.Resume("users", 9, token, false, false);
     return service.answer(
         new Envelope(Envelope.ANY_CLUSTER, Envelope.ANY_NODE, 0, request), request);
   }

@@ -184,7 +184,7 @@ class LostHistoryTest {
     assertThat(after.codes().get(50)).isBetween(1201L, 1250L);
     assertThat(admin.resume("users", 1200)).isEqualTo(resumed);
     assertThat(refused(Kind.HALTED, () -> admin.dictionary("devices").load(ids(0, 1))))
-        .hasMessageNotContaining("put those back");
+        .hasMessageNotContaining("put back");
     assertThat(admin.resume("devices", 0).retired()).isZero();
     assertThat(admin.dictionary("devices").load(ids(0, 1)).codes().get(0)).isOne();
     assertThat(after.result().mark().mixesWith(first.result().mark())).isTrue();
@@ -237,12 +237,12 @@ class LostHistoryTest {
     assertThat(refused(Kind.HALTED, later::latest)).hasMessageContaining("lost version 2");
     refused(Kind.HALTED, later::versions);
     assertThat(later.at(2).size()).isEqualTo(220);
-    assertThat(refused(Kind.INVALID, () -> nodes.client(remembering).resume("users", 199)))
-        .hasMessageContaining("This client has seen codes of 'users' up to 200");
+    assertThat(refused(Kind.INVALID, () -> admin.resume("users", 200)))
+        .hasMessageContaining("not the highest code");
     assertThat(refused(Kind.HALTED, () -> later.load(ids(400, 401))))
         .hasMessageContaining("This client has seen a version 2");
 
-    assertThat(admin.resume("users", 200).retired()).isZero();
+    assertThat(admin.resume("users", 220).retired()).isZero();
     assertThat(later.load(ids(400, 401)).codes().get(0)).isEqualTo(221);
     assertThat(before.latest().decode(reissued.codes()).text(119)).isEqualTo("user-319");
   }

@@ -74,7 +74,7 @@ class OutcomeTest {
             switch (Envelope.decode(bytes).request()) {
               case CatalogRequest.Report _ ->
                   CompletableFuture.completedFuture(
-                      Codec.encode(Reply.class, new LoadState.Stopped()));
+                      Codec.encode(Reply.class, new LoadState.Stopped(false, 0)));
               case CatalogRequest.Begin _ when begun.get() -> {
                 rejoining.complete(true);
                 yield new CompletableFuture<>();

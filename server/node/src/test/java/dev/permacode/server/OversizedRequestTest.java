@@ -44,15 +44,14 @@ class OversizedRequestTest {
     assertThat(new CatalogRequest.Describe("x".repeat(128), 0).name()).hasSize(128);
     assertThatThrownBy(() -> new CatalogRequest.Describe(LONG, 0))
         .hasMessage("A dictionary's name has at most 128 characters.");
-    assertThatThrownBy(() -> new CatalogRequest.Resume(LONG, 1, 1)).hasMessageContaining("128");
+    assertThatThrownBy(() -> new CatalogRequest.Resume(LONG, 1, 1, false, false))
+        .hasMessageContaining("128");
     assertThatThrownBy(() -> new CatalogRequest.Begin(1, LONG, 1, List.of()))
         .hasMessageContaining("256");
     assertThatThrownBy(() -> new CatalogRequest.Writer(1, LONG, 1, 0, 1))
         .hasMessageContaining("256");
     CatalogRequest.Writer writer = new CatalogRequest.Writer(1, "hour", 1, 0, 1);
-    assertThat(
-            new CatalogRequest.Withdraw(writer, CatalogRequest.Phase.READING, LONG, List.of())
-                .refusal())
+    assertThat(new CatalogRequest.Withdraw(writer, CatalogRequest.Phase.READING, LONG).refusal())
         .hasSize(8192);
   }
 }

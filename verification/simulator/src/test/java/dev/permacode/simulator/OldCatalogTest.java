@@ -16,7 +16,6 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Wiretap;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +103,9 @@ class OldCatalogTest {
     restartWith(old, durableDisks());
 
     assertThat(refused(Kind.HALTED, it -> scene.load(open(it)))).hasMessageContaining("an alter");
-    assertThat(scene.new Client().call(it -> it.resume(Cluster.DICTIONARY, 0)).retired()).isZero();
+    assertThat(
+            scene.new Client().call(it -> it.resumeUnderOldRule(Cluster.DICTIONARY, 40)).retired())
+        .isZero();
     load();
     hosts.forEach(Host::losePower);
     hosts.forEach(Host::startIfDown);
@@ -112,7 +113,7 @@ class OldCatalogTest {
   }
 
   @Test
-  void anAlterThatIsRetriedIntoAStoppedCatalogMayHaveTakenEffect() {
+  void anAlterThatIsRetriedIntoAStoppedCatalogIsConfirmed() {
     List<Runnable> answers = new ArrayList<>();
     scene.cluster.network.setDetainer(
         (request, isReply, delivery) ->
@@ -125,11 +126,9 @@ class OldCatalogTest {
     restartWith(copies, copies);
     scene.cluster.network.setDetainer((_, _, _) -> false);
 
-    PermacodeException failure = (PermacodeException) scene.finish(alter).exceptionNow();
+    assertThat(scene.finish(alter)).isCompleted();
     scene.new Client().call(Permacode::resumeWithNothingLost);
     assertThat(scene.new Client().<Long>call(it -> open(it).rule().maxNew())).isEqualTo(1000);
-    assertThat(failure.kind()).isEqualTo(Kind.OUTCOME_UNKNOWN);
-    assertThat(failure).hasMessageContaining("are stopped");
   }
 
   @Test
@@ -181,7 +180,7 @@ class OldCatalogTest {
 
   /** Writer and nodes see just what they would if the power had failed before the commit. */
   @Test
-  void norAfterARestoreThatNothingShows() throws Exception {
+  void norAfterARestoreThatNothingShows() {
     List<Drive.Image> old = scene.copyDisks();
     scene.cluster.network.setDetainer(
         (request, isReply, _) -> isReply && Wiretap.kindOf(request).equals("Report"));
@@ -194,9 +193,7 @@ class OldCatalogTest {
 
     restartWith(newest, newest);
     scene.awaitStatus(status -> status.dictionaries().getFirst().version() == 2);
-    KnownIssue.expectFailure(
-        "committed-load-exits-1-after-a-restore",
-        () -> assertThat(told).isEqualTo(Kind.OUTCOME_UNKNOWN));
+    assertThat(told).isEqualTo(Kind.OUTCOME_UNKNOWN);
   }
 
   @Test
@@ -294,6 +291,22 @@ class OldCatalogTest {
     hosts.forEach(Host::startIfDown);
     scene.world.runFor(A_WHILE);
     assertThat(load()).isEqualTo(3);
+  }
+
+  @Test
+  void aCodeBelowThoseThatSurviveIsRefusedAndGivesNoVoterUp() {
+    hosts.forEach(Host::losePower);
+    hosts.getFirst().startIfDown();
+    scene.world.runFor(A_WHILE);
+    scene.new Client().call(it -> it.giveUp(hosts.get(1).address(), hosts.get(2).address()));
+    refused(Kind.INVALID, it -> it.resume(Cluster.DICTIONARY, 39));
+    hosts.forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+    assertThat(load()).isEqualTo(2);
+
+    assertThat(refused(Kind.INVALID, it -> it.resume(Cluster.DICTIONARY, 79)))
+        .hasMessageContaining("79 is not the highest code")
+        .hasMessageNotContaining("80");
   }
 
   @Test
@@ -461,7 +474,7 @@ class OldCatalogTest {
       drive.packs().stream().filter(name -> !kept.contains(name)).forEach(drive::loseFile);
     }
     scene.world.runFor(A_WHILE);
-    resumeAfter(0);
+    resumeAfter(40);
     assertThat(scene.new Client().call(Permacode::status).problems()).isEmpty();
   }
 
@@ -522,8 +535,8 @@ class OldCatalogTest {
     restartWith(copies, copies);
     scene.world.runFor(A_WHILE);
     assertThat(refused(Kind.HALTED, it -> open(it).versions()))
-        .hasMessageContaining("permacode status")
-        .hasMessageNotContaining("permacode versions");
+        .hasMessageContaining("permacode resume --help")
+        .satisfies(told -> assertThat(told.getMessage().split(" ")).hasSizeLessThan(75));
     assertThat(scene.new Client().call(Permacode::status).dictionaries().getFirst().version())
         .isOne();
   }
@@ -584,7 +597,7 @@ class OldCatalogTest {
   }
 
   @Test
-  void norOnceAnotherDictionaryHasBeenResumed() throws Exception {
+  void norOnceAnotherDictionaryHasBeenResumed() {
     scene.new Client().call(it -> it.create("another"));
     scene.world.runFor(A_WHILE);
     List<Drive.Image> old = scene.copyDisks().stream().map(Drive.Image::copied).toList();
@@ -598,11 +611,7 @@ class OldCatalogTest {
     scene.world.runFor(A_WHILE);
     refused(Kind.HALTED, it -> open(it).latest());
 
-    CompletableFuture<?> vouched =
-        scene.finish(scene.new Client().start(Permacode::resumeWithNothingLost));
-
-    KnownIssue.expectFailure(
-        "resume-of-another-hides-a-lost-alter",
-        () -> assertThat(vouched).isCompletedExceptionally());
+    assertThat(refused(Kind.INVALID, Permacode::resumeWithNothingLost))
+        .hasMessageContaining("--max-new 2");
   }
 }

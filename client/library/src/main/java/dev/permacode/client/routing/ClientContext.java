@@ -35,12 +35,7 @@ public record ClientContext(
           request instanceof CatalogRequest.Create
               || request instanceof CatalogRequest.Alter
               || request instanceof CatalogRequest.Drain;
-      // A dictionary may stop after an alter has taken effect, and before that is answered.
-      boolean isUnanswered =
-          e.kind() == PermacodeException.Kind.UNAVAILABLE
-              || (e.kind() == PermacodeException.Kind.HALTED
-                  && request instanceof CatalogRequest.Alter);
-      if (isChange && isUnanswered) {
+      if (isChange && e.kind() == PermacodeException.Kind.UNAVAILABLE) {
         throw new PermacodeException(
             PermacodeException.Kind.OUTCOME_UNKNOWN,
             "The change may have taken effect, or may yet. Run it again to settle that. "

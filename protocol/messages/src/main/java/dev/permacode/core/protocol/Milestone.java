@@ -11,11 +11,15 @@ import java.util.Optional;
  * @param at an entry of the catalog's log, at or after that change
  * @param digest of every dictionary's identity, rule and placement
  * @param resumptions every version by which an operator had resumed a dictionary
+ * @param rules those of the dictionaries that have been altered
  */
 public record Milestone(
-    @Tag(1) Entry at, @Tag(2) long digest, @Tag(3) List<Resumption> resumptions) {
+    @Tag(1) Entry at,
+    @Tag(2) long digest,
+    @Tag(3) List<Resumption> resumptions,
+    @Tag(4) List<AlteredRule> rules) {
   /** What a node remembers until it has heard of one. */
-  public static final Milestone NONE = new Milestone(new Entry(0, 0), 0, List.of());
+  public static final Milestone NONE = new Milestone(new Entry(0, 0), 0, List.of(), List.of());
 
   public record Entry(@Tag(1) long term, @Tag(2) long index) {}
 

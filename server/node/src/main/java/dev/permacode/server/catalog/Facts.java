@@ -48,15 +48,18 @@ public final class Facts {
   }
 
   /** The newest version, or none while it is empty. A catalog that lost history can't tell. */
-  public Reply.Versions latest(long dictionary) {
-    catalog.refuseIfClosed(dictionary);
+  public Reply.Versions latest(long dictionary, boolean evenIfStopped) {
     // Together, since a rule is fitted to the strings of the head.
     return catalog.read(
         dictionary,
         log -> {
+          if (!evenIfStopped) {
+            catalog.refuseIfClosed(dictionary);
+          }
           long head = log.head().version();
           List<Version> newest = head == 0 ? List.of() : List.of(log.read(head).version());
-          return new Reply.Versions(newest, log.lineage(), log.rules.now());
+          return new Reply.Versions(
+              newest, log.lineage(), log.rules.now(), catalog.closure(dictionary).isPresent());
         });
   }
 
@@ -75,7 +78,7 @@ public final class Facts {
         request.dictionary(),
         log ->
             new Reply.Versions(
-                versions, log.lineage().through(log.head(last)), log.rules.at(last)));
+                versions, log.lineage().through(log.head(last)), log.rules.at(last), false));
   }
 
   public Reply.Located locate(CatalogRequest.Locate request) {

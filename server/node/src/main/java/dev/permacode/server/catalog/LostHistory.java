@@ -2,24 +2,20 @@ package dev.permacode.server.catalog;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.AlteredRule;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 
 /** What people are told when a dictionary may have lost versions. */
 public final class LostHistory {
-  /** Writers may have gone on before the loss came to light. */
-  public static final String PRICE_OF_GOING_BACK =
-      "That loses whatever any dictionary has committed since they were last in use, so first stop all loads, and see in 'permacode status' whether any has a later version than was restored. After a 'resume' it is too late.";
 
   /** The evidence for a dictionary that is created while no other can be resumed. */
   public static final String BORN_STOPPED =
       "It was created while every other dictionary was stopped. Unless it takes the place of one that the catalog has lost, its highest code is 0.";
 
-  static final String PUT_BACK =
-      "If the voters' newest catalog folders still exist, stop the voters and put those back, and restart the other nodes too. "
-          + PRICE_OF_GOING_BACK;
-
   static final String ON_COPIES =
-      "The catalog was started from copies of its voters' folders, and can't tell whether they are the newest. If nothing was loaded since the copies were made, as when a cluster is moved, run 'permacode resume --nothing-lost'.";
+      "The catalog runs on copies of its folders, which may be old. If nothing was loaded since, run 'permacode resume --nothing-lost'.";
 
   private static final String STOPPED = "are stopped, so that no code is given out twice";
 
@@ -39,21 +35,58 @@ public final class LostHistory {
     }
   }
 
-  /** The evidence is sentences that say how it is known, and how to get the versions back. */
-  public static PermacodeException refusal(String name, Head surviving, String evidence) {
-    return new PermacodeException(
-        Kind.HALTED,
-        ("Loads into '%s' %s. Its history is here up"
-                + " to version %d and code %d, and later versions may be lost. %s %s")
-            .formatted(
-                name, STOPPED, surviving.version(), surviving.size(), evidence, lastResort(name)));
+  /**
+   * A code below those that survive is not the highest in use. The message names no code that would
+   * pass, since the least such would give the lost ones again.
+   */
+  public static void requireSizeCovered(
+      CatalogRequest.Resume word, DictionarySpec spec, Head surviving) {
+    if (!word.nothingLost()
+        && word.after() < surviving.size()
+        && surviving.size() > spec.emptyHead().size()) {
+      throw PermacodeException.invalid(
+          "%d is not the highest code of '%s': the surviving versions have higher ones, and lost versions may have added more. Give the largest size that any load of this dictionary has reported, or more. If no version is lost, run 'permacode resume --nothing-lost'."
+              .formatted(word.after(), word.name()));
+    }
   }
 
-  public static String lastResort(String name) {
-    return ("Failing that, find the highest code in use, which is the largest size that a load has"
-            + " reported or an output's manifest holds, or take any larger number. Then run"
-            + " 'permacode resume %s --after CODE'. That gives up the lost versions for good: their"
-            + " values get new codes, so their outputs must be made again. Repeat any lost 'alter' before the next load.")
-        .formatted(name);
+  public static PermacodeException ruleRefusal(String name, AlteredRule lost, AlteredRule own) {
+    return PermacodeException.invalid(
+        """
+        The catalog has lost an alter of '%1$s', and under the old rule an id could get a second code.
+        The lost rule: %2$s
+        The old rule: %3$s
+        Bring the lost one back with 'permacode alter %1$s', and resume again. To give it up, resume %1$s with --after and --old-rule."""
+            .formatted(name, show(lost), show(own)));
+  }
+
+  private static String show(AlteredRule rule) {
+    return rule.options().isEmpty() ? "no options" : rule.options();
+  }
+
+  /** The evidence is a sentence that says how it is known. */
+  public static PermacodeException refusal(
+      String name, Head surviving, String evidence, boolean mayGoBack) {
+    return new PermacodeException(
+        Kind.HALTED,
+        "Loads into '%s' %s. %s It survives up to version %d and code %d. %s"
+            .formatted(
+                name,
+                STOPPED,
+                evidence,
+                surviving.version(),
+                surviving.size(),
+                nextStep(name, mayGoBack)));
+  }
+
+  /** For a catalog that has no leader, and so names no dictionary. */
+  public static String lastResort() {
+    return "Failing that: " + nextStep("DICT", false);
+  }
+
+  /** Either step can lose data, and the command's help says how. */
+  private static String nextStep(String name, boolean mayGoBack) {
+    return "Read 'permacode resume --help'. Then %sgive up the rest for good with 'permacode resume %s --after CODE'."
+        .formatted(mayGoBack ? "put back the newest catalog folders, or " : "", name);
   }
 }

@@ -1,5 +1,6 @@
 package dev.permacode.server.catalog;
 
+import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Spellings;
@@ -16,6 +17,8 @@ final class RuleLog {
   private final NavigableMap<Long, Rule> rules = new TreeMap<>();
 
   private long revision;
+  private long number;
+  private String options = "";
   private Spellings spellings = Spellings.NONE;
   private long surveyed;
 
@@ -28,16 +31,37 @@ final class RuleLog {
     return now().withRule(rules.lowerEntry(Math.max(1, version)).getValue());
   }
 
+  /** Whether it may differ from the one that the dictionary was created with. */
+  boolean isAltered() {
+    return revision != 0 || number != 0;
+  }
+
+  AlteredRule altered(long dictionary) {
+    return new AlteredRule(dictionary, number, options);
+  }
+
+  /** Makes the present rule newer than any with this number. */
+  void outnumber(long other) {
+    number = Math.max(number, other + 1);
+  }
+
   /** Gives every version this rule. */
   void start(Rule rule) {
     rules.clear();
-    rules.put(0L, rule);
+    put(0, rule);
   }
 
-  void alter(long afterVersion, Rule rule, long newRevision) {
+  /** No earlier rule may follow. */
+  private void put(long afterVersion, Rule rule) {
+    rules.put(afterVersion, rule);
+    options = RuleText.of(rule);
+  }
+
+  void alter(long afterVersion, Rule rule, long newRevision, boolean numbered) {
     if (rule.id() != now().rule().id()) {
-      rules.put(afterVersion, rule);
+      put(afterVersion, rule);
     }
+    number += numbered ? 1 : 0;
     revision = newRevision;
   }
 
@@ -56,12 +80,14 @@ final class RuleLog {
             .toList(),
         revision,
         StoredSpelling.of(spellings.all()),
-        surveyed);
+        surveyed,
+        number);
   }
 
   void restore(RuleRecord saved) {
-    saved.terms().forEach(term -> rules.put(term.after(), term.rule().toRule()));
+    saved.terms().forEach(term -> put(term.after(), term.rule().toRule()));
     revision = saved.revision();
+    number = saved.number();
     survey(0, saved.surveyed(), saved.spellings());
   }
 }

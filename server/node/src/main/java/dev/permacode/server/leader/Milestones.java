@@ -41,7 +41,10 @@ final class Milestones {
       Position at = office.consensus.committed();
       current =
           new Milestone(
-              new Milestone.Entry(at.term(), at.index()), now.digest(), now.resumptions());
+              new Milestone.Entry(at.term(), at.index()),
+              now.digest(),
+              now.resumptions(),
+              now.rules());
     }
     return current;
   }
@@ -62,8 +65,12 @@ final class Milestones {
     return finding == Finding.LOST;
   }
 
+  boolean isHeld(Milestone seen) {
+    return office.consensus.mayHold(new Position(seen.at().term(), seen.at().index()));
+  }
+
   private Finding judge(Milestone seen) {
-    if (office.consensus.mayHold(new Position(seen.at().term(), seen.at().index()))) {
+    if (isHeld(seen)) {
       return Finding.HELD;
     }
     Milestone now = current();

@@ -3,6 +3,7 @@ package dev.permacode.server.leader;
 import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
+import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
@@ -49,18 +50,25 @@ final class Resumptions {
               closure.map(Closure::highestCode).orElse(0L),
               pulses.sightings.highestLostCode(dictionary));
       LostHistory.requireAbove(highest, request.name(), request.after());
+      LostHistory.requireSizeCovered(request, layout.spec(), before.head());
+      Optional<AlteredRule> lostRule = catalog.lostRule(dictionary);
+      if (lostRule.isPresent() && !request.oldRule()) {
+        throw LostHistory.ruleRefusal(
+            request.name(), lostRule.get(), catalog.alteredRule(dictionary));
+      }
       requireEveryShard(layout, before.head());
       long token =
           Digests.fold(office.era, dictionary, before.resumptions().size(), closure.hashCode());
       if (request.token() != token) {
         return Reply.Resumed.askAgainWith(token).about(layout.spec(), before);
       }
-      office.propose(new Command.Resume(dictionary, request.after(), office.era));
+      office.propose(
+          new Command.Resume(dictionary, request.after(), office.era, request.oldRule()));
       pulses.hurry();
       awaitNodes(dictionary);
     }
     if (catalog.closure(dictionary).isPresent()) {
-      throw PermacodeException.unavailable("A node has just told of higher codes.");
+      throw PermacodeException.unavailable("A node has just told of more that is lost.");
     }
     List<Lineage.Resumption> all = catalog.lineage(dictionary).resumptions();
     return Reply.Resumed.as(catalog.version(dictionary, all.getLast().version()));

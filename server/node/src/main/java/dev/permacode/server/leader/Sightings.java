@@ -2,11 +2,13 @@ package dev.permacode.server.leader;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.Milestone;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Reply.Sighting;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
+import dev.permacode.records.StoredAlteredRule;
 import dev.permacode.server.catalog.Catalog;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -43,7 +45,11 @@ final class Sightings {
       boolean isOld =
           milestones.isLost(node, seen)
               || (unknown.stream().anyMatch(this::isNews) && !milestones.isResumedSince(seen));
-      record(catalog.topology().member(node).toString(), isOld, unknown);
+      String who = catalog.topology().member(node).toString();
+      record(who, isOld, unknown);
+      if (!milestones.isHeld(seen)) {
+        hearRules(who, seen.rules());
+      }
       lost.compute(node, (_, _) -> unknown.isEmpty() ? null : unknown);
     } catch (PermacodeException e) {
       // Unable to tell, or to record it: either way this leader must not commit.
@@ -59,6 +65,20 @@ final class Sightings {
     office.barrier();
     List<Sighting> unknown = unknown(seen);
     record("the folder at " + address, unknown.stream().anyMatch(this::isNews), unknown);
+  }
+
+  /** Takes the rules of a history that the log lacks, and closes each dictionary that lost one. */
+  void hearRules(String who, List<AlteredRule> seen) {
+    if (seen.stream().noneMatch(catalog::isNews)) {
+      return;
+    }
+    // It may only have been set since this leader last looked.
+    office.barrier();
+    for (AlteredRule rule : seen.stream().filter(catalog::isNews).toList()) {
+      String evidence = "The catalog has lost an alter that %s has seen.".formatted(who);
+      LOG.log(Level.ERROR, evidence);
+      office.propose(new Command.RuleLost(StoredAlteredRule.of(rule), evidence));
+    }
   }
 
   private void record(String who, boolean isOld, List<Sighting> unknown) {
@@ -138,7 +158,7 @@ final class Sightings {
     List<String> signs = new ArrayList<>(lostDictionaries());
     for (int node : milestones.nodesThatSawALoss()) {
       signs.add(
-          "Something is lost: %s has seen an alter, a new dictionary or a move of replicas that the catalog lacks.%s Failing that, resume each dictionary with --after, and repeat each lost 'alter'."
+          "Something is lost: %s has seen an alter, a new dictionary or a move of replicas that the catalog lacks.%s Failing that, resume each dictionary with --after."
               .formatted(catalog.topology().member(node), catalog.adviceOnGoingBack()));
     }
     if (!signs.isEmpty()) {

@@ -131,7 +131,7 @@ public final class Truth implements Observer {
     long[] version = {head().version()};
     changes.addAll(
         facts.history(new CatalogRequest.History(dictionary, version, shards)).changes());
-    Version recorded = facts.latest(dictionary).versions().getFirst();
+    Version recorded = facts.latest(dictionary, false).versions().getFirst();
     return ledger.append(
         recorded,
         commit,

@@ -12,6 +12,7 @@
   <modules>
     <module>core</module>
     <module>store/locations</module>
+    <module>store/s3</module>
     <module>protocol/messages</module>
     <module>protocol/records</module>
     <module>protocol/authority</module>

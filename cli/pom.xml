@@ -58,6 +58,13 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- bin/permacode adds it, with its libraries, for commands that name an s3:// path. -->
+    <dependency>
+      <groupId>dev.permacode</groupId>
+      <artifactId>permacode-s3</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +32,7 @@ import picocli.CommandLine.Option;
 /** Which of the files in a command's PATHs are read. */
 final class PathOptions {
   static final String STANDARD_STREAM = "-";
-  static final String PATH_HELP = "A file, a folder, or - for standard input.";
+  static final String PATH_HELP = "A file or folder, local or s3://, or - for standard input.";
   static final String FORMAT_HELP =
       "Such as csv, jsonl.gz or parquet, for standard input (default: txt) and files with no known ending. With neither, it overrules the names.";
 
@@ -101,8 +102,14 @@ final class PathOptions {
     return new Opened(new Selection(locations, piped, format, hidden, allowIncomplete), copy);
   }
 
-  static List<Location> locationsOf(List<String> paths) {
-    return paths.stream().filter(path -> !path.equals(STANDARD_STREAM)).map(Locations::of).toList();
+  static List<Location> locationsOf(List<String> paths) throws IOException {
+    List<Location> locations = new ArrayList<>();
+    for (String path : paths) {
+      if (!path.equals(STANDARD_STREAM)) {
+        locations.addAll(Locations.of(path).matches());
+      }
+    }
+    return locations;
   }
 
   private static NamelessFile copyStandardInput(Path scratch) throws InterruptedException {

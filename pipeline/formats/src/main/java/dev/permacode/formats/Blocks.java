@@ -1,10 +1,11 @@
 package dev.permacode.formats;
 
 import dev.permacode.core.Digests;
+import dev.permacode.store.ReadOnlyChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.NonWritableChannelException;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.zip.CRC32C;
@@ -31,15 +32,16 @@ final class Blocks {
     checksums = new AtomicIntegerArray(Math.toIntExact(Math.ceilDiv(fileBytes, blockBytes)));
   }
 
-  SeekableByteChannel checking(SeekableByteChannel file) {
+  ReadOnlyChannel checking(SeekableByteChannel file) {
     return new CheckedChannel(file);
   }
 
   /** Stands for the blocks that the ranges touch. Only those that nobody has read are read now. */
   long fingerprint(List<Source.Range> ranges) throws IOException {
     long fingerprint = fileBytes;
-    try (SeekableByteChannel file = source.open()) {
+    try (ReadOnlyChannel file = source.open()) {
       for (Source.Range range : ranges) {
+        file.expect(range.start(), range.end());
         long end = Math.ceilDiv(Math.min(range.end(), fileBytes), blockBytes);
         for (int block = (int) (range.start() / blockBytes); block < end; block++) {
           if (checksums.get(block) == UNREAD) {
@@ -53,20 +55,20 @@ final class Blocks {
   }
 
   /** Reads only whole blocks: straight into the caller's buffer, or else by way of its own. */
-  private final class CheckedChannel implements SeekableByteChannel {
+  private final class CheckedChannel extends ReadOnlyChannel {
     private final SeekableByteChannel file;
     private final CRC32C checksum = new CRC32C();
     private ByteBuffer kept = ByteBuffer.allocate(0);
     private long keptStart = -1;
-    private volatile long position;
 
     CheckedChannel(SeekableByteChannel file) {
+      super(fileBytes);
       this.file = file;
     }
 
     @Override
     public int read(ByteBuffer into) throws IOException {
-      long from = position;
+      long from = position();
       if (from >= fileBytes) {
         return -1;
       }
@@ -81,7 +83,7 @@ final class Blocks {
         length = Math.min(wanted, kept.limit() - intoBlock);
         into.put(kept.slice(intoBlock, length));
       }
-      position = from + length;
+      position(from + length);
       return length;
     }
 
@@ -97,10 +99,15 @@ final class Blocks {
 
     private void readBlocks(long start, ByteBuffer into) throws IOException {
       file.position(start);
-      while (into.hasRemaining()) {
-        if (file.read(into) < 0) {
-          throw source.changed();
+      try {
+        while (into.hasRemaining()) {
+          if (file.read(into) < 0) {
+            throw source.changed();
+          }
         }
+      } catch (FileSystemException e) {
+        // A decompressor would blame the file for its store's trouble.
+        throw source.unreadable(e);
       }
       int block = (int) (start / blockBytes);
       for (int at = 0; at < into.limit(); at += blockBytes, block++) {
@@ -115,29 +122,11 @@ final class Blocks {
     }
 
     @Override
-    public long position() {
-      return position;
-    }
-
-    @Override
-    public SeekableByteChannel position(long newPosition) {
-      position = newPosition;
-      return this;
-    }
-
-    @Override
-    public long size() {
-      return fileBytes;
-    }
-
-    @Override
-    public int write(ByteBuffer from) {
-      throw new NonWritableChannelException();
-    }
-
-    @Override
-    public SeekableByteChannel truncate(long size) {
-      throw new NonWritableChannelException();
+    public void expect(long start, long end) {
+      if (file instanceof ReadOnlyChannel remote) {
+        long blocks = Math.ceilDiv(Math.min(end, fileBytes), blockBytes);
+        remote.expect(start - start % blockBytes, blocks * blockBytes);
+      }
     }
 
     @Override

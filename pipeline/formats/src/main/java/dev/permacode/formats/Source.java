@@ -1,15 +1,18 @@
 package dev.permacode.formats;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.store.FileReplacedException;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
+import dev.permacode.store.ReadOnlyChannel;
 import java.io.IOException;
-import java.nio.channels.SeekableByteChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An input file as it was when first seen, and the errors that name it. */
 public final class Source {
@@ -27,9 +30,14 @@ public final class Source {
 
   /** Its format and its messages go by the name, which need not be the location's. */
   public Source(Location location, String name) {
+    this(location, name, null);
+  }
+
+  /** With what a listing has said of it, if one has. */
+  public Source(Location location, String name, Location.@Nullable Status listed) {
     this.location = location;
     this.name = name;
-    firstSeen = status();
+    firstSeen = listed == null ? status() : listed;
     if (firstSeen.kind() != Location.Kind.FILE) {
       throw invalid("it is not a regular file. To read from a pipe, use - for standard input.");
     }
@@ -49,9 +57,9 @@ public final class Source {
   }
 
   /** A read fails with {@link #changed} if it meets other bytes than any read before it did. */
-  public SeekableByteChannel open() {
+  public ReadOnlyChannel open() {
     try {
-      return blocks.checking(location.open());
+      return blocks.checking(location.open(firstSeen));
     } catch (IOException e) {
       throw unreadable(e);
     }
@@ -73,8 +81,14 @@ public final class Source {
 
   /** Fails if the file was written to or replaced, even where it was read only once. */
   public void checkUnchanged() {
-    if (!status().equals(firstSeen)) {
-      throw changed();
+    try {
+      if (location.changedUnderReaders(firstSeen)) {
+        // One that has gone is refused as such.
+        var _ = status();
+        throw changed();
+      }
+    } catch (IOException e) {
+      throw unreadable(e);
     }
   }
 
@@ -93,10 +107,14 @@ public final class Source {
   }
 
   public PermacodeException unreadable(IOException cause) {
+    if (cause instanceof FileReplacedException) {
+      return changed();
+    }
     String reason =
         switch (cause) {
           case NoSuchFileException _ -> "there is no such file";
           case AccessDeniedException _ -> "permission is denied";
+          case FileSystemException e when e.getReason() != null -> e.getReason();
           default -> Objects.requireNonNullElse(cause.getMessage(), cause.toString());
         };
     return new PermacodeException(

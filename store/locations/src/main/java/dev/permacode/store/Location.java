@@ -28,8 +28,13 @@ public interface Location {
    * What is at a location.
    *
    * @param changed when a file was last written to or replaced, as far as the store can tell
+   * @param version the store's own name for the file's content, if it has one
    */
-  record Status(Kind kind, long sizeBytes, Instant changed) {}
+  record Status(Kind kind, long sizeBytes, Instant changed, String version) {
+    public Status(Kind kind, long sizeBytes, Instant changed) {
+      this(kind, sizeBytes, changed, "");
+    }
+  }
 
   /** Fills a file. */
   @FunctionalInterface
@@ -71,6 +76,11 @@ public interface Location {
    */
   List<Location> aliases() throws IOException;
 
+  /** What this stands for, if it is a pattern. A shell has expanded those of local paths. */
+  default List<Location> matches() throws IOException {
+    return List.of(this);
+  }
+
   /** Null if nothing is here. */
   @Nullable Status status() throws IOException;
 
@@ -88,6 +98,19 @@ public interface Location {
   }
 
   SeekableByteChannel open() throws IOException;
+
+  /**
+   * Opens the file that had this status. If it is replaced, either a read throws {@link
+   * FileReplacedException}, or {@link #changedUnderReaders} says so.
+   */
+  default SeekableByteChannel open(Status seen) throws IOException {
+    return open();
+  }
+
+  /** Whether those who opened the file with this status may have read another's bytes. */
+  default boolean changedUnderReaders(Status seen) throws IOException {
+    return !seen.equals(status());
+  }
 
   Audience audience() throws IOException;
 

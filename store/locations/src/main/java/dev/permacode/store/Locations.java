@@ -2,6 +2,7 @@ package dev.permacode.store;
 
 import dev.permacode.core.PermacodeException;
 import java.nio.file.Path;
+import java.util.ServiceLoader;
 import java.util.regex.Pattern;
 
 /** Reads what a user gave as a path. A URL is never taken for a local folder. */
@@ -9,18 +10,37 @@ public final class Locations {
   /** With one slash too: Python's and Java's path classes turn s3://lake into s3:/lake. */
   private static final Pattern URL = Pattern.compile("[A-Za-z][A-Za-z0-9+.:_-]*:/");
 
+  public static final String S3 = "s3://";
+
+  /** S3, whose module is on the class path only of the processes that need it. */
+  public interface Buckets {
+    /** It asks nothing of the store. */
+    Location at(String url);
+  }
+
+  private static final class Loaded {
+    static final Buckets BUCKETS = ServiceLoader.load(Buckets.class).findFirst().orElseThrow();
+  }
+
   private Locations() {}
 
+  /** A local path, or {@code s3://BUCKET/PREFIX}. */
   public static Location of(String text) {
-    return new LocalFile(localPath(text));
+    return text.startsWith(S3)
+        ? Loaded.BUCKETS.at(text)
+        : new LocalFile(path(text, "local, or start with " + S3));
   }
 
   /** For what must be on a mounted file system. */
   public static Path localPath(String text) {
+    return path(text, "a local file or folder");
+  }
+
+  private static Path path(String text, String allowed) {
     if (URL.matcher(text).lookingAt()) {
       throw PermacodeException.invalid(
-          "%s is a URL, and this must be a local file or folder. If that is its name, put ./ before it."
-              .formatted(text));
+          "%s is a URL, and this path must be %s. If that is a local name, put ./ before it."
+              .formatted(text, allowed));
     }
     return Path.of(text);
   }

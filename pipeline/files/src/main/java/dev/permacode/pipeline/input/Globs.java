@@ -98,14 +98,17 @@ public final class Globs {
 
   private static List<Globs> of(List<Location> paths, Predicate<Claim> isAwaited)
       throws IOException {
-    Map<Integer, Set<Location>> byDepth = new HashMap<>();
+    record Level(Location top, int depth) {}
+    Map<Level, Set<Location>> byDepth = new HashMap<>();
     for (Location path : paths) {
       Location spelled = path.aliases().getFirst();
+      Location top = spelled;
       int depth = 0;
       for (Location above = spelled.parent(); above != null; above = above.parent()) {
+        top = above;
         depth++;
       }
-      byDepth.computeIfAbsent(depth, _ -> new HashSet<>()).add(spelled);
+      byDepth.computeIfAbsent(new Level(top, depth), _ -> new HashSet<>()).add(spelled);
     }
     List<Globs> globs = new ArrayList<>();
     for (Set<Location> some : byDepth.values()) {

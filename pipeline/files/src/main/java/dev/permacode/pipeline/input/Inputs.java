@@ -90,28 +90,28 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
 
   private List<InputFile> filesOf(Search search, Outputs outputs, boolean overrules)
       throws IOException {
-    SortedMap<String, Location> byName = new TreeMap<>();
+    SortedMap<String, Search.Found> byName = new TreeMap<>();
     for (String name : outputs.namesBelow(search)) {
       Location file = search.path.resolve(name);
       if (!selection.allowIncomplete() || file.status() != null) {
-        byName.put(name, file);
+        byName.put(name, new Search.Found(name, file, false, null));
       }
     }
     for (Search.Found file : search.files) {
       if (outputs.listingOf(file.location()) == null) {
         checkUnlisted(file, outputs);
       }
-      byName.put(file.name(), file.location());
+      byName.put(file.name(), file);
     }
     List<InputFile> found = new ArrayList<>();
     for (var file : byName.entrySet()) {
-      InputFile input = inputFile(file.getKey(), file.getValue(), outputs, overrules);
+      InputFile input = inputFile(file.getValue(), outputs, overrules);
       // An output that was put aside has its manifest with it.
       Listed listed = input.listed();
       if (listed != null
           && !search.folders.isEmpty()
           && hiddenIn(file.getKey()) > hiddenIn(listed.name())) {
-        checkMayBeHidden(file.getValue());
+        checkMayBeHidden(file.getValue().location());
       }
       if (!isPlaceholder(input)) {
         found.add(input);
@@ -137,14 +137,16 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     if (file.hidden()) {
       checkMayBeHidden(file.location());
     }
-    if (!selection.allowIncomplete() && file.location().status() != null) {
+    if (!selection.allowIncomplete() && file.status() != null) {
       outputs.checkNotLeftOver(file.location());
     }
   }
 
   /** A name that gains an ending keeps it in the output, so that later commands can read that. */
-  private InputFile inputFile(String name, Location file, Outputs outputs, boolean overrules)
+  private InputFile inputFile(Search.Found found, Outputs outputs, boolean overrules)
       throws IOException {
+    String name = found.name();
+    Location file = found.location();
     String ending = "." + selection.format();
     boolean renamed =
         selection.format() != null
@@ -152,7 +154,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
             && !name.toLowerCase(Locale.ROOT).endsWith(ending.toLowerCase(Locale.ROOT));
     return new InputFile(
         renamed ? Formats.stem(name) + ending : name,
-        new Source(file, file + (renamed ? " as " + ending : "")),
+        new Source(file, file + (renamed ? " as " + ending : ""), found.status()),
         outputs.realOf(file),
         outputs.listingOf(file));
   }

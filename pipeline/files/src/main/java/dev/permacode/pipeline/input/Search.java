@@ -23,8 +23,9 @@ final class Search {
    *
    * @param name relative to the PATH, or its own name if it is the PATH
    * @param hidden whether it was found under a hidden name
+   * @param status null if it is a PATH at which there is nothing
    */
-  record Found(String name, Location location, boolean hidden) {}
+  record Found(String name, Location location, boolean hidden, Location.@Nullable Status status) {}
 
   /** What a listing puts in the place of a byte that is not UTF-8. */
   private static final String UNDECODED = "\uFFFD";
@@ -59,7 +60,7 @@ final class Search {
         search(path, "", false);
       }
     } else if (isWanted(path.name()) || (status == null && !FileNames.isLeftover(path.name()))) {
-      files.add(new Found(path.name(), path, false));
+      files.add(new Found(path.name(), path, false, status));
     }
   }
 
@@ -101,7 +102,7 @@ final class Search {
       } else if (isFolder) {
         search(folder.resolve(name), prefix + name + "/", hides);
       } else if (!hides || mayBeData(name, entry.getValue())) {
-        files.add(new Found(prefix + name, folder.resolve(name), hides));
+        files.add(new Found(prefix + name, folder.resolve(name), hides, entry.getValue()));
       }
     }
     if (entries.containsKey(SUCCESS)) {

@@ -119,7 +119,7 @@ final class Tables {
   static void refuseAbove(Location realFolder) throws IOException {
     for (Location above = realFolder.parent(); above != null; above = above.parent()) {
       for (Marker marker : MARKERS) {
-        if (marker.rulesBelow && above.resolve(marker.prefix).status() != null) {
+        if (marker.rulesBelow && isVisible(above.resolve(marker.prefix))) {
           throw refusal(above, marker.table, marker.prefix);
         }
       }
@@ -130,6 +130,15 @@ final class Tables {
           // A table's readers can read its log, so this folder only shares the name.
         }
       }
+    }
+  }
+
+  /** A bucket's policy may allow a prefix, and nothing above it. */
+  private static boolean isVisible(Location marker) throws IOException {
+    try {
+      return marker.status() != null;
+    } catch (AccessDeniedException notThisUsers) {
+      return false;
     }
   }
 

@@ -163,7 +163,7 @@ final class ParquetInput implements Input {
     // Pages that are made ahead must be copied and kept, which pays only if a core is idle.
     SpareCores cores = to.cores();
     try (var _ = cores.occupy();
-        RangeReader file = new RangeReader(source);
+        RangeReader file = new RangeReader(source, true);
         InOrder<SectionPages> inOrder =
             cores.inOrder(
                 InOrder.each(pagesOfSections, pages -> pages.workAhead(cores::areIdle)))) {

@@ -1,10 +1,10 @@
 package dev.permacode.formats.parquet;
 
 import dev.permacode.formats.Source;
+import dev.permacode.store.ReadOnlyChannel;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.SeekableByteChannel;
 
 /** Reads one range of a file after another, each from front to back and never past its end. */
 final class RangeReader implements AutoCloseable {
@@ -12,7 +12,8 @@ final class RangeReader implements AutoCloseable {
   private static final int READ_BYTES = 256 << 10;
 
   private final Source source;
-  private final SeekableByteChannel channel;
+  private final ReadOnlyChannel channel;
+  private final boolean coversFile;
   private final Buffer buffer = new Buffer();
 
   /** Holds, from {@link #position} to {@link #limit}, the bytes just before {@link #nextRead}. */
@@ -24,7 +25,13 @@ final class RangeReader implements AutoCloseable {
   private long rangeEnd;
 
   RangeReader(Source source) {
+    this(source, false);
+  }
+
+  /** If the ranges will cover most of the file in order, each is fetched before it is selected. */
+  RangeReader(Source source, boolean coversFile) {
     this.source = source;
+    this.coversFile = coversFile;
     channel = source.open();
   }
 
@@ -35,6 +42,9 @@ final class RangeReader implements AutoCloseable {
     position = limit;
     nextRead = start;
     rangeEnd = start + length;
+    if (!coversFile) {
+      channel.expect(start, rangeEnd);
+    }
   }
 
   long remaining() {

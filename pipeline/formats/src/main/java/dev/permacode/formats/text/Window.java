@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Source;
+import dev.permacode.store.ReadOnlyChannel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
-import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class Window implements AutoCloseable {
   private final Compression compression;
   private final Charset encoding;
   private final Span span;
-  private final SeekableByteChannel channel;
+  private final ReadOnlyChannel channel;
   private @Nullable InputStream in;
   private long offsetOfBytes;
   private boolean readsAhead;
@@ -46,6 +46,8 @@ final class Window implements AutoCloseable {
     offsetOfBytes = span.start();
     bytes = new byte[Math.clamp(span.end() - span.start(), 1, FIRST_BYTES) + ByteSearch.SLACK];
     channel = source.open();
+    boolean asStored = compression == Compression.NONE && encoding.equals(UTF_8);
+    channel.expect(asStored ? span.start() : 0, span.end());
   }
 
   /** Put off until the first read, so that a failure finds the window ready to be closed. */
@@ -110,11 +112,7 @@ final class Window implements AutoCloseable {
 
   /** How far into the file on disk reading has come. */
   long filePosition() {
-    try {
-      return channel.position();
-    } catch (IOException e) {
-      throw source.unreadable(e);
-    }
+    return channel.position();
   }
 
   private PermacodeException failure(IOException cause) {

@@ -1,0 +1,137 @@
+package dev.permacode.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.HttpProxy;
+import dev.permacode.testkit.Minio;
+import dev.permacode.testkit.TestCluster;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The commands, from and to a real MinIO. */
+final class S3Test extends Workbench {
+  private Minio minio;
+  private HttpProxy proxy;
+  private String bucket;
+  private String lake;
+
+  @BeforeEach
+  void connect(TestCluster cluster) throws Exception {
+    minio = Minio.shared();
+    proxy = new HttpProxy(minio.endpoint());
+    bucket = minio.newBucket();
+    lake = "s3://" + bucket;
+    create(cluster, new Model());
+    cli = Minio.reaching(proxy.endpoint(), cli);
+  }
+
+  @AfterEach
+  void close() throws Exception {
+    if (proxy != null) {
+      proxy.close();
+    }
+  }
+
+  @Test
+  void filesFoldersAndPatternsAreRead() throws Exception {
+    upload("hour%3D1/a%2Bb%20c.csv", write("a.csv", "n,id\n1,ann\n2,bob\n"));
+    upload("hour%3D1/t%253A/b.jsonl", write("b.jsonl", "{\"id\":\"cy\"}\n"));
+    upload("hour%3D1/_SUCCESS", write("empty", ""));
+    upload("hour%3D10/c.tsv", write("c.tsv", "id\ndee\n"));
+    write("local/d.csv", "id\neve\n");
+
+    run("load", lake + "/hour=1/", "local", "--column", "id", "--out", "out").succeeded();
+    model.load(List.of("ann", "bob", "cy", "eve"));
+    assertThat(lines("out/a+b c.csv")).contains("2,bob," + model.codes(List.of("bob")).getFirst());
+    assertThat(lines("out/t%3A/b.jsonl").getFirst())
+        .endsWith(model.codes(List.of("cy")).getFirst() + "}");
+
+    assertThat(rows(lake + "/hour=*")).isEqualTo(4);
+    assertThat(rows(lake + "/hour=1*/*.?sv", "local/d.csv")).isEqualTo(4);
+    assertThat(rows(lake + "/hour=10/c.tsv")).isEqualTo(1);
+  }
+
+  @Test
+  void cutConnectionsChangeNoCode() throws Exception {
+    List<String> plain = users(500_000, 0, 100_000);
+    List<String> packed = users(100_000, 0, 200_000);
+    upload("in/a.txt", write("a.txt", plain));
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve("b.gz")))) {
+      Files.copy(folder.resolve(write("b.txt", packed)), out);
+    }
+    upload("in/b.txt.gz", "b.gz");
+    cutAnswers(new Random(1));
+
+    run("load", lake + "/in", "--out", "out").succeeded();
+    List<String> all = new ArrayList<>(plain);
+    all.addAll(packed);
+    model.load(all);
+    assertThat(lines("out/a.txt")).isEqualTo(model.codes(plain));
+  }
+
+  @Test
+  void anObjectThatIsReplacedDuringALoadCommitsNothing() throws Exception {
+    upload("a.txt", write("a.txt", users(100_000, 0, 1000)));
+    write("a.txt", users(100_000, 1000, 2000));
+    proxy.follow(
+        request -> {
+          byte[] answer = request.forward();
+          if (request.line().matches("GET .*/a.txt .*")) {
+            upload("a.txt", "a.txt");
+          }
+          return answer;
+        });
+    run("load", lake + "/a.txt").failed(1, "changed while it was being read");
+    assertThat(committedLoads()).isEmpty();
+  }
+
+  @Test
+  void eachMistakeIsNamed() throws Exception {
+    upload("a.txt", write("a.txt", "ann\n"));
+    upload("t/_delta_log/0.json", "a.txt");
+    upload("t/day%3D1/a.txt", "a.txt");
+    String file = lake + "/a.txt";
+    run("load", "s3://").failed(1, "names no bucket");
+    run("load", "s3://no-such-bucket/a").failed(1, "no such bucket");
+    run("load", lake + "/hour=7").failed(1, "no such file");
+    run("load", lake + "/t/day=1").failed(1, "Delta table");
+    cli.with("AWS_SECRET_ACCESS_KEY", "wrong")
+        .run("load", dictionary, file)
+        .failed(1, "refuses these keys");
+    cli.inShell("unset AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY; \"$@\"")
+        .run("load", dictionary, file)
+        .failed(1, "Set AWS_ACCESS_KEY_ID");
+    proxy.follow(_ -> new byte[0]);
+    cli.with("AWS_MAX_ATTEMPTS", 2).run("load", dictionary, file).failed(1, "no answer came");
+    assertThat(committedLoads()).isEmpty();
+  }
+
+  /** One answer in five is cut, after the store has acted. */
+  private void cutAnswers(Random random) {
+    proxy.follow(
+        request -> {
+          byte[] answer = request.forward();
+          return random.nextInt(5) > 0
+              ? answer
+              : Arrays.copyOf(answer, random.nextInt(answer.length));
+        });
+  }
+
+  private long rows(String... paths) throws Exception {
+    return run("load", List.of(paths), "--column", "id", "--json").json().get("rows").asLong();
+  }
+
+  private void upload(String escapedKey, String file) throws Exception {
+    minio.curl(bucket + "/" + escapedKey, "-T", folder.resolve(file));
+  }
+}

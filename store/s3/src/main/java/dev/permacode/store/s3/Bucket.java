@@ -1,0 +1,292 @@
+package dev.permacode.store.s3;
+
+import dev.permacode.store.FileReplacedException;
+import dev.permacode.store.Location.Kind;
+import dev.permacode.store.Location.Status;
+import dev.permacode.store.Locations;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileSystemException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+
+/** The requests that are made of one bucket. Each may reach the store more than once. */
+final class Bucket {
+  static final Status FOLDER = new Status(Kind.FOLDER, 0, Instant.EPOCH);
+
+  private static final int PAGE_KEYS = 1000;
+  private static final int NOT_FOUND = 404;
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int NO_SUCH_RANGE = 416;
+  private static final int PROBES = 3;
+
+  /** Some bytes of an object, with what the whole of it is. */
+  record Slice(byte[] bytes, Status object) {}
+
+  final String name;
+  private final Requests requests;
+  private volatile boolean honoursIfNoneMatch;
+
+  Bucket(String name, Requests requests) {
+    this.name = name;
+    this.requests = requests;
+  }
+
+  String urlOf(String key) {
+    return Locations.S3 + name + (key.isEmpty() ? "" : "/" + key);
+  }
+
+  /** Null if the store refuses in the way that is expected. */
+  private <R> @Nullable R send(
+      String key, Predicate<S3Exception> expected, Function<S3Client, R> request)
+      throws IOException {
+    try {
+      return requests.send(urlOf(key), request);
+    } catch (IOException e) {
+      if (e.getCause() instanceof S3Exception refusal && expected.test(refusal)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  private static boolean isAbsent(S3Exception e) {
+    return e.statusCode() == NOT_FOUND && !Requests.codeOf(e).equals("NoSuchBucket");
+  }
+
+  /** A listing and a request for one object disagree on its time, so only the ETag is kept. */
+  private static Status file(long sizeBytes, String etag) {
+    return new Status(Kind.FILE, sizeBytes, Instant.EPOCH, etag.replace("\"", ""));
+  }
+
+  @Nullable Status head(String key) throws IOException {
+    var found = send(key, Bucket::isAbsent, s3 -> s3.headObject(it -> it.bucket(name).key(key)));
+    return found == null ? null : file(found.contentLength(), found.eTag());
+  }
+
+  /** The first key that starts so, if there is one. */
+  Map.@Nullable Entry<String, Status> first(String prefix) throws IOException {
+    return list(prefix, null, 1).stream().findFirst().orElse(null);
+  }
+
+  /** The keys that start so. Those with a further slash are one entry, which ends in it. */
+  List<Map.Entry<String, Status>> list(String prefix) throws IOException {
+    return list(prefix, "/", Integer.MAX_VALUE);
+  }
+
+  private List<Map.Entry<String, Status>> list(
+      String prefix, @Nullable String delimiter, int enough) throws IOException {
+    List<Map.Entry<String, Status>> entries = new ArrayList<>();
+    ListObjectsV2Request.Builder request =
+        ListObjectsV2Request.builder()
+            .bucket(name)
+            .prefix(prefix)
+            .delimiter(delimiter)
+            .maxKeys(Math.min(enough, PAGE_KEYS))
+            // XML can't carry every key. The SDK decodes them.
+            .encodingType(EncodingType.URL);
+    ListObjectsV2Response page;
+    do {
+      page = requests.send(urlOf(prefix), s3 -> s3.listObjectsV2(request.build()));
+      page.contents().forEach(it -> entries.add(Map.entry(it.key(), file(it.size(), it.eTag()))));
+      page.commonPrefixes().forEach(it -> entries.add(Map.entry(it.prefix(), FOLDER)));
+      request.continuationToken(page.nextContinuationToken());
+    } while (page.isTruncated() && entries.size() < enough);
+    return entries;
+  }
+
+  /** Up to so many of an object's first bytes, or null if there is none. */
+  @Nullable Slice getFirst(String key, int length) throws IOException {
+    try {
+      return get(key, 0, length, null);
+    } catch (IOException e) {
+      if (e.getCause() instanceof S3Exception refusal && refusal.statusCode() == NO_SUCH_RANGE) {
+        return new Slice(new byte[0], file(0, ""));
+      }
+      throw e;
+    }
+  }
+
+  /** Bytes of the very object that was seen. */
+  byte[] get(S3Location file, Status seen, long start, int length) throws IOException {
+    Slice slice = get(file.key, start, length, '"' + seen.version() + '"');
+    // A store may ignore If-Match.
+    if (slice == null || !slice.object.equals(seen)) {
+      throw new FileReplacedException(file);
+    }
+    return slice.bytes;
+  }
+
+  private @Nullable Slice get(String key, long start, int length, @Nullable String etag)
+      throws IOException {
+    GetObjectRequest request =
+        GetObjectRequest.builder()
+            .bucket(name)
+            .key(key)
+            .range("bytes=" + start + "-" + (start + length - 1))
+            .ifMatch(etag)
+            .build();
+    return send(
+        key,
+        e ->
+            isAbsent(e)
+                || e.statusCode() == PRECONDITION_FAILED
+                || (etag != null && e.statusCode() == NO_SUCH_RANGE),
+        s3 -> s3.getObject(request, (answer, body) -> receive(answer, body, start, length)));
+  }
+
+  /** A connection that closes early looks like an end, so the bytes are counted. */
+  private static Slice receive(GetObjectResponse answer, InputStream body, long start, int asked) {
+    // A store may send all of a small object, and no range.
+    String range =
+        Objects.requireNonNullElse(answer.contentRange(), "bytes 0-0/" + answer.contentLength());
+    if (!range.matches("bytes " + start + "-\\d+/\\d+")) {
+      throw WholeAnswers.cutShort();
+    }
+    long size = Long.parseLong(range.substring(range.indexOf('/') + 1));
+    byte[] bytes = new byte[Math.clamp(size - start, 0, asked)];
+    try {
+      if (body.readNBytes(bytes, 0, bytes.length) < bytes.length) {
+        throw WholeAnswers.cutShort();
+      }
+    } catch (IOException e) {
+      throw RetryableException.create(String.valueOf(e.getMessage()), e);
+    }
+    return new Slice(bytes, file(size, answer.eTag()));
+  }
+
+  void put(String key, byte[] bytes) throws IOException {
+    requests.send(
+        urlOf(key), s3 -> s3.putObject(it -> it.bucket(name).key(key), body(bytes, bytes.length)));
+  }
+
+  /** False if there is such an object. */
+  boolean putIfAbsent(String key, byte[] bytes) throws IOException {
+    if (!honoursIfNoneMatch) {
+      synchronized (this) {
+        if (!honoursIfNoneMatch) {
+          return putAndProbe(key, bytes);
+        }
+      }
+    }
+    return putIfNoneMatch(key, bytes);
+  }
+
+  /**
+   * Some stores ignore the condition, so a process's first such write is sent again, and must be
+   * refused. More than once, since another process may have deleted it in between.
+   */
+  private boolean putAndProbe(String key, byte[] bytes) throws IOException {
+    if (new S3Location(this, key).object() != null || !putIfNoneMatch(key, bytes)) {
+      return false;
+    }
+    for (int probe = 0; probe < PROBES; probe++) {
+      if (!putIfNoneMatch(key, bytes)) {
+        honoursIfNoneMatch = true;
+        return true;
+      }
+    }
+    delete(key);
+    throw new FileSystemException(
+        urlOf(key),
+        null,
+        "this store ignores If-None-Match, so two writers could undo each other's work. Upgrade it,"
+            + " or write elsewhere");
+  }
+
+  private boolean putIfNoneMatch(String key, byte[] bytes) throws IOException {
+    return send(
+            key,
+            e -> e.statusCode() == PRECONDITION_FAILED,
+            s3 ->
+                s3.putObject(
+                    it -> it.bucket(name).key(key).ifNoneMatch("*"), body(bytes, bytes.length)))
+        != null;
+  }
+
+  /** The SDK's own ways copy the bytes. */
+  private static RequestBody body(byte[] bytes, int length) {
+    return RequestBody.fromContentProvider(
+        () -> new ByteArrayInputStream(bytes, 0, length), length, "application/octet-stream");
+  }
+
+  void delete(String key) throws IOException {
+    send(key, Bucket::isAbsent, s3 -> s3.deleteObject(it -> it.bucket(name).key(key)));
+  }
+
+  /** Returns the upload's id. */
+  String beginUpload(String key) throws IOException {
+    return requests
+        .send(urlOf(key), s3 -> s3.createMultipartUpload(it -> it.bucket(name).key(key)))
+        .uploadId();
+  }
+
+  /** Returns the part's ETag, or null if the upload has gone. Parts count from 1. */
+  @Nullable String putPart(String key, String upload, int part, byte[] bytes, int length)
+      throws IOException {
+    UploadPartRequest request =
+        UploadPartRequest.builder().bucket(name).key(key).uploadId(upload).partNumber(part).build();
+    try {
+      return requests.send(urlOf(key), s3 -> s3.uploadPart(request, body(bytes, length))).eTag();
+    } catch (FileSystemException e) {
+      // A store may refuse by hanging up, before all of the part is sent.
+      if (hasUpload(key, upload)) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  boolean hasUpload(String key, String upload) throws IOException {
+    return send(
+            key,
+            Bucket::isAbsent,
+            s3 -> s3.listParts(it -> it.bucket(name).key(key).uploadId(upload).maxParts(1)))
+        != null;
+  }
+
+  /** It does nothing if the upload has gone, as it has after an answer that was lost. */
+  void completeUpload(String key, String upload, List<String> etags) throws IOException {
+    List<CompletedPart> parts = new ArrayList<>();
+    for (String etag : etags) {
+      parts.add(CompletedPart.builder().partNumber(parts.size() + 1).eTag(etag).build());
+    }
+    CompleteMultipartUploadRequest request =
+        CompleteMultipartUploadRequest.builder()
+            .bucket(name)
+            .key(key)
+            .uploadId(upload)
+            .multipartUpload(all -> all.parts(parts))
+            .build();
+    send(
+        key,
+        e -> isAbsent(e) || Requests.codeOf(e).equals("NoSuchUpload"),
+        s3 -> s3.completeMultipartUpload(request));
+  }
+
+  void abortUpload(String key, String upload) throws IOException {
+    send(
+        key,
+        Bucket::isAbsent,
+        s3 -> s3.abortMultipartUpload(it -> it.bucket(name).key(key).uploadId(upload)));
+  }
+}

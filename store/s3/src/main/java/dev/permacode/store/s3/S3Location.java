@@ -1,0 +1,277 @@
+package dev.permacode.store.s3;
+
+import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key in a bucket. It is a file if an object has that key, and a folder if any key starts with it
+ * and a slash. The bucket's policy alone says who may read it.
+ */
+final class S3Location implements Location {
+  /** What a key may have between its slashes, and a path may not. */
+  private static final Set<String> NO_NAMES = Set.of("", ".", "..");
+
+  final Bucket bucket;
+
+  /** With no slash at either end, and empty for the bucket itself. */
+  final String key;
+
+  /** What the listing said that a pattern found this by. It saves a request for each file. */
+  private final @Nullable Status matched;
+
+  S3Location(Bucket bucket, String key) {
+    this(bucket, key, null);
+  }
+
+  S3Location(Bucket bucket, String key, @Nullable Status matched) {
+    this.bucket = bucket;
+    this.key = key;
+    this.matched = matched;
+  }
+
+  @Override
+  public String name() {
+    return key.substring(key.lastIndexOf('/') + 1);
+  }
+
+  @Override
+  public @Nullable S3Location parent() {
+    return key.isEmpty() ? null : resolve("..");
+  }
+
+  @Override
+  public S3Location resolve(String below) {
+    Deque<String> names = new ArrayDeque<>();
+    for (String name : (key + "/" + below).split("/", -1)) {
+      if (name.equals("..")) {
+        names.pollLast();
+      } else if (!NO_NAMES.contains(name)) {
+        names.add(name);
+      }
+    }
+    return new S3Location(bucket, String.join("/", names));
+  }
+
+  @Override
+  public Location real() {
+    return new S3Location(bucket, key);
+  }
+
+  @Override
+  public List<Location> aliases() {
+    return List.of(real());
+  }
+
+  @Override
+  public List<Location> matches() throws IOException {
+    return Wildcards.expand(this);
+  }
+
+  /** What the keys in this folder start with. */
+  private String inside() {
+    return key.isEmpty() ? "" : key + "/";
+  }
+
+  @Override
+  public @Nullable Status status() throws IOException {
+    if (matched != null) {
+      return matched;
+    } else if (key.isEmpty()) {
+      return Bucket.FOLDER;
+    }
+    Status file;
+    try {
+      file = object();
+    } catch (AccessDeniedException e) {
+      // A policy may allow only what is below it.
+      if (bucket.first(inside()) == null) {
+        throw e;
+      }
+      return Bucket.FOLDER;
+    }
+    try {
+      return bucket.first(inside()) == null ? file : alsoFolder(file);
+    } catch (AccessDeniedException mayNotList) {
+      return file;
+    }
+  }
+
+  /** Of the object with this very key. */
+  @Nullable Status object() throws IOException {
+    try {
+      return bucket.head(key);
+    } catch (AccessDeniedException e) {
+      requireAbsent(e);
+      return null;
+    }
+  }
+
+  /** To one who may list only some prefixes, S3 says "denied" of an absent key. */
+  private void requireAbsent(AccessDeniedException denial) throws IOException {
+    var first = bucket.first(key);
+    if (first != null && first.getKey().equals(key)) {
+      throw denial;
+    }
+  }
+
+  /** Some programs mark a folder with an empty object of its name. */
+  private Status alsoFolder(@Nullable Status file) throws IOException {
+    if (file != null && file.sizeBytes() > 0) {
+      throw new FileSystemException(
+          toString(), null, "it is both a file and a folder. Rename or remove one");
+    }
+    return Bucket.FOLDER;
+  }
+
+  @Override
+  public SortedMap<String, Status> list(String prefix) throws IOException {
+    SortedMap<String, Status> entries = new TreeMap<>();
+    for (var entry : bucket.list(inside() + prefix)) {
+      if (entry.getKey().equals(inside()) && entry.getValue().sizeBytes() == 0) {
+        continue; // The folder's own marker.
+      }
+      String name = nameIn(entry.getKey());
+      if (NO_NAMES.contains(name)) {
+        throw new FileSystemException(
+            bucket.urlOf(entry.getKey()),
+            null,
+            "a key with an empty name, . or .. in it can't be read. Rename or remove it");
+      }
+      Status status = entry.getValue();
+      Status namesake = entries.get(name);
+      if (namesake != null && namesake.kind() != status.kind()) {
+        status = resolve(name).alsoFolder(status.kind() == Kind.FILE ? status : namesake);
+      }
+      entries.put(name, status);
+    }
+    return entries;
+  }
+
+  @Override
+  public Set<String> names() throws IOException {
+    Set<String> names = new TreeSet<>();
+    bucket.list(inside()).forEach(entry -> names.add(nameIn(entry.getKey())));
+    names.removeAll(NO_NAMES);
+    return names;
+  }
+
+  private String nameIn(String listed) {
+    String name = listed.substring(inside().length());
+    return name.endsWith("/") ? name.substring(0, name.length() - 1) : name;
+  }
+
+  @Override
+  public SeekableByteChannel open() throws IOException {
+    Bucket.Slice first = null;
+    try {
+      first = bucket.getFirst(key, ObjectReader.EDGE_BYTES);
+    } catch (AccessDeniedException e) {
+      requireAbsent(e);
+    }
+    if (first == null) {
+      throw new NoSuchFileException(toString());
+    }
+    return new ObjectReader(this, first);
+  }
+
+  @Override
+  public SeekableByteChannel open(Status seen) {
+    return new ObjectReader(this, seen);
+  }
+
+  /** Each read names its version, and fails if that has gone. */
+  @Override
+  public boolean changedUnderReaders(Status seen) {
+    return false;
+  }
+
+  @Override
+  public Audience audience() {
+    return Audience.EVERYONE;
+  }
+
+  @Override
+  public void restrictTo(Audience audience) {}
+
+  /** Only a write can tell. */
+  @Override
+  public void checkWritable() {}
+
+  @Override
+  public boolean create(Audience audience, byte[] bytes) throws IOException {
+    return bucket.putIfAbsent(key, bytes);
+  }
+
+  @Override
+  public void draft(Location draft, Audience audience, boolean durable, Contents contents)
+      throws IOException {
+    Upload.write(this, (S3Location) draft, contents);
+  }
+
+  @Override
+  public void publish(Location draft) throws IOException {
+    Ticket ticket = Ticket.read((S3Location) draft);
+    if (ticket != null && !ticket.etags().isEmpty()) {
+      bucket.completeUpload(key, ticket.upload(), ticket.etags());
+      draft.delete();
+    }
+  }
+
+  @Override
+  public void discard() throws IOException {
+    Ticket ticket = Ticket.read(this);
+    if (ticket != null) {
+      bucket.abortUpload(ticket.target(), ticket.upload());
+    }
+    delete();
+  }
+
+  @Override
+  public Draft draft(String tag, Audience audience, boolean durable, Contents contents)
+      throws IOException {
+    throw new FileSystemException(toString(), null, "outputs can't be written to S3");
+  }
+
+  @Override
+  public void discardDraft(String tag) {}
+
+  @Override
+  public void delete() throws IOException {
+    bucket.delete(key);
+  }
+
+  /** A write that S3 has confirmed is durable. */
+  @Override
+  public void flush() {}
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof S3Location that
+        && bucket.name.equals(that.bucket.name)
+        && key.equals(that.key);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(bucket.name, key);
+  }
+
+  @Override
+  public String toString() {
+    return bucket.urlOf(key);
+  }
+}

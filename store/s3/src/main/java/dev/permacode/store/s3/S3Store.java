@@ -1,0 +1,40 @@
+package dev.permacode.store.s3;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/** S3, or a store that is compatible with it. */
+public final class S3Store implements Locations.Buckets {
+  private static final Pattern URL = Pattern.compile("(?s)s3://([\\w.-]+)(/.*|)");
+
+  private final Requests requests;
+  private final Map<String, Bucket> buckets = new ConcurrentHashMap<>();
+
+  /** Set up by the AWS SDK's usual variables and files. */
+  public S3Store() {
+    this(S3Client::builder);
+  }
+
+  S3Store(Supplier<S3ClientBuilder> settings) {
+    requests = new Requests(settings);
+  }
+
+  /** The key is taken as it is written: nothing in it is decoded. */
+  @Override
+  public Location at(String url) {
+    Matcher parts = URL.matcher(url);
+    if (!parts.matches()) {
+      throw PermacodeException.invalid(url + " names no bucket. Write s3://BUCKET/PREFIX.");
+    }
+    Bucket bucket = buckets.computeIfAbsent(parts.group(1), name -> new Bucket(name, requests));
+    return new S3Location(bucket, "").resolve(parts.group(2));
+  }
+}

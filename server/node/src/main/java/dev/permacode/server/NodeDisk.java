@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.server.replica.DiskWatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -20,6 +21,8 @@ import java.util.function.Supplier;
 final class NodeDisk implements Disk, AutoCloseable {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
+  final DiskWatch watch;
+
   private final Scheduler scheduler;
   private final Disk disk;
   private final Set<String> undeleted = new ConcurrentSkipListSet<>();
@@ -30,6 +33,7 @@ final class NodeDisk implements Disk, AutoCloseable {
   NodeDisk(Scheduler scheduler, Disk disk) {
     this.scheduler = scheduler;
     this.disk = disk;
+    this.watch = new DiskWatch(scheduler);
     this.changes = new Permits(scheduler, Integer.MAX_VALUE);
   }
 
@@ -39,7 +43,7 @@ final class NodeDisk implements Disk, AutoCloseable {
           if (closed) {
             throw PermacodeException.unavailable("The node is stopping.");
           }
-          return change.get();
+          return watch.call(change);
         });
   }
 
@@ -74,17 +78,17 @@ final class NodeDisk implements Disk, AutoCloseable {
 
   @Override
   public List<String> list() {
-    return disk.list();
+    return watch.call(disk::list);
   }
 
   @Override
   public File create(String name) {
-    return unlessClosed(() -> disk.create(name));
+    return watch.watched(unlessClosed(() -> disk.create(name)));
   }
 
   @Override
   public File createBulk(String name) {
-    return unlessClosed(() -> disk.createBulk(name));
+    return watch.watched(unlessClosed(() -> disk.createBulk(name)));
   }
 
   @Override
@@ -99,7 +103,7 @@ final class NodeDisk implements Disk, AutoCloseable {
 
   @Override
   public OptionalLong size(String name) {
-    return disk.size(name);
+    return watch.call(() -> disk.size(name));
   }
 
   @Override
@@ -124,7 +128,7 @@ final class NodeDisk implements Disk, AutoCloseable {
 
   @Override
   public void syncDirectory() {
-    disk.syncDirectory();
+    watch.run(disk::syncDirectory);
   }
 
   @Override

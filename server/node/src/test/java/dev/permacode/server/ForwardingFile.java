@@ -3,10 +3,10 @@ package dev.permacode.server;
 import dev.permacode.core.env.Disk;
 
 /** A real file, for a test to override one call of. */
-abstract class ForwardingFile implements Disk.File {
+public abstract class ForwardingFile implements Disk.File {
   private final Disk.File file;
 
-  ForwardingFile(Disk.File file) {
+  protected ForwardingFile(Disk.File file) {
     this.file = file;
   }
 

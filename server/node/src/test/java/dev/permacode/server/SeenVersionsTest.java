@@ -125,7 +125,13 @@ class SeenVersionsTest {
         () -> {
           send(
               new NodeRequest.Pulse(
-                  List.of(SoloNode.ADDRESS), List.of(lost), flat, List.of(), Optional.empty()));
+                  List.of(SoloNode.ADDRESS),
+                  List.of(lost),
+                  flat,
+                  List.of(),
+                  Optional.empty(),
+                  false,
+                  new int[0]));
           return heeded.isDone();
         });
 

@@ -192,7 +192,7 @@ record Plant(String name, String command, Edit... edits) {
               new Edit("server.leader.Admissions", "requireStillAsking(join);", "")),
           new Plant(
               "a draining node is given the replicas that it was copying",
-              new Edit("server.leader.Mover", "!topology.member(move.to()).draining()", "true")),
+              new Edit("server.leader.Mover", "plan::wants", "_ -> true")),
           new Plant(
               "R8 an old pulse lets an unreadable file go",
               new Edit("storage.Holdings", "progress.isClosedThrough(lastAttemptFound)", "true")),

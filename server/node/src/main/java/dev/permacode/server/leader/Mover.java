@@ -9,7 +9,7 @@ import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
-import dev.permacode.records.Command;
+import dev.permacode.server.leader.MovePlan.Goal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,27 +18,22 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntPredicate;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Walks each dictionary toward the {@link Placer}'s target, one replica of a shard at a time. The
+ * Walks one dictionary toward the {@link Placer}'s target, one replica of a shard at a time. The
  * new node first copies the shard, counting for nothing. It replaces the old one in the commit
  * turn, on condition that the head is still the one that it proved (R9).
  */
 final class Mover {
-  /** How many replicas a node may be receiving at once. */
-  private static final int MOVES_TO_A_NODE = 16;
-
-  /** How many of a node's shards may be being copied, from it or from their other holders. */
-  private static final int MOVES_FROM_A_NODE = 48;
-
-  private static final Duration LONGER_THAN_A_RESTART = Duration.ofSeconds(30);
   private static final Duration PROOF_TIMEOUT = Call.HOLD.plusMillis(300);
 
   /** Kept while the members stay the same, since a shard half way there looks like neither end. */
@@ -50,69 +45,115 @@ final class Mover {
   private final Office office;
   private final Pulses pulses;
   private final Loads loads;
-  private final Duration repairAfter;
-  private final Map<Long, Target> targets = new ConcurrentHashMap<>();
-  private final Map<Long, Lull> lulls = new HashMap<>();
-  private final Map<Long, Chase> chases = new HashMap<>();
+  private final Outages outages;
+  private final Placements placements;
+  private final long dictionary;
+  private final Lull lull;
+  private final Chase chase;
+  private volatile @Nullable Target target;
+  private @Nullable Target targetWithoutTheLost;
+  private volatile boolean rescuing;
 
-  Mover(Office office, Pulses pulses, Loads loads, Duration repairAfter) {
+  /** The first topology in which this leader saw the present layout. */
+  private Topology laidOutIn;
+
+  Mover(
+      Office office,
+      Pulses pulses,
+      Loads loads,
+      Outages outages,
+      Placements placements,
+      long dictionary) {
     this.office = office;
     this.pulses = pulses;
     this.loads = loads;
-    this.repairAfter = repairAfter;
+    this.outages = outages;
+    this.placements = placements;
+    this.dictionary = dictionary;
+    this.lull = new Lull(office.scheduler);
+    this.chase = new Chase(office.scheduler);
+    this.laidOutIn = office.catalog.topology();
   }
 
-  /** The members that should hold shards: not those that are draining, or have long been down. */
-  List<Member> eligible() {
-    return office.catalog.topology().members().stream()
-        .filter(member -> !member.draining())
-        .filter(m -> pulses.isUp(m.id()) || pulses.silence(m.id()).compareTo(repairAfter) < 0)
-        .toList();
+  /** Whether loads wait for its moves. */
+  boolean isRescuing() {
+    return rescuing;
   }
 
-  /** Leaves out the members that are down or full and not {@code kept}, if enough remain. */
-  List<Member> fitAmong(List<Member> members, int replicas, IntPredicate kept) {
-    List<Member> fit = members.stream().filter(m -> hasRoom(m.id()) || kept.test(m.id())).toList();
-    List<Member> up =
-        members.stream().filter(m -> pulses.isUp(m.id()) || kept.test(m.id())).toList();
-    return Stream.of(fit, up).filter(some -> some.size() >= replicas).findFirst().orElse(members);
-  }
-
-  /** Whether the node is up, and its disk is not full. */
-  private boolean hasRoom(int node) {
-    return pulses.health(node).filter(health -> !health.full()).isPresent();
-  }
-
-  void step(long dictionary) {
-    Chase chase = chases.computeIfAbsent(dictionary, _ -> new Chase(office.scheduler));
-    List<Move> copied =
-        chase.isResting() ? List.of() : copied(office.catalog.topology(), dictionary);
-    if (!copied.isEmpty()) {
-      if (!isLull(dictionary)) {
+  /** For one thread at a time. While any dictionary is rescuing, it begins no moves but rescues. */
+  void step(boolean anyRescuing) {
+    boolean replaces = !chase.isResting() && !copied(topology()).isEmpty();
+    if (replaces) {
+      if (!isLull()) {
         return;
       }
-      office.turn(dictionary).run(() -> replaceHolders(dictionary, chase));
+      office.turn(dictionary).run(this::replaceHolders);
     }
-    Topology topology = office.catalog.topology();
-    Layout layout = topology.layout(dictionary);
-    List<Member> eligible =
-        fitAmong(eligible(), layout.spec().replicas(), involvedIn(layout)::contains);
-    List<Member> members = filledUp(eligible, layout);
-    if (eligible.size() < layout.spec().majority() || members.size() < layout.spec().replicas()) {
+    Topology topology = topology();
+    Optional<MovePlan> found = plan(topology);
+    rescuing = found.filter(MovePlan::isRescuing).isPresent();
+    if (found.isEmpty()) {
       return;
     }
-    Layout target = target(layout, members);
-    int[] holders = reordered(layout, target.holders());
-    List<Move> moves = plan(layout, target.holders(), eligible);
-    if (!Arrays.equals(holders, layout.holders()) && (!copied.isEmpty() || isLull(dictionary))) {
-      Layout next = new Layout(layout.spec(), layout.epoch() + 1, holders, moves, target.ring());
+    Layout layout = topology.layout(dictionary);
+    int[] holders = found.get().reordered();
+    int[] ring = found.get().target.ring();
+    List<Move> moves = found.get().next(rescuing || anyRescuing);
+    if (!Arrays.equals(holders, layout.holders()) && (replaces || isLull())) {
+      Layout next = new Layout(layout.spec(), layout.epoch() + 1, holders, moves, ring);
       office.turn(dictionary).run(() -> place(topology, office.catalog.head(dictionary), next));
-    } else if (!moves.equals(layout.moves()) || !Arrays.equals(target.ring(), layout.ring())) {
-      place(
-          topology,
-          office.catalog.head(dictionary),
-          new Layout(layout.spec(), layout.epoch(), layout.holders(), moves, target.ring()));
+    } else if (!moves.equals(layout.moves()) || !Arrays.equals(ring, layout.ring())) {
+      Layout next = new Layout(layout.spec(), layout.epoch(), layout.holders(), moves, ring);
+      place(topology, office.catalog.head(dictionary), next);
     }
+  }
+
+  private Topology topology() {
+    Topology now = office.catalog.topology();
+    if (!now.layout(dictionary).equals(laidOutIn.layout(dictionary))) {
+      laidOutIn = now;
+    }
+    return now;
+  }
+
+  /** No load can finish before a rescue has. */
+  private boolean isLull() {
+    return rescuing || lull.hasCome(loads.busyIn(dictionary));
+  }
+
+  /** Empty if too few nodes are left for any move to help. */
+  private Optional<MovePlan> plan(Topology topology) {
+    Layout layout = topology.layout(dictionary);
+    int majority = layout.spec().majority();
+    Supplier<Optional<Goal>> withoutTheLost =
+        () ->
+            goal(
+                layout,
+                outages.eligibleWithoutTheLost(majority),
+                members -> targetWithoutTheLost = targetOn(members, layout));
+    return goal(layout, outages.eligible(majority), members -> target = targetOn(members, layout))
+        .map(goal -> new MovePlan(office, pulses, outages, layout, goal, withoutTheLost));
+  }
+
+  private Optional<Goal> goal(
+      Layout layout, List<Member> candidates, Function<List<Member>, Target> targetOn) {
+    List<Member> eligible =
+        outages.fitAmong(candidates, layout.spec().replicas(), involvedIn(layout)::contains);
+    List<Member> members = filledUp(eligible, layout);
+    return eligible.size() < layout.spec().majority() || members.size() < layout.spec().replicas()
+        ? Optional.empty()
+        : Optional.of(new Goal(targetOn.apply(members).layout(), eligible));
+  }
+
+  private Target targetOn(List<Member> members, Layout layout) {
+    return Stream.concat(Stream.ofNullable(target), Stream.ofNullable(targetWithoutTheLost))
+        .filter(known -> known.members().equals(members))
+        .findFirst()
+        .orElseGet(
+            () -> {
+              Layout even = Placer.target(layout, members);
+              return new Target(members, even, copies(layout, even));
+            });
   }
 
   /** With too few nodes, dead ones keep the spare places, and each shard still gets a majority. */
@@ -137,71 +178,52 @@ final class Mover {
         .collect(Collectors.toSet());
   }
 
-  private boolean isLull(long dictionary) {
-    return lulls
-        .computeIfAbsent(dictionary, _ -> new Lull(office.scheduler))
-        .hasCome(loads.busyIn(dictionary));
-  }
-
-  private Layout target(Layout layout, List<Member> members) {
-    Target target = targets.get(layout.spec().id());
-    if (target == null || !target.members().equals(members)) {
-      Layout even = Placer.target(layout, members);
-      target = new Target(members, even, copies(layout, even));
-      targets.put(layout.spec().id(), target);
-    }
-    return target.layout();
-  }
-
   Headway headway(Layout layout) {
-    Target target = targets.get(layout.spec().id());
-    int left = target == null ? 0 : copies(layout, target.layout());
-    return new Headway(target == null || left == 0 ? 0 : Math.max(0, target.copies() - left), left);
+    Target aim = target;
+    int left = aim == null ? 0 : copies(layout, aim.layout());
+    return new Headway(aim == null || left == 0 ? 0 : Math.max(0, aim.copies() - left), left);
   }
 
   private static int copies(Layout layout, Layout target) {
     return IntStream.range(0, layout.spec().shards())
-        .map(shard -> (int) lacking(layout, target.holders(), shard).count())
+        .map(shard -> (int) MovePlan.lacking(layout, target, shard).count())
         .sum();
   }
 
-  /**
-   * The moves whose new node says that it has all but caught up, and is not about to be stopped.
-   */
-  private List<Move> copied(Topology topology, long dictionary) {
-    return topology.layout(dictionary).moves().stream()
-        .filter(move -> !topology.member(move.to()).draining())
-        .filter(
-            move ->
-                pulses
-                    .health(move.to())
-                    .filter(health -> health.revision() == topology.revision())
-                    .filter(health -> !health.isBehind(dictionary, move.shard()))
-                    .isPresent())
-        .toList();
+  /** The moves that are still wanted, and whose new node says that it has all but caught up. */
+  private List<Move> copied(Topology topology) {
+    List<Move> copied =
+        topology.layout(dictionary).moves().stream()
+            .filter(
+                move ->
+                    pulses
+                        .health(move.to())
+                        .filter(health -> health.revision() >= laidOutIn.revision())
+                        .filter(health -> !Outages.diskFails(health))
+                        .filter(health -> !health.isBehind(dictionary, move.shard()))
+                        .isPresent())
+            .toList();
+    return copied.isEmpty()
+        ? copied
+        : plan(topology)
+            .map(plan -> copied.stream().filter(plan::wants).toList())
+            .orElse(List.of());
   }
 
-  /**
-   * Goes by one topology throughout, so that any change to it, such as a drain, voids the result.
-   */
-  private void replaceHolders(long dictionary, Chase chase) {
+  /** Goes by one topology throughout, so that a drain meanwhile voids the result. */
+  private void replaceHolders() {
     long mark = office.displacements.mark();
-    Topology topology = office.catalog.topology();
+    Topology topology = topology();
     Layout layout = topology.layout(dictionary);
     Head head = office.catalog.head(dictionary);
     Set<Move> proved = new HashSet<>();
-    List<Move> copied = copied(topology, dictionary);
+    List<Move> copied = copied(topology);
     chase.run(
         () -> {
           proved.addAll(
-              prove(
-                  topology,
-                  dictionary,
-                  head,
-                  copied.stream().filter(move -> !proved.contains(move)).toList()));
+              prove(topology, head, copied.stream().filter(it -> !proved.contains(it)).toList()));
           return proved.size() == copied.size();
         });
-
     int[] holders = layout.holders().clone();
     List<Move> unfinished = new ArrayList<>();
     int replicas = layout.spec().replicas();
@@ -215,16 +237,15 @@ final class Mover {
       }
     }
     if (unfinished.size() < layout.moves().size()) {
-      office.displacements.requireNoneSince(mark);
-      place(
-          topology,
-          head,
-          new Layout(layout.spec(), layout.epoch() + 1, holders, unfinished, layout.ring()));
+      Layout next =
+          new Layout(layout.spec(), layout.epoch() + 1, holders, unfinished, layout.ring());
+      placements.place(topology, mark, head, next);
+      topology();
     }
   }
 
   /** The moves whose new node has the head. It waits a moment for a repair that is under way. */
-  private List<Move> prove(Topology topology, long dictionary, Head head, List<Move> asked) {
+  private List<Move> prove(Topology topology, Head head, List<Move> asked) {
     Map<Integer, Call<Reply.Proved>> calls = new TreeMap<>();
     asked.stream()
         .collect(Collectors.groupingBy(Move::to, TreeMap::new, Collectors.toList()))
@@ -250,112 +271,9 @@ final class Mover {
     }
   }
 
-  /** The holders, in the target's order for each shard that already has the target's nodes. */
-  private static int[] reordered(Layout layout, int[] target) {
-    int[] holders = layout.holders().clone();
-    int replicas = layout.spec().replicas();
-    for (int shard = 0; shard < layout.spec().shards(); shard++) {
-      if (lacking(layout, target, shard).findAny().isEmpty()) {
-        System.arraycopy(target, shard * replicas, holders, shard * replicas, replicas);
-      }
-    }
-    return holders;
-  }
-
-  private static IntStream wanted(Layout layout, int[] target, int shard) {
-    int replicas = layout.spec().replicas();
-    return Arrays.stream(target, shard * replicas, (shard + 1) * replicas);
-  }
-
-  private static IntStream lacking(Layout layout, int[] target, int shard) {
-    return wanted(layout, target, shard).filter(node -> !layout.holds(node, shard));
-  }
-
-  /** Keeps the moves that still lead to the target and adds more, lost replicas first. */
-  private List<Move> plan(Layout layout, int[] target, List<Member> eligible) {
-    Set<Integer> staying = eligible.stream().map(Member::id).collect(Collectors.toSet());
-    List<Move> possible = new ArrayList<>();
-    Set<Move> lastResorts = new HashSet<>();
-    for (int shard = 0; shard < layout.spec().shards(); shard++) {
-      for (Move move : movesOf(layout, target, shard)) {
-        if (staying.contains(move.from()) || !isStuck(move.to())) {
-          possible.add(move);
-        } else {
-          List<Move> others = standIns(layout, move, eligible).toList();
-          possible.addAll(others);
-          if (others.isEmpty()) {
-            possible.add(move);
-            // A disk that counts as full may well have room for this replica.
-            if (isFull(move.to())) {
-              lastResorts.add(move);
-            }
-          }
-        }
-      }
-    }
-    Set<Move> begun = Set.copyOf(layout.moves());
-    possible.removeIf(
-        move -> !hasRoom(move.to()) && !begun.contains(move) && !lastResorts.contains(move));
-    if (possible.stream().noneMatch(move -> hasRoom(move.to()))) {
-      possible.addAll(
-          new Evacuation(pulses, layout, move -> standIns(layout, move, eligible)).plan(eligible));
-    }
-    possible.sort(
-        Comparator.<Move, Boolean>comparing(move -> staying.contains(move.from()))
-            .thenComparing(move -> isStuck(move.to()))
-            .thenComparing(move -> !begun.contains(move)));
-    int[] incoming = new int[office.catalog.topology().members().size()];
-    int[] outgoing = new int[incoming.length];
-    Set<Integer> moving = new HashSet<>();
-    List<Move> moves = new ArrayList<>();
-    for (Move move : possible) {
-      int[] sources = layout.holdersOf(move.shard());
-      if (incoming[move.to()] < MOVES_TO_A_NODE
-          && Arrays.stream(sources).allMatch(node -> outgoing[node] < MOVES_FROM_A_NODE)
-          && moving.add(move.shard())) {
-        incoming[move.to()]++;
-        Arrays.stream(sources).filter(pulses::isUp).forEach(node -> outgoing[node]++);
-        moves.add(move);
-      }
-    }
-    moves.sort(Comparator.comparingInt(Move::shard));
-    return moves;
-  }
-
-  /** A move to such a node gives way to any other that its shard needs. */
-  private boolean isStuck(int node) {
-    return isFull(node) || pulses.silence(node).compareTo(LONGER_THAN_A_RESTART) > 0;
-  }
-
-  private boolean isFull(int node) {
-    return pulses.health(node).filter(Reply.Health::full).isPresent();
-  }
-
-  /** Other homes for a replica that must move and whose own is stuck, in a new rack if possible. */
-  private Stream<Move> standIns(Layout layout, Move move, List<Member> eligible) {
-    Set<String> racks =
-        eligible.stream()
-            .filter(member -> layout.holds(member.id(), move.shard()))
-            .map(Member::rack)
-            .collect(Collectors.toSet());
-    return eligible.stream()
-        .filter(member -> hasRoom(member.id()) && !layout.holds(member.id(), move.shard()))
-        .sorted(Comparator.comparing(member -> racks.contains(member.rack())))
-        .map(member -> new Move(move.shard(), move.from(), member.id()));
-  }
-
-  private static List<Move> movesOf(Layout layout, int[] target, int shard) {
-    List<Move> moves = new ArrayList<>();
-    for (int from : layout.holdersOf(shard)) {
-      if (wanted(layout, target, shard).noneMatch(node -> node == from)) {
-        lacking(layout, target, shard).forEach(to -> moves.add(new Move(shard, from, to)));
-      }
-    }
-    return moves;
-  }
-
-  private void place(Topology topology, Head proved, Layout next) {
-    office.propose(new Command.Place(topology.revision(), proved, next));
-    pulses.hurry();
+  /** For a layout that gives no shard a new holder. */
+  private void place(Topology basis, Head head, Layout next) {
+    placements.place(basis, office.displacements.mark(), head, next);
+    topology();
   }
 }

@@ -17,6 +17,7 @@ import dev.permacode.storage.SlabCheck;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -221,12 +222,16 @@ final class Repair {
         && Math.min(freeAtStart - pack.size(), machine.disk().freeBytes()) - buffered < reserve;
   }
 
-  /** This node first. The holders' own order varies by shard, which spreads the reads. */
+  /**
+   * This node first, and last those that would cost each dictionary a timeout. The holders' own
+   * order varies by shard, which spreads the reads.
+   */
   private List<Integer> sourcesOf(int shard) {
     Layout layout = shards.layout();
     List<Integer> sources = new ArrayList<>(List.of(machine.membership().id()));
     Arrays.stream(layout.holdersOf(shard)).forEach(sources::add);
     layout.moves().stream().filter(move -> move.shard() == shard).forEach(m -> sources.add(m.to()));
+    sources.subList(1, sources.size()).sort(Comparator.comparing(machine.membership()::isFailing));
     return sources.stream().distinct().toList();
   }
 

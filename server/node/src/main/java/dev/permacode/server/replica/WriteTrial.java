@@ -6,29 +6,36 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.PackWriter;
 import java.time.Duration;
+import java.util.function.Function;
 
 /**
- * Finds out whether the disk is to blame for a failed staging, by writing a file as a load would.
- * It keeps trying for as long as that fails, so no load is needed to show that the disk has healed.
+ * Finds out whether the disk is to blame for a failure, by writing a file as a load would, and one
+ * as large as any that failed. It keeps trying for as long as that fails, so no load is needed to
+ * show that the disk has healed.
  */
 final class WriteTrial {
   private static final String NAME = "trial" + PackFile.SUFFIX + PackWriter.UNFINISHED;
   private static final int BYTES = 4096;
 
   private final Disk disk;
+  private final DiskWatch watch;
   private final Chore trying;
 
-  WriteTrial(Scheduler scheduler, Disk disk) {
+  /** The size of file that is in doubt. */
+  private long fileBytes;
+
+  WriteTrial(Scheduler scheduler, Disk disk, DiskWatch watch) {
     this.disk = disk;
-    this.trying = new Chore(scheduler, Duration.ofSeconds(1), this::write);
+    this.watch = watch;
+    this.trying = new Chore(scheduler, Duration.ofSeconds(1), this::tryBoth);
   }
 
   void start() {
     trying.start();
   }
 
-  void repeatIfFailing() {
-    if (isFailing()) {
+  void startIfDue() {
+    if (watch.hasFailure() || isFailing()) {
       start();
     }
   }
@@ -38,16 +45,29 @@ final class WriteTrial {
   }
 
   String trouble() {
-    return trying.trouble();
+    return watch.hangs() ? "Its disk hangs. Mend or replace it." : trying.trouble();
   }
 
-  private void write() {
-    try (Disk.File file = disk.createBulk(NAME)) {
-      file.write(0, new byte[BYTES], 0, BYTES);
+  private void tryBoth() {
+    fileBytes = Math.max(fileBytes, watch.takeFailedSize());
+    write(disk::createBulk, 0, "It can't write to its disk. ");
+    if (fileBytes > BYTES) {
+      // Only its end is written, so it takes no room.
+      write(
+          disk::create,
+          fileBytes - BYTES,
+          "It can't write large files. See its limit on their size (ulimit -f). ");
+    }
+    fileBytes = 0;
+  }
+
+  private void write(Function<String, Disk.File> create, long position, String ifItFails) {
+    try (Disk.File file = create.apply(NAME)) {
+      file.write(position, new byte[BYTES], 0, BYTES);
       file.sync();
       disk.syncDirectory();
     } catch (PermacodeException e) {
-      throw new PermacodeException(e.kind(), "It can't write to its disk. " + e.getMessage());
+      throw new PermacodeException(e.kind(), ifItFails + e.getMessage());
     } finally {
       disk.delete(NAME);
     }

@@ -11,10 +11,13 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Command;
 import dev.permacode.server.SoloConsensus;
 import dev.permacode.server.catalog.Catalog;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -43,6 +46,26 @@ final class FakeNodes {
         1,
         Tree.FAN_OUT,
         new Displacements());
+  }
+
+  /** Of a node that is whole. A {@code full} one also refuses loads. */
+  static Reply.Health health(long revision, long bytes, Reply.Space space, boolean full) {
+    return new Reply.Health(
+        revision,
+        bytes,
+        List.of(),
+        List.of(),
+        "",
+        true,
+        0,
+        FormatLevel.newest(),
+        Reply.Start.DONE,
+        Optional.empty(),
+        full,
+        full,
+        Optional.empty(),
+        space,
+        false);
   }
 
   /** Admits three nodes, and gives them dictionary 1. */

@@ -63,7 +63,8 @@ class ShardRoomTest {
             false,
             false,
             Optional.empty(),
-            new Reply.Space(0, List.of(), 32 << 20)));
+            new Reply.Space(0, List.of(), 32 << 20),
+            false));
 
     assertThatThrownBy(() -> create(4096)).hasMessageContainingAll("node node:3", "has 96 MiB");
     create(1024);

@@ -35,7 +35,7 @@ class StatusReportTest {
   private Office office;
   private Pulses pulses;
   private Loads loads;
-  private Mover mover;
+  private Movers movers;
 
   @BeforeEach
   void takeOffice(@TempDir Path folder) {
@@ -54,7 +54,7 @@ class StatusReportTest {
             new Displacements());
     pulses = new Pulses(office);
     loads = new Loads(office, pulses);
-    mover = new Mover(office, pulses, loads, Scheduler.FOREVER);
+    movers = new Movers(office, pulses, loads, Scheduler.FOREVER);
     office.propose(new Command.Found(1, FormatLevel.newest()));
   }
 
@@ -72,7 +72,7 @@ class StatusReportTest {
 
   private ClusterStatus status() {
     members().forEach(member -> pulses.answered(member.id(), sound()));
-    return new StatusReport(office, pulses, mover).build(loads, FIRST, List.of(FIRST), List.of());
+    return new StatusReport(office, pulses, movers).build(loads, FIRST, List.of(FIRST), List.of());
   }
 
   private static Reply.Health sound() {
@@ -90,7 +90,8 @@ class StatusReportTest {
         false,
         false,
         Optional.empty(),
-        Reply.Space.NONE);
+        Reply.Space.NONE,
+        false);
   }
 
   @Test
@@ -130,7 +131,7 @@ class StatusReportTest {
     members().subList(0, 2).forEach(member -> pulses.answered(member.id(), sound()));
 
     assertThat(
-            new StatusReport(office, pulses, mover)
+            new StatusReport(office, pulses, movers)
                 .build(loads, FIRST, List.of(), List.of())
                 .problems())
         .anyMatch(problem -> problem.contains("node:0") && problem.contains("has no address"));

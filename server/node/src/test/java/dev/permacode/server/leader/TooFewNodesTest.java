@@ -10,8 +10,6 @@ import dev.permacode.records.Command;
 import dev.permacode.server.ManualClock;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,11 +25,11 @@ class TooFewNodesTest {
     FakeNodes.createOnThree(office, 12, 3);
     office.propose(new Command.Admit(Envelope.ANY_NODE, FakeNodes.address(3), ""));
     Pulses pulses = new Pulses(office);
-    Mover mover = new Mover(office, pulses, new Loads(office, pulses), Duration.ofSeconds(5));
+    Movers movers = new Movers(office, pulses, new Loads(office, pulses), Duration.ofSeconds(5));
 
     for (clock.seconds = 10; clock.seconds < 20; clock.seconds++) {
       hear(office, pulses, 0, 3);
-      mover.step(1);
+      movers.step();
     }
 
     Layout layout = office.catalog.topology().layout(1);
@@ -47,15 +45,15 @@ class TooFewNodesTest {
     office.propose(new Command.Admit(Envelope.ANY_NODE, FakeNodes.address(3), ""));
     office.propose(new Command.Admit(Envelope.ANY_NODE, FakeNodes.address(4), ""));
     Pulses pulses = new Pulses(office);
-    Mover mover = new Mover(office, pulses, new Loads(office, pulses), Duration.ofMinutes(10));
+    Movers movers = new Movers(office, pulses, new Loads(office, pulses), Duration.ofMinutes(10));
     clock.seconds = 700;
     hear(office, pulses, 0, 1, 3, 4);
-    mover.step(1);
+    movers.step();
     assertThat(office.catalog.topology().layout(1).moves()).anyMatch(move -> move.to() == 4);
 
     clock.seconds += 60;
     hear(office, pulses, 0, 1, 3);
-    mover.step(1);
+    movers.step();
 
     assertThat(office.catalog.topology().layout(1).moves())
         .hasSize(4)
@@ -65,23 +63,7 @@ class TooFewNodesTest {
   private static void hear(Office office, Pulses pulses, int... nodes) {
     long revision = office.catalog.topology().revision();
     for (int node : nodes) {
-      pulses.answered(
-          node,
-          new Reply.Health(
-              revision,
-              0,
-              List.of(),
-              List.of(),
-              "",
-              true,
-              0,
-              0,
-              Reply.Start.DONE,
-              Optional.empty(),
-              false,
-              false,
-              Optional.empty(),
-              Reply.Space.NONE));
+      pulses.answered(node, FakeNodes.health(revision, 0, Reply.Space.NONE, false));
     }
   }
 }

@@ -244,7 +244,8 @@ final class CountsTest extends Workbench {
         .failed(1, "different dictionaries");
     cli.run("bitmap", write("none.txt", ""), "--out", "none").succeeded();
     assertThat(count("none", "second-bitmap")).isEqualTo(3);
-    run("decode", "plain", "--out", "-").failed(1, "Code 4, in plain", "is not in version 1");
+    run("decode", "plain", "--out", "-", "--assume-same")
+        .failed(1, "Code 4, in plain", "is not in version 1");
 
     Files.delete(folder.resolve("first/b.txt"));
     cli.run("bitmap", "first", "--out", "x").failed(1, "incomplete", "b.txt");

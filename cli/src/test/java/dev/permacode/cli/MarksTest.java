@@ -1,5 +1,6 @@
 package dev.permacode.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.cli.harness.Model;
@@ -62,6 +63,35 @@ final class MarksTest extends Workbench {
     Files.copy(folder.resolve("marked/" + other), folder.resolve("copy.parquet"));
     bitmap("mended", "marked", "copy.parquet").succeeded();
     assertThat(cli.run("count", "ours", "mended").succeeded().out()).isEqualTo("2\n");
+  }
+
+  @Test
+  void parquetWithNoMarkIsDecodedOnlyOnTheUsersWord() throws Exception {
+    String bytes = Files.readString(folder.resolve(FILE), ISO_8859_1);
+    Files.writeString(
+        folder.resolve("bare.parquet"),
+        bytes.replace("permacode.mark", "otherwise.kept"),
+        ISO_8859_1);
+    List<String> both = List.of(FILE, "bare.parquet", "--column", "code", "--out", "values");
+
+    run("decode", both).failed(1, "bare.parquet", "no mark", "--assume-same");
+    assertThat(dataFilesIn("values")).isEmpty();
+    run("decode", both, "--assume-same").succeeded();
+  }
+
+  @Test
+  void aBitmapAwayFromItsManifestIsDecodedOnlyOnTheUsersWord() throws Exception {
+    bitmap("bitmaps", FILE).succeeded();
+    Files.copy(folder.resolve("bitmaps/@all.roaring"), folder.resolve("audience.roaring"));
+
+    run("decode", "audience.roaring", "--out", "-")
+        .failed(1, "audience.roaring", "no mark", "--assume-same");
+    assertThat(
+            run("decode", "audience.roaring", "--out", "-", "--assume-same")
+                .succeeded()
+                .out()
+                .lines())
+        .containsExactlyInAnyOrder("ann", "bob");
   }
 
   @Test

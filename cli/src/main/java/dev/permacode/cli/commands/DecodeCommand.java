@@ -21,7 +21,7 @@ final class DecodeCommand extends FileCommand {
   @Option(names = "--exact", description = "The same as --as-is.")
   boolean exact;
 
-  @Option(names = "--assume-same", description = "Take codes that are later than their mark.")
+  @Option(names = "--assume-same", description = "Take codes that no mark vouches for.")
   boolean assumeSame;
 
   enum Ending {

@@ -181,7 +181,13 @@ public record Mark(String dictionary, long version, long size, String eras)
   public void checkVouchesFor(Codes codes, String holder, String advice) {
     long highest = vouchesUpTo();
     for (long code : codes.array()) {
-      if (code > highest) {
+      if (code > highest && equals(ofNoCode(dictionary))) {
+        throw PermacodeException.invalid(
+            ("The mark of %s vouches for no code. Its codes were not verified when they were"
+                    + " written, or have been in a table such as Delta's, which gives one mark to"
+                    + " all. They may be from another dictionary or history. %s")
+                .formatted(holder, advice));
+      } else if (code > highest) {
         throw PermacodeException.invalid(
             ("The mark of %s is for codes up to %d, but it has the code %d. Rows were added after"
                     + " it was marked, and may be from another dictionary or history. %s")

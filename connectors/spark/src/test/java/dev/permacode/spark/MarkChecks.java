@@ -546,7 +546,7 @@ class MarkChecks extends Checks {
     for (int i = 0; i < unsound.size(); i++) {
       Dataset<Row> copy = copied("copy" + i, unsound.get(i));
       assertThatThrownBy(() -> decoded(copy), "copy %d", i)
-          .hasMessageContaining("up to " + List.of(1, 0, 1).get(i));
+          .hasMessageContaining(i == 1 ? "no code" : "up to 1");
     }
     assertThat(decoded(copied("survivors", days.union(cat).where("id_code = 1"))))
         .containsExactly("ann");

@@ -33,6 +33,11 @@ public interface Input {
   /** What --column calls an output's new column: with no header its position. Null as above. */
   @Nullable String newColumnName(NewColumn column, Layout layout);
 
+  /** Whether the format has room for {@link #marks}. */
+  default boolean keepsMarks() {
+    return false;
+  }
+
   /** What the file itself says of whose codes its columns hold, by their names. */
   default Map<String, List<String>> marks() {
     return Map.of();

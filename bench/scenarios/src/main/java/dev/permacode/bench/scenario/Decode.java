@@ -39,7 +39,7 @@ public final class Decode extends Scenario {
       Input codes = new Input(rows, lab.format(), Files.createDirectories(lab.scratch("codes")));
       new ColumnWriter(codes.file(0), codes.format(), Input.CODE_COLUMN, count)
           .codes(row -> lab.ledger().code(rows.id(0, row)));
-      all.add(report.add("decode " + run, timed(lab, codes)));
+      all.add(report.add("decode " + run, timed(lab, codes, "--assume-same")));
       lab.clearScratch();
     }
     report.addSpread("decode", all);
@@ -47,13 +47,19 @@ public final class Decode extends Scenario {
   }
 
   /** Times the decode command on files of codes, and checks every value. */
-  static Figures timed(Lab lab, Input codes) throws IOException {
+  static Figures timed(Lab lab, Input codes, String... options) throws IOException {
     Input values = Lab.outputOf(codes);
     Figures figures =
         lab.measure(
                 () ->
                     lab.cluster()
-                        .run("decode", Lab.DICTIONARY, codes.folder(), "--out", values.folder()))
+                        .run(
+                            "decode",
+                            Lab.DICTIONARY,
+                            codes.folder(),
+                            "--out",
+                            values.folder(),
+                            List.of(options)))
             .figures();
     Outputs.values(values, lab.traffic());
     return figures;

@@ -64,7 +64,17 @@ public final class Origins {
     }
   }
 
-  /** For decoding, which merges nothing: codes that nothing tells of are taken as they are. */
+  /** For decoding: codes that have lost their mark would be taken for any dictionary's. */
+  public void requireMarks(Snapshot snapshot, boolean assumeSame) {
+    if (unknown != null) {
+      needWord(
+          assumeSame,
+          "The %s of %s have no mark, so they may be from another dictionary or history than %s."
+              .formatted(what, unknown, snapshot));
+    }
+  }
+
+  /** For decoding, which merges nothing. It passes over codes that nothing tells of. */
   public void checkMixesWith(Snapshot snapshot) {
     Map<Mark, String> all = new LinkedHashMap<>(holders);
     String identity = snapshot.mark().dictionary();

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes the strings that a column of codes, or some bitmaps, stand for.
  *
- * @param assumeSame whether codes beyond the size of their column's mark are this dictionary's
+ * @param assumeSame whether codes that no mark vouches for are this dictionary's
  * @param bitmapsAs the ending of the files that bitmaps become, or null for plain text
  */
 public record DecodeTask(
@@ -64,11 +64,19 @@ public record DecodeTask(
     return new Result(snapshot.version(), rows.sum());
   }
 
+  /** A pipe brings no manifest, so its codes are taken as they are, as are those of text. */
+  private static boolean isPiped(InputFile file) {
+    return file.real() == null;
+  }
+
   private void decodeColumns(Inputs inputs, Snapshot snapshot, Job job, Means means, LongAdder rows)
       throws IOException, InterruptedException {
     outlet.checkApart(inputs);
     List<Column> columns = Column.open(inputs.checked(), target.column(), options);
     Provenance.ofCodes(columns, options).checkMixesWith(snapshot);
+    List<Column> markable =
+        columns.stream().filter(it -> it.input().keepsMarks() && !isPiped(it.file())).toList();
+    Provenance.ofCodes(markable, options).requireMarks(snapshot, assumeSame);
     List<Plan.File> files =
         columns.stream().map(column -> column.output(NewColumn.VALUE, layout, null)).toList();
     try (Output out =
@@ -102,7 +110,9 @@ public record DecodeTask(
     Inputs renamed = inputs.renamed(name -> BitmapFormat.stem(name) + "." + ending);
     outlet.checkApart(renamed);
     List<InputFile> bitmaps = renamed.checked();
-    Provenance.ofBitmaps(bitmaps, new Origins("codes")).checkMixesWith(snapshot);
+    Origins origins = Provenance.ofBitmaps(bitmaps, new Origins("codes"));
+    origins.checkMixesWith(snapshot);
+    origins.requireMarks(snapshot, assumeSame || bitmaps.stream().allMatch(DecodeTask::isPiped));
     List<Plan.File> files =
         bitmaps.stream()
             .map(

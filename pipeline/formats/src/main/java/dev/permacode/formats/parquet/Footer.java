@@ -41,6 +41,7 @@ record Footer(FileMetaData metadata, List<Footer.Column> columns, long start) {
       long start = selectMetadata(file, source.sizeBytes());
       Footer footer = check(Thrift.read(new FileMetaData(), file, "its footer"), start);
       Joins.check(footer.metadata, file, start);
+      FooterMarks.withdrawLent(footer, source);
       return footer;
     } catch (BadData e) {
       source.checkUnchanged();

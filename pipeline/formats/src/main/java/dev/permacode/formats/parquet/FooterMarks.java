@@ -1,6 +1,10 @@
 package dev.permacode.formats.parquet;
 
 import dev.permacode.core.MarkKeys;
+import dev.permacode.formats.Source;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +46,41 @@ final class FooterMarks {
       }
     }
     return marks;
+  }
+
+  /**
+   * Has the marks that a table's schema may have lent the file vouch for no code, here and in any
+   * output that is made of it. See {@link MarkKeys#LOGS_OF_TABLES}.
+   */
+  static void withdrawLent(Footer footer, Source source) {
+    Map<String, String> stored = StoredSchemas.asMap(footer.metadata().key_value_metadata);
+    Map<String, List<String>> onlyInSchemas = read(footer);
+    onlyInSchemas.keySet().removeIf(column -> stored.containsKey(MarkKeys.inTable(column)));
+    if (!onlyInSchemas.isEmpty() && isInATable(source)) {
+      onlyInSchemas.forEach(
+          (column, marks) ->
+              write(footer.metadata(), column, marks.getFirst().split(":", 2)[0] + ":0:0"));
+    }
+  }
+
+  private static boolean isInATable(Source source) {
+    try {
+      for (Location above = source.location().real().parent();
+          above != null;
+          above = above.parent()) {
+        for (String log : MarkKeys.LOGS_OF_TABLES) {
+          if (above.resolve(log).status() != null) {
+            return true;
+          }
+        }
+      }
+      return false;
+    } catch (AccessDeniedException aboveThisUsersFolders) {
+      // A table's readers can read its log.
+      return false;
+    } catch (IOException e) {
+      throw source.unreadable(e);
+    }
   }
 
   /**

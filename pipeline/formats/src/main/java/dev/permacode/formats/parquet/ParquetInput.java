@@ -65,6 +65,11 @@ final class ParquetInput implements Input {
   }
 
   @Override
+  public boolean keepsMarks() {
+    return true;
+  }
+
+  @Override
   public Map<String, List<String>> marks() {
     return marks;
   }

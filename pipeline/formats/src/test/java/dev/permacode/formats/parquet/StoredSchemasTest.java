@@ -30,6 +30,8 @@ import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoredSchemasTest {
   private static final String ARROW = "ARROW:schema";
@@ -99,15 +101,42 @@ class StoredSchemasTest {
     Tables.write(in, "required int64 code", List.of(1L), b -> b.withExtraMetaData(before));
     assertThat(Tables.open(in, null).marks()).containsEntry("code", List.of("table's", "own"));
 
-    try (OutputStream stream = Files.newOutputStream(out)) {
-      SpareCores cores = new SpareCores(new SystemScheduler(), 0);
-      Formats.copyMarked(new Source(in), "code", new Destination(stream, cores, "new"));
-    }
+    copyMarked(in, "code", out);
 
     assertThat(Tables.open(out, null).marks()).containsEntry("code", List.of("new"));
     try (ParquetFileReader reader = Tables.javaReader(out)) {
       assertThat(arrowSchema(reader.getFileMetaData().getKeyValueMetaData()).getFields())
           .containsExactly(marked.apply("new"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_delta_log", ".hoodie", "_spark_metadata"})
+  void aTablesSchemaLendsItsFilesNoMark(String log) throws IOException {
+    String field = "{\"name\":\"code\",\"metadata\":{\"permacode.mark\":\"00ab:7:9\"}}";
+    Map<String, String> lent = Map.of(SPARK, "{\"fields\":[" + field + "]}");
+    Path day = Files.createDirectories(folder.resolve("table/day=1"));
+    Path in = day.resolve("in.parquet");
+    Path own = day.resolve("own.parquet");
+    Tables.write(in, "required int64 code", List.of(1L), b -> b.withExtraMetaData(lent));
+    copyMarked(in, "code", own);
+    assertThat(Tables.open(in, null).marks()).containsEntry("code", List.of("00ab:7:9"));
+
+    Files.createDirectory(day.resolveSibling(log));
+    Path link = Files.createSymbolicLink(folder.resolve("link.parquet"), in);
+    Path copy = folder.resolve("copy.parquet");
+    copyMarked(in, "another", copy);
+
+    for (Path file : List.of(in, link, copy)) {
+      assertThat(Tables.open(file, null).marks()).containsEntry("code", List.of("00ab:0:0"));
+    }
+    assertThat(Tables.open(own, null).marks()).containsEntry("code", List.of("new"));
+  }
+
+  private static void copyMarked(Path in, String column, Path out) throws IOException {
+    try (OutputStream stream = Files.newOutputStream(out)) {
+      SpareCores cores = new SpareCores(new SystemScheduler(), 0);
+      Formats.copyMarked(new Source(in), column, new Destination(stream, cores, "new"));
     }
   }
 

@@ -56,7 +56,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>${continuations} --add-opens=java.base/java.lang=ALL-UNNAMED -XX:+UseParallelGC -Xmx4g</argLine>
+          <argLine>${continuations} --add-opens=java.base/java.lang=ALL-UNNAMED -XX:+UseParallelGC -XX:+UseTransparentHugePages -Xmx8g</argLine>
         </configuration>
       </plugin>
       <plugin>

@@ -13,14 +13,13 @@ from pathlib import Path
 from changes import Changes, changed_files
 from jobs import Job, Scheduler, usable_cores
 from modules import Module, TestClass, read_modules
-from plan import SIMULATOR, Plan
+from plan import PLANTS, SIMULATOR, Plan
 from report import Report
-from times import read_times
+from times import RECORDED, read_times
 
 CHECKOUT = Path(__file__).resolve().parents[2]
 OUTPUT = CHECKOUT / "target/suite"
 QUICK_SEEDS = 25
-PLANTS = "simulator.PlantedBugTest"
 ONE_REAL_LOAD = "cli.FirstPagesTest"
 
 
@@ -117,6 +116,12 @@ def _any_of(classes: set[str]) -> str:
     return f".*/({'|'.join(sorted(classes))})[.]java"
 
 
+def _record() -> None:
+    shutil.copy(OUTPUT / "times.tsv", RECORDED)
+    simulator = CHECKOUT / SIMULATOR
+    shutil.copy(simulator / "target/catching-seeds.tsv", simulator / "src/test")
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(
         prog="bin/test",
@@ -131,6 +136,11 @@ def main() -> int:
         const="main",
         metavar="COMMIT",
         help="only what is nearest to the changes since main, or since COMMIT",
+    )
+    choice.add_argument(
+        "--record",
+        action="store_true",
+        help="run everything, and keep each class's time and the seed that caught each planted bug",
     )
     options = parser.parse_args()
 
@@ -158,7 +168,10 @@ def main() -> int:
         finally:
             suite.scheduler.stop()
         jobs, seconds = suite.scheduler.jobs, suite.scheduler.elapsed()
-        return 0 if suite.report.finish(jobs, seconds, OUTPUT / "times.tsv") and finished else 1
+        passed = suite.report.finish(jobs, seconds, OUTPUT / "times.tsv") and finished
+        if options.record and passed:
+            _record()
+        return 0 if passed else 1
 
 
 if __name__ == "__main__":

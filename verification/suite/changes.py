@@ -67,7 +67,7 @@ class Changes:
         self, classes: Iterable[TestClass], times: Times, cores: int
     ) -> tuple[list[TestClass], list[TestClass]]:
         """The nearest tests that fit in the time, and the related ones that don't."""
-        costs = {test: max(times[test.name]) for test in classes}
+        costs = {test: times[test.name] * test.module.cores_of_a_test for test in classes}
         related = {test: far for test in costs if (far := self.distance(test)) is not None}
         chosen, left_out = [], []
         budget: float = CORE_SECONDS_FOR_EACH_CORE * cores

@@ -1,21 +1,33 @@
 """Runs commands side by side, without giving the machine more than it can do."""
 
+import ctypes
 import os
 import shlex
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
 GIB_PER_CORE = 3
+PR_SET_CHILD_SUBREAPER = 36
 
 
 def usable_cores() -> int:
     """The cores that this process may use, or fewer if memory would run out first."""
     memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     return max(1, min(len(os.sched_getaffinity(0)), memory // (GIB_PER_CORE << 30)))
+
+
+def _children() -> list[int]:
+    found = []
+    for status in (Path("/proc", name, "status") for name in os.listdir("/proc") if name.isdigit()):
+        with suppress(OSError):
+            if f"\nPPid:\t{os.getpid()}\n" in status.read_text(errors="replace"):
+                found.append(int(status.parent.name))
+    return found
 
 
 @dataclass(eq=False)
@@ -26,8 +38,9 @@ class Job:
     output: Path
     cores: int = 1
     expected_seconds: float = float("inf")
-    # Work that no real clock times. It gets only what the rest leave, so that they don't time out.
+    # Work that no real clock times. It yields the cores to the rest, so that they don't time out.
     in_background: bool = False
+    # It must be expected to take longer, so that this one can't hold the cores that it needs.
     after: "Job | None" = None
     # The classes that it gives JUnit, each with its name in reports.
     classes: dict[str, str] = field(default_factory=dict)
@@ -51,6 +64,8 @@ class Scheduler:
         self._on_end = on_end
         self._began = time.monotonic()
         self._running: dict[int, tuple[Job, subprocess.Popen[bytes]]] = {}
+        # Nodes detach from the test that starts them. This makes them children of this process.
+        ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
 
     def elapsed(self) -> float:
         return time.monotonic() - self._began
@@ -68,28 +83,31 @@ class Scheduler:
             self._collect_one()
 
     def stop(self) -> None:
-        for pid in self._running:
-            os.killpg(pid, signal.SIGTERM)
-        while self._running:
+        """Kills what still runs: jobs, and all that they have left behind."""
+        while children := _children():
+            for pid in children:
+                os.kill(pid, signal.SIGKILL)
             self._collect_one()
 
     def _start_what_fits(self, in_background: bool) -> None:
         jobs = [job for job in self.jobs if job.in_background == in_background]
         busy = sum(job.cores for job in jobs if job.started is not None and job.status is None)
         for job in sorted(jobs, key=lambda job: -job.expected_seconds):
-            if job.started is None and (job.after is None or job.after.status is not None):
+            if job.started is None:
                 if busy > 0 and busy + job.cores > self._cores:
                     # Narrower jobs wait too, or they would keep this one out until the end.
                     return
-                self._start(job)
+                # For the same reason, one that waits for another holds its cores meanwhile.
                 busy += job.cores
+                if job.after is None or job.after.status is not None:
+                    self._start(job)
 
     def _start(self, job: Job) -> None:
         job.output.mkdir(parents=True, exist_ok=True)
         (job.output / "command").write_text(shlex.join(job.command) + "\n")
         with job.log.open("wb") as log:
             process = subprocess.Popen(
-                ["nice", "-n", "19" if job.in_background else "0", *job.command],
+                ["nice", "-n", "10" if job.in_background else "0", *job.command],
                 cwd=job.folder,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
@@ -101,6 +119,8 @@ class Scheduler:
 
     def _collect_one(self) -> None:
         pid, status, usage = os.wait4(-1, 0)
+        if pid not in self._running:
+            return
         job, process = self._running.pop(pid)
         job.status = process.returncode = os.waitstatus_to_exitcode(status)
         job.seconds = self.elapsed() - (job.started or 0)

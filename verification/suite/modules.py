@@ -98,6 +98,10 @@ class Module:
         sign = re.compile(r"testkit\.(Cli|TestCluster)\b|/bin/faults")
         return any(sign.search(file.read_text()) for file in self.folder.glob("src/test/**/*.java"))
 
+    @property
+    def cores_of_a_test(self) -> int:
+        return 2 if self.starts_commands else 1
+
     @cached_property
     def test_classes(self) -> list[TestClass]:
         return [TestClass(run, name) for run in self._executions() for name in run.class_names]

@@ -14,20 +14,22 @@ from modules import Module, TestClass, describing_goals
 from times import Times
 
 SIMULATOR = "verification/simulator"
+PLANTS = "simulator.PlantedBugTest"
 # Short enough to fill gaps at the end of a run, and long enough to pay for a JVM's warming up.
-BATCH_SECONDS = 90
-CORES_OF_A_TEST_WITH_COMMANDS = 2
+BATCH_SECONDS = 150
 
 
 def batches(classes: Iterable[TestClass], times: Times) -> Iterator[list[TestClass]]:
     """Groups of classes that share a JVM. A class that is longer than a batch has its own."""
-    by_execution = defaultdict(list)
-    for test in classes:
-        by_execution[test.execution].append(test)
-    for alike in by_execution.values():
+    groups = defaultdict(list)
+    for test in sorted(classes, key=lambda test: -times[test.name]):
+        groups[test.execution, test.name == PLANTS].append(test)
+    for group in groups.values():
+        # Every JVM that runs the simulator spends minutes compiling the same code.
+        limit = math.inf if group[0].module.name == SIMULATOR else BATCH_SECONDS
         batch: list[TestClass] = []
-        for test in sorted(alike, key=lambda test: -times[test.name].seconds):
-            if batch and sum(times[it.name].seconds for it in [*batch, test]) > BATCH_SECONDS:
+        for test in group:
+            if batch and sum(times[it.name] for it in [*batch, test]) > limit:
                 yield batch
                 batch = []
             batch.append(test)
@@ -80,11 +82,8 @@ class Plan:
         for batch in batches(classes, self._times):
             first = batch[0]
             module = first.module
-            seconds = sum(self._times[test.name].seconds for test in batch)
-            threads = 1
-            if first.is_concurrent:
-                most = max(1, self._cores // CORES_OF_A_TEST_WITH_COMMANDS)
-                threads = min(math.ceil(seconds / BATCH_SECONDS) or 1, most)
+            seconds = sum(self._times[test.name] for test in batch)
+            threads = self._threads(first, seconds)
             name = first.name + (f"+{len(batch) - 1}" if len(batch) > 1 else "")
             output = self._output / re.sub(r"[()]", "_", name)
             yield Job(
@@ -92,12 +91,20 @@ class Plan:
                 self._junit(batch, threads, output, properties),
                 module.folder,
                 output,
-                cores=threads * CORES_OF_A_TEST_WITH_COMMANDS if module.starts_commands else 1,
+                cores=1 if module.name == SIMULATOR else threads * module.cores_of_a_test,
                 expected_seconds=seconds / threads,
                 in_background=module.name == SIMULATOR,
                 after=launcher if module.starts_commands else None,
                 classes={test.full_name: test.name for test in batch},
             )
+
+    def _threads(self, test: TestClass, seconds: float) -> int:
+        """How many tests of a batch run at once. No batch takes more than half the cores."""
+        half = self._cores // 2
+        if test.module.name == SIMULATOR:
+            return max(1, half)
+        wanted = math.ceil(seconds / BATCH_SECONDS) if test.is_concurrent else 1
+        return max(1, min(wanted, half // test.module.cores_of_a_test))
 
     def _junit(
         self, batch: list[TestClass], threads: int, output: Path, properties: Sequence[str]

@@ -1,11 +1,12 @@
 """Prints a line as each job ends, and everything that matters at the end."""
 
+import os
 import textwrap
 from pathlib import Path
 
 from jobs import Job
 from results import Result, read_result
-from times import Time, Times, write_times
+from times import Times, write_times
 
 WIDTH = 240
 
@@ -25,12 +26,14 @@ class Report:
     def finish(self, jobs: list[Job], seconds: float, times_file: Path) -> bool:
         """True if every job ran, and nothing failed."""
         results = {job: self._results.get(job) or read_result(job) for job in jobs}
-        times = _class_times(results)
+        times = Times()
+        for job, result in results.items():
+            times.update({job.classes[name]: took for name, took in result.class_seconds.items()})
         write_times(times, times_file)
         if times:
             print("\nSeconds for each class:")
-        for name, time in sorted(times.items(), key=lambda entry: entry[1]):
-            print(f"{time.seconds:8.1f}  {name}")
+        for name, took in sorted(times.items(), key=lambda entry: entry[1]):
+            print(f"{took:8.1f}  {name}")
 
         skipped = [skip for result in results.values() for skip in result.skipped]
         if skipped:
@@ -44,20 +47,10 @@ class Report:
             print(textwrap.indent("\n".join(line[:WIDTH] for line in cause.splitlines()), "    "))
 
         passed = sum(result.passed for result in results.values())
-        print(f"\nIt took {_clock(seconds).strip()}.")
+        core_seconds = os.times().children_user + os.times().children_system
+        print(f"\nIt took {_clock(seconds).strip()}, and {core_seconds:,.0f} core-seconds.")
         print(f"{passed} passed, {len(failed)} failed, {len(skipped)} skipped")
         return not failed and all(job.status == 0 for job in jobs)
-
-
-def _class_times(results: dict[Job, Result]) -> Times:
-    """A job's processor time is shared among its classes by their seconds."""
-    times = Times()
-    for job, result in results.items():
-        total = sum(result.class_seconds.values())
-        for name, seconds in result.class_seconds.items():
-            share = job.core_seconds * seconds / total if total else 0
-            times[job.classes[name]] = Time(seconds, share)
-    return times
 
 
 def _clock(seconds: float) -> str:

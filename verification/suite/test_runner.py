@@ -12,7 +12,7 @@ from jobs import Job, Scheduler
 from modules import CLASS_PATH_FILE, Module
 from plan import batches
 from report import Report
-from times import Time, Times
+from times import Times
 
 EVENTS = """<e:events xmlns="core" xmlns:e="events">
 <e:started id="1" name="A" time="2026-01-01T00:00:00Z"><metadata>
@@ -95,17 +95,26 @@ class RunnerTest(unittest.TestCase):
         def job(name: str, cores: int, seconds: float) -> Job:
             return self.job(name, f"echo {name} >>order; echo {name} >>order", cores, seconds)
 
-        first, waiting = job("first", 2, 1), job("waiting", 2, 9)
+        first, waiting = job("first", 1, 9), job("waiting", 2, 7)
         waiting.after = first
         self.run_jobs(job("last", 1, 0), first, waiting, job("wide", 5, 5))
         order = (self.folder / "order").read_text().split()
-        self.assertEqual(order[::2], ["wide", "first", "waiting", "last"])
+        self.assertEqual(order[::2], ["first", "waiting", "wide", "last"])
         self.assertEqual(order[::2], order[1::2])
+
+    def test_stopping_ends_a_process_that_a_job_left_behind(self) -> None:
+        scheduler = Scheduler(1, lambda _: None)
+        scheduler.add([self.job("leaves", "setsid sleep 1000 & echo $! >pid")])
+        scheduler.run()
+        process = Path("/proc", (self.folder / "pid").read_text().strip())
+        self.assertTrue(process.exists())
+        scheduler.stop()
+        self.assertFalse(process.exists())
 
     def test_every_class_that_surefire_would_run_is_in_one_batch(self) -> None:
         tests = [f"p/A{number}Test" for number in range(20)] + ["p/TestB", "p/CTests"]
         module = self.module(dict.fromkeys([*tests, "p/Helper", "p/A1Test$InnerTest"], ""))
-        made = list(batches(module.test_classes, Times({"p.TestB": Time(1000, 1)})))
+        made = list(batches(module.test_classes, Times({"p.TestB": 1000})))
         self.assertEqual([test.name for test in made[0]], ["p.TestB"])
         self.assertCountEqual([it.name.replace(".", "/") for batch in made for it in batch], tests)
 
@@ -119,7 +128,7 @@ class RunnerTest(unittest.TestCase):
         module = self.module(sources)
         files = ["src/main/java/p/Thing.java", "src/test/java/p/EditedTest.java"]
         changes = Changes(self.folder, [module.folder / file for file in files])
-        third = Time(1, CORE_SECONDS_FOR_EACH_CORE // 3)
+        third = CORE_SECONDS_FOR_EACH_CORE // 3
         times = Times({test.name: third for test in module.test_classes})
         chosen, left_out = changes.choose(module.test_classes, times, cores=1)
         self.assertEqual([it.name for it in chosen], ["p.EditedTest", "q.UserTest", "p.NearTest"])

@@ -14,7 +14,24 @@ final class Fork {
 
   private Fork() {}
 
+  /** For a few seeds, which end before the optimising compiler would pay. */
   static String simulate(String classPath, int cores, String... arguments) throws IOException {
+    return run(
+        classPath,
+        cores,
+        List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmx1g"),
+        arguments);
+  }
+
+  /** For hundreds of seeds. */
+  static String simulateAtLength(String classPath, String... arguments) throws IOException {
+    int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
+    return run(
+        classPath, cores, List.of("-XX:+UseParallelGC", "-Xmx" + 512 * cores + "m"), arguments);
+  }
+
+  private static String run(String classPath, int cores, List<String> flags, String... arguments)
+      throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -22,12 +39,11 @@ final class Fork {
                 "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
                 "--add-opens=java.base/java.lang=ALL-UNNAMED",
                 "-XX:ActiveProcessorCount=" + cores,
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-Xmx1g",
+                "-XX:+UseTransparentHugePages",
                 "-cp",
-                classPath,
-                (arguments[0].matches("log|test") ? OneTest.class : Simulator.class).getName()));
+                classPath));
+    command.addAll(flags);
+    command.add((arguments[0].matches("log|test") ? OneTest.class : Simulator.class).getName());
     command.addAll(List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try {

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,23 +20,29 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The checks can fail: each bug, compiled in place of the product's own class, is caught. */
-@Execution(ExecutionMode.CONCURRENT)
 class PlantedBugTest {
   /** The classes, by their simple names, that {@code bin/test --changed} found changed. */
   private static final Optional<List<String>> CHANGED =
       Optional.ofNullable(System.getProperty("plants.in")).map(names -> List.of(names.split(",")));
 
+  private static final Pattern SEARCH = Pattern.compile("run ([0-9]+) ([0-9]+) 1");
+  private static final CatchingSeeds SEEDS = new CatchingSeeds();
+
+  /** A plant that lasted this many seeds is worth more cores and the optimising compiler. */
+  private static final int ELUSIVE = 50;
+
+  /** The most elusive first, or the run would end by waiting for them. */
   static Stream<Plant> plants() {
     return Stream.of(Plant.ALL, LogPlants.ALL, HealingPlants.ALL)
         .flatMap(List::stream)
-        .filter(plant -> CHANGED.map(names -> concerns(plant, names)).orElse(true));
+        .filter(plant -> CHANGED.map(names -> concerns(plant, names)).orElse(true))
+        .sorted(Comparator.comparingInt(plant -> -SEEDS.last(plant).orElse(0)));
   }
 
   private static boolean concerns(Plant plant, List<String> classes) {
@@ -63,11 +70,45 @@ class PlantedBugTest {
         "It compiles. The search for it is left to the whole suite.");
 
     String classPath = folder + File.pathSeparator + Fork.CLASS_PATH;
-    String output = Fork.simulate(classPath, 2, plant.command().split(" "));
-    String caught =
-        output.lines().filter(line -> line.matches("(seed|point) .*")).findFirst().orElse("");
+    Matcher search = SEARCH.matcher(plant.command());
+    String output =
+        search.matches()
+            ? search(
+                plant,
+                classPath,
+                Integer.parseInt(search.group(1)),
+                Integer.parseInt(search.group(2)))
+            : Fork.simulate(classPath, 2, plant.command().split(" "));
+    String caught = firstFailure(output);
     System.out.println(plant + ": " + caught);
     assertThat(caught).as(output).contains(" fails ");
+    if (search.matches()) {
+      SEEDS.note(plant, Integer.parseInt(caught.split(" ", 3)[1]));
+    }
+  }
+
+  @AfterAll
+  static void saveTheSeeds() throws IOException {
+    SEEDS.saveInTarget();
+  }
+
+  private static String search(Plant plant, String classPath, int first, int count)
+      throws IOException {
+    int last = SEEDS.last(plant).orElse(0);
+    if (last >= first && last < first + count) {
+      String output = Fork.simulate(classPath, 1, "run", String.valueOf(last), "1");
+      if (!firstFailure(output).isEmpty()) {
+        return output;
+      }
+    }
+    String[] command = plant.command().split(" ");
+    return last < ELUSIVE
+        ? Fork.simulate(classPath, 2, command)
+        : Fork.simulateAtLength(classPath, command);
+  }
+
+  private static String firstFailure(String output) {
+    return output.lines().filter(line -> line.matches("(seed|point) .*")).findFirst().orElse("");
   }
 
   private static Path apply(Plant.Edit edit, Path folder) throws IOException {

@@ -150,3 +150,23 @@ snapshots on a small one.
 | Failover: median; worst | 0.64 to 0.80 s; 1.28 s | 0.46 to 0.57 s; 1.03 s |
 | Cold restart | 3.4 to 6.8 s | 1.2 to 1.6 s |
 | Threads | 23 to 25 | 16 |
+
+## Speed of the log
+
+Three voters, each a JVM of its own, on loopback and one disk of a 32-core machine whose cores were all busy with other work. Three runs:
+
+| | Median | Worst |
+|---|---|---|
+| Commit of 4 KB | 2.5 to 3.8 ms | 98 ms |
+| Commit of 2 MB | 18 to 33 ms | 69 ms |
+| Check that the leader is current, before a read of "latest" | 0.1 ms | 17 ms |
+| From killing the leader to the next one serving (45 times) | 0.46 to 0.57 s | 1.03 s |
+| From launching the JVMs to a leader | 1.3 s | 1.9 s |
+
+To measure it:
+
+```sh
+mvn -q -pl server/consensus -am -DskipTests package dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -cp "server/consensus/target/classes:server/consensus/target/test-classes:$(cat server/consensus/target/classpath)" \
+  dev.permacode.consensus.CatalogBenchmark "$(mktemp -d)"
+```

@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>dev.permacode</groupId>
+      <artifactId>permacode-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.permacode</groupId>
       <artifactId>permacode-consensus</artifactId>
       <version>${project.version}</version>
     </dependency>

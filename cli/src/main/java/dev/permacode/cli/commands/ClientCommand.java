@@ -1,6 +1,7 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.Exit;
+import dev.permacode.cli.support.StateFolder;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.security.Credential;
@@ -8,8 +9,6 @@ import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Locations;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -57,19 +56,9 @@ abstract class ClientCommand implements Callable<Integer> {
     Preload.awaitNetwork();
     return Permacode.connect(
         cluster.addresses(),
-        clientOptions().withCredential(credential()).withStateFolder(stateFolder()));
-  }
-
-  /** None for a user without a home that can be written to. */
-  private static @Nullable Path stateFolder() {
-    Path named = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
-    Path home = Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home")));
-    Path folder = (named.isAbsolute() ? named : home.resolve(".local/state")).resolve("permacode");
-    try {
-      return home.isAbsolute() || named.isAbsolute() ? Files.createDirectories(folder) : null;
-    } catch (IOException e) {
-      return null;
-    }
+        clientOptions()
+            .withCredential(credential())
+            .withStateFolder(StateFolder.find().orElse(null)));
   }
 
   private @Nullable Credential credential() {

@@ -8,6 +8,7 @@ import dev.permacode.cli.support.Size;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Locations;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -68,6 +69,8 @@ final class ClusterCommand {
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: 300.")
     Duration timeout = LocalCluster.START_TIMEOUT;
 
+    @Mixin final WitnessOption witness = new WitnessOption();
+
     @Mixin final NodeTimings timings = new NodeTimings();
 
     record Report(String address, int nodes, int started) {}
@@ -87,7 +90,9 @@ final class ClusterCommand {
             "--http-port must be from 1 to " + (65_536 - MOST_NODES) + ".");
         nodeOptions.put("--http", httpPort.toString());
       }
-      Startup started = cluster().start(new Wishes(nodes, basePort, nodeMemory, nodeOptions, tls));
+      LocalCluster cluster = cluster();
+      witness.outside(Path.of(folder)).ifPresent(it -> nodeOptions.put(WitnessOption.NAME, it));
+      Startup started = cluster.start(new Wishes(nodes, basePort, nodeMemory, nodeOptions, tls));
       if (noWait) {
         started.awaitFounded(timeout);
       } else {

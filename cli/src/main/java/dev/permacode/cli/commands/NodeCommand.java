@@ -9,6 +9,7 @@ import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.server.NodeProcess;
 import dev.permacode.store.Locations;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,8 @@ final class NodeCommand implements Callable<Integer> {
       description = "Serve the status page, metrics and health checks here.")
   @Nullable Address http;
 
+  @Mixin final WitnessOption witness = new WitnessOption();
+
   @Mixin final NodeTimings timings = new NodeTimings();
 
   @Mixin final PortSecurityOptions ports = new PortSecurityOptions();
@@ -95,11 +98,13 @@ final class NodeCommand implements Callable<Integer> {
       options = options.withMemoryBytes(heap - Math.min(heap / 2, CATALOG_HEAP_BYTES));
     }
     PortSecurity security = ports.security();
+    Path folder = Locations.localPath(data);
     try (NodeProcess process =
             NodeProcess.start(
-                Locations.localPath(data),
+                folder,
                 rack == null ? options : options.withRack(rack),
-                security);
+                security,
+                witness.open(folder, security.resolve(options.address()), seeds.getFirst()));
         var _ = http == null ? null : Monitor.start(http, security, process.node())) {
       // As wrong usage, which no supervisor should retry: a copy would wait for the original's
       // place.

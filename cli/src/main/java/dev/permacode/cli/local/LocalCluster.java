@@ -72,7 +72,7 @@ public final class LocalCluster {
       for (LocalNode node : down) {
         launches.add(node.launch(settings.arguments(node.index())));
       }
-      return new Startup(this, settings, launches);
+      return new Startup(this, settings, launches, before.equals(Settings.NONE));
     }
   }
 

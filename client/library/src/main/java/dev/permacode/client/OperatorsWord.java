@@ -32,8 +32,13 @@ final class OperatorsWord {
     this.deadline = context.newDeadline();
   }
 
-  void giveUntilLed() {
-    while (wantsToken(deadline.left())) {}
+  /** Returns a leader's answer, or an objection. */
+  Reply.Heeded giveUntilAnswered() {
+    Reply.Heeded answer;
+    do {
+      answer = give(context.catalog(), deadline.left());
+    } while (answer.token() != 0 && answer.objection().isEmpty());
+    return answer;
   }
 
   /** Returns whether a leader followed. It throws if there is none, and nobody took the word. */
@@ -62,9 +67,13 @@ final class OperatorsWord {
   }
 
   private boolean wantsToken(CatalogClient catalog, Duration timeout) {
-    long token = catalog.call(word.apply(tokens), timeout).token();
+    return give(catalog, timeout).token() != 0;
+  }
+
+  private Reply.Heeded give(CatalogClient catalog, Duration timeout) {
+    Reply.Heeded answer = catalog.call(word.apply(tokens), timeout);
     tokens = Arrays.copyOf(tokens, tokens.length + 1);
-    tokens[tokens.length - 1] = token;
-    return token != 0;
+    tokens[tokens.length - 1] = answer.token();
+    return answer;
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param heads the newest version of each of the topology's dictionaries
  * @param halted only from format 1, which closed all dictionaries at once
  * @param formerClusters the identities that the cluster had before it was copied or moved
+ * @param witness the identity of the one that it has adopted, or 0
  * @param rules one for each dictionary, from format 3 on
  */
 public record CatalogSnapshot(
@@ -20,4 +21,5 @@ public record CatalogSnapshot(
     @Tag(5) String halted,
     @Tag(30) List<Closure> closures,
     @Tag(10) long[] formerClusters,
+    @Tag(20) long witness,
     @Tag(55) List<RuleRecord> rules) {}

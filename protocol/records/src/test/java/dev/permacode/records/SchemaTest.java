@@ -25,6 +25,7 @@ class SchemaTest {
           NodeIdentity.class,
           SeenVersionsRecord.class,
           MilestoneRecord.class,
+          WitnessEntry.class,
           CheckTimes.class,
           PackDirectory.class,
           LogPage.class,

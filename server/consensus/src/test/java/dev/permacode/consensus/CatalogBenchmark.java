@@ -137,7 +137,7 @@ final class CatalogBenchmark {
 
   private static void foundIfNew(Consensus log) {
     while (log.leader().isEmpty()) {
-      log.found().exceptionally(_ -> false).join();
+      log.found(() -> true).exceptionally(_ -> false).join();
       new SystemScheduler().sleep(Duration.ofMillis(25));
     }
   }

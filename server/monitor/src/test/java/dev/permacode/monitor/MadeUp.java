@@ -59,7 +59,8 @@ record MadeUp(int nodes, int dictionaries, boolean degraded) {
                 new Phases(2300, 600, 0, 0))),
         new LoadHistory(20, 0, usual, ended),
         FormatLevel.newest(),
-        List.of());
+        List.of(),
+        ClusterStatus.WitnessState.UP);
   }
 
   private NodeStatus node(int id) {

@@ -24,7 +24,8 @@ class RestartableTest {
             well.loads(),
             well.history(),
             well.formatLevel(),
-            absentVoters));
+            absentVoters,
+            well.witness()));
   }
 
   private static NodeStatus stopping(int replicas) {

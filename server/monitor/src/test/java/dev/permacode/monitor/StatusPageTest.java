@@ -138,7 +138,8 @@ class StatusPageTest {
             usual.loads(),
             usual.history(),
             FormatLevel.newest(),
-            List.of());
+            List.of(),
+            usual.witness());
     try (WebServer server = serve(status)) {
       browser.open(server.url());
       assertThat(browser.texts("#injected")).isEmpty();

@@ -18,6 +18,7 @@ import dev.permacode.core.security.PortSecurity;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.net.Service;
 import dev.permacode.server.replica.Membership;
+import dev.permacode.server.witness.Witness;
 import dev.permacode.storage.Headroom;
 import dev.permacode.storage.MappedDisk;
 import java.io.IOException;
@@ -44,14 +45,15 @@ public final class NodeProcess implements AutoCloseable {
   private NodeProcess() {}
 
   public static NodeProcess start(Path folder, NodeOptions options) {
-    return start(folder, options, PortSecurity.LOOPBACK_ONLY);
+    return start(folder, options, PortSecurity.LOOPBACK_ONLY, Witness.NONE);
   }
 
   /** Starts a node that keeps all of its state in the folder, and returns once it listens. */
-  public static NodeProcess start(Path folder, NodeOptions options, PortSecurity security) {
+  public static NodeProcess start(
+      Path folder, NodeOptions options, PortSecurity security, Witness witness) {
     NodeProcess process = new NodeProcess();
     try {
-      process.open(folder.toAbsolutePath(), options, security);
+      process.open(folder.toAbsolutePath(), options, security, witness);
       return process;
     } catch (IOException e) {
       process.close();
@@ -63,7 +65,8 @@ public final class NodeProcess implements AutoCloseable {
     }
   }
 
-  private void open(Path folder, NodeOptions options, PortSecurity security) throws IOException {
+  private void open(Path folder, NodeOptions options, PortSecurity security, Witness witness)
+      throws IOException {
     Path data = createDurably(folder.resolve("data"));
     Disk disk =
         new MappedDisk(
@@ -100,6 +103,7 @@ public final class NodeProcess implements AutoCloseable {
             scheduler,
             transport,
             disk,
+            witness,
             machine -> {
               // Not before the node has found that it understands the rest of the folder.
               FirstFormat.convert(catalogFolder, setup, scheduler);

@@ -30,6 +30,7 @@ class ArchitectureTest {
           "UncachedFile",
           "PageCache",
           "NodeProcess",
+          "LocationStore",
           "FirstFormat",
           "RatisSegments",
           "PortSecurity",

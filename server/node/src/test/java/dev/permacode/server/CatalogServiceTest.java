@@ -16,6 +16,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.Command;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.witness.Witness;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -105,7 +106,8 @@ class CatalogServiceTest {
             scheduler,
             (_, _) -> new CompletableFuture<>(),
             new Catalog(() -> new Spool(scheduler, new LocalDisk(root), new AtomicLong())),
-            log)) {
+            log,
+            Witness.NONE)) {
       long stale = ((Reply.Resumed) resume(service, 0)).token();
       log.outage++;
       Reply again = resume(service, stale);
@@ -128,7 +130,8 @@ class CatalogServiceTest {
             scheduler,
             (_, _) -> CompletableFuture.failedFuture(PermacodeException.unavailable("")),
             catalog,
-            new SoloConsensus(SELF, catalog))) {
+            new SoloConsensus(SELF, catalog),
+            Witness.NONE)) {
       assertThatThrownBy(() -> joinFromTheOriginal(service, new Address("original", 1)))
           .hasMessageContaining("another cluster");
       assertThatThrownBy(() -> joinFromTheOriginal(service, SELF))

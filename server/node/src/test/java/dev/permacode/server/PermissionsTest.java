@@ -18,6 +18,7 @@ import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.net.NettyTransport;
+import dev.permacode.server.witness.Witness;
 import dev.permacode.testkit.Ports;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
@@ -67,7 +68,9 @@ class PermissionsTest {
     Address at = new Address("127.0.0.1", Ports.reserve());
     // Its seed never starts, so a request that is let through changes nothing.
     NodeOptions options = NodeOptions.defaults(at, List.of(new Address(at.host(), at.port() + 1)));
-    try (var _ = NodeProcess.start(folder, options, PortSecurity.tls(authority.issue(Role.NODE)));
+    try (var _ =
+            NodeProcess.start(
+                folder, options, PortSecurity.tls(authority.issue(Role.NODE)), Witness.NONE);
         NettyTransport client = new NettyTransport(1, authority.issue(role))) {
       List<String> letThrough = new ArrayList<>();
       for (Class<?> type : kinds(Request.class).filter(not(Forward.class::equals)).toList()) {

@@ -8,6 +8,7 @@ import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.env.Transport;
+import dev.permacode.server.witness.Witness;
 import dev.permacode.storage.MappedDisk;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,7 +34,13 @@ final class SoloNode implements Transport, AutoCloseable {
     NodeOptions options =
         NodeOptions.defaults(ADDRESS, List.of(ADDRESS)).withMemoryBytes(memoryBytes);
     this.node =
-        new Node(options, scheduler, this, disk, machine -> new SoloConsensus(ADDRESS, machine));
+        new Node(
+            options,
+            scheduler,
+            this,
+            disk,
+            Witness.NONE,
+            machine -> new SoloConsensus(ADDRESS, machine));
     node.start();
   }
 

@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.wire.Codec;
+import dev.permacode.server.witness.Witness;
 import dev.permacode.testkit.InlineScheduler;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +38,7 @@ class StaleRequestTest extends InlineScheduler {
             this,
             (_, _) -> CompletableFuture.completedFuture(identified),
             new LocalDisk(folder),
+            Witness.NONE,
             machine -> new SoloConsensus(address, machine))) {
 
       CompletableFuture<byte[]> reply =

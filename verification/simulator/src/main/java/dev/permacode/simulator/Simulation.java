@@ -13,6 +13,7 @@ import dev.permacode.simulator.workload.MinorityDrill;
 import dev.permacode.simulator.workload.OddReplicaDrill;
 import dev.permacode.simulator.workload.OldPulseDrill;
 import dev.permacode.simulator.workload.ScrubDrill;
+import dev.permacode.simulator.workload.SnapshotDrill;
 import dev.permacode.simulator.workload.StalledCommitDrill;
 import dev.permacode.simulator.workload.Workload;
 import dev.permacode.simulator.world.Chance;
@@ -116,11 +117,14 @@ final class Simulation {
     if (chance.oneIn(4)) {
       checks.recovery().awaitFreedSpace();
     }
-    if (chance.oneIn(8)) {
+    // Its restores must go unnoticed.
+    if (!cluster.settings.hasWitness() && chance.oneIn(4)) {
       AlterDrill.run(workload);
     }
     if (chance.oneIn(8) && cluster.ledger.latest() > 0) {
       AmnesiaDrill.run(workload, nemesis::echo);
+    } else if (cluster.settings.hasWitness() && chance.oneIn(4) && cluster.ledger.latest() > 0) {
+      SnapshotDrill.run(workload, nemesis::echo);
     }
     nemesis.echoMinutesLater();
   }

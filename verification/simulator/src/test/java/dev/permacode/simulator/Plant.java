@@ -131,7 +131,10 @@ record Plant(String name, String command, Edit... edits) {
           new Plant(
               "R11 a replaced leader says what is latest",
               "test LatestTest aLeaderThatWasReplacedInItsSleepDoesNotAnswer",
-              new Edit("server.CatalogService", "newest(office).latest(", "facts.latest(")),
+              new Edit(
+                  "server.leader.Leader",
+                  "office.barrier(); Reply.Versions newest =",
+                  "Reply.Versions newest =")),
           new Plant(
               "a pack file is not synced",
               new Edit("storage.PackWriter", "writing.file().sync();", "")),

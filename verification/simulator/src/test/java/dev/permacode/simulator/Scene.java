@@ -46,8 +46,12 @@ final class Scene {
     }
 
     Client(Address address) {
+      this(List.of(address));
+    }
+
+    Client(List<Address> addresses) {
       ClientOptions options = ClientOptions.defaults().withTimeout(LIMIT.dividedBy(3));
-      permacode = cluster.connect(process, options, List.of(address));
+      permacode = cluster.connect(process, options, addresses);
     }
 
     <T> CompletableFuture<T> start(Function<Permacode, T> work) {
@@ -79,11 +83,16 @@ final class Scene {
   }
 
   Scene(long seed, int nodes, int voters, int shards, long memoryBytes) {
+    this(seed, nodes, voters, shards, memoryBytes, false);
+  }
+
+  Scene(long seed, int nodes, int voters, int shards, long memoryBytes, boolean hasWitness) {
     world = new World(seed, null);
     cluster =
         Cluster.unwatched(
             world,
-            new Settings(nodes, voters, shards, 3, 1, 64, 1, memoryBytes, NEVER, LIMIT, NEVER));
+            new Settings(
+                nodes, voters, shards, 3, 1, 64, 1, memoryBytes, NEVER, LIMIT, NEVER, hasWitness));
 
     awaitStatus(status -> status.nodes().stream().filter(node -> node.up()).count() == nodes);
     new Client()
@@ -92,6 +101,18 @@ final class Scene {
                 it.create(
                     Cluster.DICTIONARY,
                     DictionaryOptions.defaults().withShards(shards).withReplicas(3)));
+  }
+
+  private Scene(Cluster cluster) {
+    this.world = cluster.world;
+    this.cluster = cluster;
+  }
+
+  /** Snapshots of every disk, started on a network of their own, with the same witness. */
+  Scene twin() {
+    Scene twin = new Scene(cluster.twin());
+    twin.awaitStatus(ClusterStatus::ready);
+    return twin;
   }
 
   <T> CompletableFuture<T> finish(CompletableFuture<T> work) {

@@ -4,6 +4,7 @@ import dev.permacode.core.Durations;
 import dev.permacode.core.wire.Tag;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * The cluster as its leader sees it.
@@ -26,13 +27,62 @@ public record ClusterStatus(
     @Tag(7) List<LoadStatus> loads,
     @Tag(8) LoadHistory history,
     @Tag(9) int formatLevel,
-    @Tag(Tag.SKIPPABLE) List<String> absentVoters)
+    @Tag(Tag.SKIPPABLE) List<String> absentVoters,
+    @Tag(20) WitnessState witness)
     implements Reply {
+
+  /** How the leader finds the witness. */
+  public enum WitnessState {
+    /** The cluster has none, or no leader. */
+    @Tag(0)
+    NONE,
+    @Tag(1)
+    UP,
+    /** It can't be read or written. */
+    @Tag(2)
+    DOWN,
+    /** What is in its place is empty, damaged or another. Only {@code resume} goes on with that. */
+    @Tag(3)
+    MISSING;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Loads wait for a witness that is in trouble, so that comes first. */
+  public ClusterStatus withWitness(WitnessState state, String trouble) {
+    return new ClusterStatus(
+        cluster,
+        leader,
+        ready && trouble.isEmpty(),
+        trouble.isEmpty()
+            ? problems
+            : Stream.concat(Stream.of(trouble), problems.stream()).toList(),
+        nodes,
+        dictionaries,
+        loads,
+        history,
+        formatLevel,
+        absentVoters,
+        state);
+  }
 
   public static ClusterStatus withoutLeader(String why) {
     LoadHistory none = new LoadHistory(0, 0, Phases.NONE, List.of());
     return new ClusterStatus(
-        "", "", false, List.of(why), List.of(), List.of(), List.of(), none, 0, List.of());
+        "",
+        "",
+        false,
+        List.of(why),
+        List.of(),
+        List.of(),
+        List.of(),
+        none,
+        0,
+        List.of(),
+        WitnessState.NONE);
   }
 
   /** The highest format level that any running node knows. */

@@ -63,6 +63,18 @@ public final class Facts {
         });
   }
 
+  /** An earlier version, to stand in for a head that nobody may be told of yet. */
+  public Reply.Versions asLatest(long dictionary, long version) {
+    return catalog.read(
+        dictionary,
+        log ->
+            new Reply.Versions(
+                version == 0 ? List.of() : List.of(log.read(version).version()),
+                log.lineage().through(log.head(version)),
+                log.rules.now(),
+                false));
+  }
+
   public Reply.Versions versions(CatalogRequest.ListVersions request) {
     List<Version> versions = new ArrayList<>();
     int entries = 0;

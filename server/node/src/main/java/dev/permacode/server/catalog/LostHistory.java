@@ -14,6 +14,10 @@ public final class LostHistory {
   public static final String BORN_STOPPED =
       "It was created while every other dictionary was stopped. Unless it takes the place of one that the catalog has lost, its highest code is 0.";
 
+  /** The evidence for every dictionary, once an operator has had one go on without the witness. */
+  public static final String WITNESS_REPLACED =
+      "The cluster has done without the witness that it had, on an operator's word. If no disk was restored, run 'permacode resume --nothing-lost'.";
+
   static final String ON_COPIES =
       "The catalog runs on copies of its folders, which may be old. If nothing was loaded since, run 'permacode resume --nothing-lost'.";
 
@@ -30,7 +34,7 @@ public final class LostHistory {
   public static void requireAbove(long highestSeen, String name, long after) {
     if (after < highestSeen) {
       throw PermacodeException.invalid(
-          "A node has seen codes of '%s' up to %d. Resume after that code, or a higher one."
+          "A node or the witness has seen codes of '%s' up to %d. Resume after that code, or a higher one."
               .formatted(name, highestSeen));
     }
   }

@@ -36,15 +36,17 @@ final class Resumptions {
     this.pulses = pulses;
   }
 
-  /** The catalog must be current, and the nodes heard. */
-  Reply.Resumed resume(Layout layout, CatalogRequest.Resume request) {
+  /**
+   * The catalog must be current, and the nodes heard. A witness that is missing is given up too.
+   */
+  Reply.Resumed resume(Layout layout, CatalogRequest.Resume request, boolean witnessIsMissing) {
     if (request.nothingLost()) {
       pulses.sightings.refuseIfChangesAreLost();
     }
     long dictionary = layout.spec().id();
     Optional<Closure> closure = catalog.closure(dictionary);
     Lineage before = catalog.lineage(dictionary);
-    if (closure.isPresent() || !before.isResumedAfter(request.after())) {
+    if (witnessIsMissing || closure.isPresent() || !before.isResumedAfter(request.after())) {
       long highest =
           Math.max(
               closure.map(Closure::highestCode).orElse(0L),
@@ -58,9 +60,18 @@ final class Resumptions {
       }
       requireEveryShard(layout, before.head());
       long token =
-          Digests.fold(office.era, dictionary, before.resumptions().size(), closure.hashCode());
+          Digests.fold(
+              office.era,
+              dictionary,
+              before.resumptions().size(),
+              closure.hashCode(),
+              witnessIsMissing ? catalog.witness() : 0);
       if (request.token() != token) {
         return Reply.Resumed.askAgainWith(token).about(layout.spec(), before);
+      }
+      if (witnessIsMissing) {
+        office.propose(new Command.Halt(LostHistory.WITNESS_REPLACED));
+        office.propose(new Command.Witness(0));
       }
       office.propose(
           new Command.Resume(dictionary, request.after(), office.era, request.oldRule()));

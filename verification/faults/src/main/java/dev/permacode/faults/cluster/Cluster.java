@@ -184,6 +184,7 @@ public final class Cluster implements Closeable {
             "--listen=" + network.address(index),
             "--http=" + network.sidePort(index, 1),
             "--seeds=" + addresses(),
+            "--witness=" + folder.resolve("witness"),
             "--memory=256m",
             "--repair-after=" + repairAfter.toSeconds(),
             "--abandon-after=4",

@@ -9,7 +9,8 @@ public record Checks(
     PinnedReads reads,
     WholeLoads loads,
     Recovery recovery,
-    AllIsWell allIsWell) {
+    AllIsWell allIsWell,
+    ToldOnlyOnceWitnessed told) {
   public static Checks watch(Cluster cluster) {
     AllIsWell allIsWell = new AllIsWell(cluster);
     Checks checks =
@@ -18,7 +19,8 @@ public record Checks(
             new PinnedReads(cluster),
             new WholeLoads(cluster),
             new Recovery(cluster, allIsWell),
-            allIsWell);
+            allIsWell,
+            new ToldOnlyOnceWitnessed(cluster));
     List.of(
             new DenseCodes(cluster),
             checks.loads,
@@ -28,6 +30,7 @@ public record Checks(
             new DrainsAreFinal(cluster),
             checks.codes,
             checks.recovery,
+            checks.told,
             new CaseSpotter(cluster))
         .forEach(cluster::observe);
     return checks;

@@ -16,7 +16,36 @@ public record Settings(
     long nodeMemoryBytes,
     Duration repairAfter,
     Duration abandonAfter,
-    Duration scrubEvery) {
+    Duration scrubEvery,
+    boolean hasWitness) {
+
+  /** With no witness, so that only the nodes' own evidence can show a loss. */
+  public Settings(
+      int nodes,
+      int seeds,
+      int shards,
+      int replicas,
+      long hashSeed,
+      int hashBits,
+      long firstCode,
+      long nodeMemoryBytes,
+      Duration repairAfter,
+      Duration abandonAfter,
+      Duration scrubEvery) {
+    this(
+        nodes,
+        seeds,
+        shards,
+        replicas,
+        hashSeed,
+        hashBits,
+        firstCode,
+        nodeMemoryBytes,
+        repairAfter,
+        abandonAfter,
+        scrubEvery,
+        false);
+  }
 
   public static final Duration OFTEN = Duration.ofSeconds(4);
 
@@ -36,7 +65,8 @@ public record Settings(
         chance.pickOf(2 << 10, 64 << 10, 1 << 30),
         chance.millis(1_000, 10_000),
         chance.millis(2_000, 8_000),
-        chance.oneIn(2) ? OFTEN : SELDOM);
+        chance.oneIn(2) ? OFTEN : SELDOM,
+        chance.oneIn(2));
   }
 
   /** In a quarter of the runs even these few nodes need relays. */

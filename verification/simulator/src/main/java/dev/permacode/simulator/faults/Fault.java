@@ -15,6 +15,8 @@ enum Fault {
   UNREADABLE_FILE,
   ELECTION,
   BLACKOUT,
+  /** It fails, hangs or is unmounted, whoever was aimed at. */
+  WITNESS_OUTAGE,
   /** Falls on the one disk that {@link DiskHarm} has chosen, whoever was aimed at. */
   DISK_HARM
 }

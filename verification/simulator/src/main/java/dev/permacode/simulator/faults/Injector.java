@@ -3,6 +3,7 @@ package dev.permacode.simulator.faults;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Chance;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.Network;
@@ -78,6 +79,12 @@ final class Injector {
             cluster.hosts().forEach(Host::losePower);
             yield () -> cluster.hosts().forEach(Host::startIfDown);
           }
+          case WITNESS_OUTAGE -> {
+            cluster.coverage.reachIf(cluster.settings.hasWitness(), Case.WITNESS_OUT_OF_REACH);
+            cluster.witness.setHealth(
+                chance.pick(List.of(Health.FAILING, Health.HANGING, Health.UNMOUNTED)));
+            yield () -> cluster.witness.setHealth(Health.SOUND);
+          }
           case DISK_HARM -> diskHarm.strike();
         };
     int storm = calms;
@@ -136,6 +143,7 @@ final class Injector {
 
   void undoAll() {
     calms++;
+    cluster.witness.setHealth(Health.SOUND);
     cluster.network.mendAll();
     cluster.network.setWeather(Network.Weather.CALM);
     for (Host host : cluster.hosts()) {

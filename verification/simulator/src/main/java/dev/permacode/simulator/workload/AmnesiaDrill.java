@@ -98,7 +98,7 @@ public final class AmnesiaDrill {
     return resumption;
   }
 
-  private static void restartAndAwaitHalt(Workload workload) {
+  static void restartAndAwaitHalt(Workload workload) {
     Cluster cluster = workload.cluster;
     cluster.truth.freeze();
     cluster.world.allowLoggedErrors(true);

@@ -63,7 +63,7 @@ final class Reader {
 
   private Snapshot open(Dictionary dictionary) {
     boolean latest = !chance.oneIn(3);
-    long owed = latest ? ledger.latest() : chance.below(ledger.latest() + 1);
+    long owed = latest ? checks.told().latestOwed() : chance.below(ledger.latest() + 1);
     Snapshot snapshot = latest ? dictionary.latest() : dictionary.at(owed);
     checks.reads().checkSnapshot(snapshot, owed);
     return snapshot;

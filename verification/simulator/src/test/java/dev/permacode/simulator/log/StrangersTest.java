@@ -2,11 +2,8 @@ package dev.permacode.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.permacode.consensus.Consensus;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -270,36 +267,24 @@ class StrangersTest {
   }
 
   /** Returns whether the drained and emptied seeds found a second cluster. */
-  private static boolean initFounds(LogCluster cluster, boolean votersRun) {
+  private static boolean initFounds(LogCluster cluster) {
     cluster.withhold(0);
     List<LogNode> seeds = cluster.nodes.subList(0, 3);
     for (int seed = 0; seed < 3; seed++) {
       cluster.replace(seeds.get(seed), cluster.nodes.get(seed + 3));
       cluster.settle(3);
     }
-    if (!votersRun) {
-      cluster.nodes.forEach(LogNode::losePower);
-    }
     seeds.forEach(LogNode::wipe);
     seeds.forEach(LogNode::start);
     cluster.world.runFor(Duration.ofMillis(20));
-    assertThat(cluster.succeeds(seeds.getFirst(), Consensus::found)).isTrue();
+    assertThat(cluster.succeeds(seeds.getFirst(), log -> log.found(() -> true))).isTrue();
     cluster.world.runFor(Stories.A_WHILE);
     return seeds.stream().anyMatch(seed -> !seed.drive.names().isEmpty());
   }
 
   @Test
   void initOnEmptiedSeedsFindsTheClusterThatRuns() {
-    Stories.tell(3, 3, cluster -> assertThat(initFounds(cluster, true)).isFalse());
-  }
-
-  /** The seeds see just what new ones do. */
-  @Test
-  void norDoesItFoundOneWhileThatIsDown() throws Exception {
-    List<Boolean> founded = new ArrayList<>();
-    Stories.tell(3, 3, cluster -> founded.add(initFounds(cluster, false)));
-    KnownIssue.expectFailure(
-        "init-founds-a-second-cluster", () -> assertThat(founded).containsOnly(false));
+    Stories.tell(3, 3, cluster -> assertThat(initFounds(cluster)).isFalse());
   }
 
   @Test

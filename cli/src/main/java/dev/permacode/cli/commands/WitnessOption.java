@@ -1,0 +1,63 @@
+package dev.permacode.cli.commands;
+
+import dev.permacode.cli.local.LoopbackWitness;
+import dev.permacode.cli.support.Folders;
+import dev.permacode.core.env.Address;
+import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.server.witness.LocationStore;
+import dev.permacode.server.witness.Witness;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Where a cluster writes down how far it is, so that a restore of its disks shows. */
+final class WitnessOption {
+  static final String NAME = "--witness";
+  private static final String NONE = "none";
+
+  @Option(
+      names = NAME,
+      paramLabel = "DIR|URL|none",
+      description =
+          "Storage that all nodes share, and that no restore of their disks touches. Default:"
+              + " $PERMACODE_WITNESS, or on loopback the user's state folder.")
+  @Nullable String place;
+
+  /** Spelled so that it means the same in any working folder. Refuses one inside the data. */
+  Optional<String> outside(Path data) throws IOException {
+    UsageException.check(!"".equals(place), "--witness is empty.");
+    String given = place != null ? place : System.getenv().getOrDefault("PERMACODE_WITNESS", "");
+    if (given.isEmpty() || given.equals(NONE)) {
+      return Optional.of(given).filter(NONE::equals);
+    }
+    Location location = Locations.of(given);
+    if (!(location instanceof LocalFile)) {
+      return Optional.of(given);
+    }
+    UsageException.check(
+        !Folders.real(Path.of(given)).startsWith(Folders.real(data)),
+        "The witness %s would be restored along with %s. Put it elsewhere.".formatted(given, data));
+    return Optional.of(Path.of(given).toAbsolutePath().toString());
+  }
+
+  Witness open(Path data, InetSocketAddress listen, Address firstSeed) throws IOException {
+    Optional<String> given = outside(data);
+    if (given.isEmpty()) {
+      UsageException.check(
+          listen.getAddress().isLoopbackAddress(),
+          "Give --witness DIR or URL: storage that all nodes share, and that no restore of their"
+              + " disks touches. Or say --witness none, and then such a restore can give a code"
+              + " again. See docs/history.md.");
+      return LoopbackWitness.of(firstSeed, data);
+    }
+    return given.get().equals(NONE)
+        ? Witness.NONE
+        : Witness.named(new LocationStore(Locations.of(given.get())));
+  }
+}

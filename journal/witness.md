@@ -1,0 +1,50 @@
+# The witness
+
+## The problem
+
+Three known issues gave a confirmed code to a second string: [a snapshot of most voters](bugs/restored-snapshot-gives-codes-again.md), voters that a `resume` had gone on
+without, and [`init` on emptied seeds](bugs/init-founds-a-second-cluster.md). Each has a harmless twin in which every running node reads and hears the same bytes, such as a
+power cut. So no rule over the cluster's own disks can end them. Something outside must remember, or an operator must be asked at every cold start.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Ask the operator at every cold start | A power cut at night stops the hourly load. |
+| A counter on every data node | In these stories no node that knows it runs. |
+| The outputs' manifests, or backups | They give only a lower bound, and not every load has them. |
+| An id in the configuration, against a second `init` | Emptied seeds still have it. |
+| **Doubt every cold start, and let the witness clear the doubt.** Each log is marked as a copy at every start. The witness has an empty file `TERM-INDEX` for the newest entry that was told of, and a candidate whose log holds all of those drops the doubt. | It was prototyped, and passes the three cases. But it looks only at a cold start, so voters that were given up and *ran all along* behind a cut go on confirming. A witness that is mounted late halts the cluster for good. A place in the log says that something is lost after a restore that lost only an election. And it needs the heads anyway, to refuse a low `--after`. |
+| **Hold the catalog against the witness at every write** | Chosen. |
+
+## The design
+
+The leader's `WitnessRound` lists the folder, judges each entry by its content, writes its own, lists again, and only then confirms. Raft is untouched.
+
+- **Content, not places in the log.** An entry has each dictionary's name, head, rule and resumptions. A loss is then stated as nodes' evidence is, with the same `Halt`, `Close` and
+  `RuleLost`, so the closure's highest code refuses a low `--after` with no new rule. Placement is left out: with every disk restored it is consistent, and otherwise nodes tell.
+- **Write, then read.** Of two histories that both run, at least one sees the other's entry before it confirms. That needs only a listing that shows finished writes, so neither locks nor a
+  conditional put. The first listing is not needed for that. It keeps a leader from writing into an unmounted folder, and an old history from writing at all.
+- **Written after the commit.** An entry ahead of the log would stop loads after a power cut. The price is that a version can be committed and not witnessed. "Latest" then gives the
+  one before, and a follower passes a read of a version that it has not seen in the witness on to the leader. With no leader, or one that has never reached the witness, such a read is
+  served: nobody can tell which versions were confirmed, and the other choice is no reads at all after a power cut that the witness has not come back from.
+- **The catalog adopts a witness** by a random identity, which is also a file's name there. Zero means that it has none, which covers a new cluster, format 3 and `none` alike. A folder without
+  that file is *missing*: loads wait, since a mount may only be late. Nodes that each have a folder of their own can't take turns unnoticed, and each voter reads the witness so that `status` says so before it has to lead.
+- **Lost heads are carried** from entry to entry until they are given up. Otherwise the `resume` of one dictionary would erase what another has lost. A lost dictionary is kept by its name.
+- **A stopped catalog writes nothing,** so the newest folders can be put back.
+- **The witness never clears the doubt about a copied log.** It could, and a copy to new disks would need no command. But a backup that took the witness along would then pass, which today's rule catches.
+- **The default on loopback** is never adopted, so it only adds doubt. Refusing `init` wherever it has an entry would break every script that makes a test cluster on fixed ports. All of the nodes are on one
+  machine, so it links to their folders, and knows a cluster only while one exists.
+
+A `resume` is still a choice between histories. If both ran, the chosen one may hold a version that it never confirmed, with codes that the other did. Marks tell them apart.
+
+## Checks
+
+`witness.pml` has two leaders, restores, a listing that is no picture of one moment, and three versions. It finds no violation in 25 million states, and one without each of seven rules. Half of the
+simulator's seeds have a witness that fails, hangs and is unmounted, and some end by restoring every disk. `WitnessPlants` has the bugs that they must catch.
+
+## Wrong guesses
+
+- The first `resume` after a whole dictionary was lost stopped everything again: the round that was to record the `resume` found the dictionary still missing. A leader now remembers that it has stopped for it.
+- A writer hears of the head when its load opens. With the witness down, "latest" was then older than what that client had seen, which it takes for lost history. It now names what it has seen, and waits. This was found by reading.
+- A request that asked for a round, and then waited for one, cost two writes for each commit. Requests now only wake the task, which writes if the catalog is ahead.

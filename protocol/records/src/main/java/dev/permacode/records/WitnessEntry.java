@@ -1,0 +1,30 @@
+package dev.permacode.records;
+
+import dev.permacode.core.wire.Tag;
+import java.util.List;
+
+/**
+ * One file of a cluster's witness: how far each dictionary had come.
+ *
+ * @param lost what earlier entries said, and the catalog lacks. It is carried on until an operator
+ *     has given it up.
+ */
+public record WitnessEntry(@Tag(1) List<Reached> dictionaries, @Tag(2) List<Reached> lost) {
+  /**
+   * A dictionary's newest version and rule.
+   *
+   * @param resumptions an id for each version by which an operator had resumed it
+   */
+  public record Reached(
+      @Tag(1) long dictionary,
+      @Tag(2) String name,
+      @Tag(3) StoredHead head,
+      @Tag(4) StoredAlteredRule rule,
+      @Tag(5) long[] resumptions) {
+
+    /** Of two that are in one history. */
+    public boolean isAsFarAs(Reached other) {
+      return head.version() >= other.head.version() && rule.number() >= other.rule.number();
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Signal;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.protocol.ClusterStatus.WitnessState;
+import dev.permacode.records.WitnessEntry.Reached;
+import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.witness.Standing;
+import dev.permacode.server.witness.Witness;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the witness up with the catalog, and holds back what may not be told until it is. One task
+ * runs the {@link WitnessRound}s, so that those who wait together share a write, and a store that
+ * hangs holds up no other.
+ */
+final class WitnessKeeper {
+  private static final System.Logger LOG = System.getLogger(WitnessKeeper.class.getName());
+  private static final Duration TICK = Duration.ofMillis(500);
+  private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+  /** A history that another has left behind stops calling its head the latest after this. */
+  private static final Duration LONGEST_IDLE = Duration.ofSeconds(30);
+
+  /** How the round that served the requests up to this one ended. */
+  private record Outcome(long request, WitnessState state, String trouble) {}
+
+  private final Office office;
+  private final Catalog catalog;
+  private final Witness witness;
+  private final Standing standing;
+  private final WitnessRound round;
+  private final Signal news;
+  private final AtomicLong requests = new AtomicLong(1);
+  private volatile Outcome last = new Outcome(0, WitnessState.DOWN, "");
+
+  /** Of the round that runs. Once it has passed, no request waits for that. */
+  private volatile Optional<Deadline> roundDue = Optional.empty();
+
+  /** What the witness is known to have. Empty until it has vouched for this leader's catalog. */
+  private volatile Optional<Map<Long, Reached>> records = Optional.empty();
+
+  WitnessKeeper(Office office, Sightings sightings, Witness witness) {
+    this.office = office;
+    this.catalog = office.catalog;
+    this.witness = witness;
+    this.standing = new Standing(catalog);
+    this.round = new WitnessRound(office, sightings, witness);
+    this.news = new Signal(office.scheduler);
+  }
+
+  boolean isUnused() {
+    return witness.isNone() && catalog.witness() == 0;
+  }
+
+  void run() {
+    while (office.isHeld() && !isUnused()) {
+      long request = requests.get();
+      serve(request);
+      Deadline pause =
+          new Deadline(office.scheduler, last.state() == WitnessState.UP ? LONGEST_IDLE : TICK);
+      while (office.isHeld()
+          && !news.await(() -> requests.get() > request || isBehind() || pause.passed(), TICK)) {}
+    }
+  }
+
+  private boolean isBehind() {
+    return last.state() == WitnessState.UP
+        && !standing.reach(records.orElse(Map.of()), standing.ofAll());
+  }
+
+  private void serve(long request) {
+    roundDue = Optional.of(new Deadline(office.scheduler, PATIENCE));
+    try {
+      boolean vouches =
+          round.run(
+              held -> {
+                records = Optional.of(held);
+                end(new Outcome(request, WitnessState.UP, ""));
+              });
+      if (!vouches) {
+        end(new Outcome(request, WitnessState.MISSING, adviceOnMissing()));
+      }
+    } catch (PermacodeException e) {
+      end(new Outcome(request, WitnessState.DOWN, "Loads wait for the witness. " + e.getMessage()));
+    } finally {
+      roundDue = Optional.empty();
+    }
+  }
+
+  private void end(Outcome outcome) {
+    if (!outcome.trouble().equals(last.trouble()) && office.isHeld()) {
+      LOG.log(
+          outcome.trouble().isEmpty() ? Level.INFO : Level.WARNING,
+          outcome.trouble().isEmpty() ? "The witness is back." : outcome.trouble());
+    }
+    last = outcome;
+    news.raise();
+  }
+
+  private String adviceOnMissing() {
+    return ("Loads wait for the witness. The leader's, %s, is not this cluster's, or is empty or"
+            + " damaged, so a restore of the disks would not show. Mount it, or start every node with"
+            + " the --witness that the cluster had. If that is lost, or you have moved the cluster or"
+            + " changed its witness, run 'permacode resume --nothing-lost'. After a restore, run"
+            + " 'permacode resume DICT --after CODE' instead.")
+        .formatted(witness);
+  }
+
+  /** Sets about recording what has just been committed. */
+  void hurry() {
+    news.raise();
+  }
+
+  PermacodeException whyLoadsWait() {
+    return PermacodeException.unavailable(last.trouble().isEmpty() ? silence() : last.trouble());
+  }
+
+  private String silence() {
+    return "Loads wait for the witness. " + witness + " doesn't answer.";
+  }
+
+  /** Has the witness tried afresh. */
+  private Outcome check() {
+    long request = requests.incrementAndGet();
+    hurry();
+    return !hangs() && news.await(() -> last.request() >= request, PATIENCE)
+        ? last
+        : new Outcome(request, WitnessState.DOWN, silence());
+  }
+
+  private boolean hangs() {
+    return roundDue.filter(Deadline::passed).isPresent();
+  }
+
+  private boolean isUp() {
+    return last.state() == WitnessState.UP && !hangs();
+  }
+
+  /** No request waits for a witness that is known to be in trouble. */
+  private boolean await(BooleanSupplier condition) {
+    if (isUnused() || condition.getAsBoolean()) {
+      return true;
+    } else if (!hangs()) {
+      hurry();
+      news.await(() -> condition.getAsBoolean() || !last.trouble().isEmpty(), PATIENCE);
+    }
+    return condition.getAsBoolean();
+  }
+
+  private void require(BooleanSupplier condition) {
+    if (!await(condition)) {
+      throw whyLoadsWait();
+    }
+  }
+
+  private Optional<Reached> record(long dictionary) {
+    return records.map(all -> all.get(dictionary));
+  }
+
+  private boolean isStopped(long dictionary) {
+    return catalog.closure(dictionary).isPresent();
+  }
+
+  private boolean has(long dictionary, long version) {
+    return record(dictionary).filter(it -> it.head().version() >= version).isPresent();
+  }
+
+  /** Returns once the dictionary is stopped, or is known to lack nothing that the witness has. */
+  void requireVouchedFor(long dictionary) {
+    require(() -> !catalog.has(dictionary) || has(dictionary, 0) || isStopped(dictionary));
+  }
+
+  /** The same, for a change that should not begin while it could not be confirmed. */
+  void requireUpFor(long dictionary) {
+    require(() -> isUp() || isStopped(dictionary));
+    requireVouchedFor(dictionary);
+  }
+
+  /** Returns once the version can't be lost unnoticed, or its dictionary is stopped. */
+  void requireRecordOf(long dictionary, long version) {
+    require(() -> has(dictionary, version) || isStopped(dictionary));
+  }
+
+  /**
+   * The same, unless this leader has never reached the witness. It then can't tell which versions
+   * were confirmed, and reads of those come first.
+   */
+  void requireFitToRead(long dictionary, long version) {
+    if (!await(() -> has(dictionary, version) || isStopped(dictionary)) && records.isPresent()) {
+      throw whyLoadsWait();
+    }
+  }
+
+  /** Returns only if the version can't be lost unnoticed. */
+  void confirm(long dictionary, long version) {
+    requireRecordOf(dictionary, version);
+    if (!isUnused() && !has(dictionary, version)) {
+      catalog.refuseIfClosed(dictionary);
+      throw PermacodeException.unavailable("The dictionary was resumed just then.");
+    }
+  }
+
+  /** Returns once the dictionary as it is now can't be lost unnoticed, or is stopped. */
+  void requireRecordOf(long dictionary) {
+    List<Reached> now = List.of(standing.of(dictionary));
+    require(() -> standing.reach(records.orElse(Map.of()), now));
+  }
+
+  /** The newest version that anyone may have been told of, if that is not this head. */
+  OptionalLong lastRecordedBefore(long dictionary, long head) {
+    await(() -> has(dictionary, head) || isStopped(dictionary));
+    return record(dictionary).stream()
+        .mapToLong(it -> it.head().version())
+        .filter(version -> version < head && !isStopped(dictionary))
+        .findAny();
+  }
+
+  /** Holds the catalog against the witness afresh. Returns whether that is missing. */
+  boolean checkIfMissing() {
+    if (isUnused()) {
+      return false;
+    }
+    Outcome outcome = check();
+    if (outcome.state() == WitnessState.DOWN) {
+      throw PermacodeException.unavailable(outcome.trouble());
+    }
+    return outcome.state() == WitnessState.MISSING;
+  }
+
+  /** By the last check. */
+  void refuseIfAnythingIsLost() {
+    round.refuseIfAnythingIsLost();
+  }
+
+  /** Tries the witness first, since an idle leader doesn't. */
+  ClusterStatus addTo(Supplier<ClusterStatus> status) {
+    if (isUnused()) {
+      return status.get();
+    }
+    Outcome outcome = check();
+    return status.get().withWitness(outcome.state(), outcome.trouble());
+  }
+}

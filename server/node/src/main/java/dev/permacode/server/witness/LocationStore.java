@@ -1,0 +1,72 @@
+package dev.permacode.server.witness;
+
+import dev.permacode.core.FileErrors;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.file.NoSuchFileException;
+import java.util.Optional;
+import java.util.Set;
+
+/** A witness's files in a folder, or under a bucket's prefix. */
+public final class LocationStore implements WitnessStore {
+  private final Location folder;
+
+  public LocationStore(Location folder) {
+    this.folder = folder;
+  }
+
+  @Override
+  public Set<String> names() {
+    try {
+      return folder.names();
+    } catch (IOException e) {
+      throw failure("list", e);
+    }
+  }
+
+  @Override
+  public Optional<byte[]> read(String name) {
+    try (InputStream in = Channels.newInputStream(folder.resolve(name).open())) {
+      return Optional.of(in.readAllBytes());
+    } catch (NoSuchFileException gone) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw failure("read", e);
+    }
+  }
+
+  @Override
+  public void create(String name, byte[] bytes) {
+    try {
+      folder.resolve(name).create(Audience.EVERYONE, bytes);
+      folder.flush();
+    } catch (IOException e) {
+      throw failure("write to", e);
+    }
+  }
+
+  @Override
+  public void delete(String name) {
+    try {
+      folder.resolve(name).delete();
+    } catch (IOException e) {
+      throw failure("delete from", e);
+    }
+  }
+
+  private PermacodeException failure(String verb, IOException cause) {
+    return new PermacodeException(
+        PermacodeException.Kind.UNAVAILABLE,
+        "Can't %s the witness %s: %s.".formatted(verb, folder, FileErrors.reason(cause)),
+        cause);
+  }
+
+  @Override
+  public String toString() {
+    return folder.toString();
+  }
+}

@@ -1,0 +1,57 @@
+package dev.permacode.server.witness;
+
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place that no restore of the cluster's disks touches. A restore of every disk looks like a
+ * power cut from within, so the leader writes there how far the catalog is before it tells anyone.
+ */
+public final class Witness {
+  /** The operator's standing word that no disk goes back unnoticed. */
+  public static final Witness NONE = new Witness(null, false, () -> false);
+
+  private final @Nullable WitnessStore store;
+  private final boolean isNamed;
+  private final BooleanSupplier knowsACluster;
+
+  private Witness(@Nullable WitnessStore store, boolean isNamed, BooleanSupplier knowsACluster) {
+    this.store = store;
+    this.isNamed = isNamed;
+    this.knowsACluster = knowsACluster;
+  }
+
+  /** One that the catalog adopts. From then on no load is confirmed without that very one. */
+  public static Witness named(WitnessStore store) {
+    return new Witness(store, true, () -> store.names().stream().anyMatch(WitnessFiles::isOne));
+  }
+
+  /** One that nobody asked for. It tells of what it has, and is made afresh when it has gone. */
+  public static Witness byDefault(WitnessStore store, BooleanSupplier knowsACluster) {
+    return new Witness(store, false, knowsACluster);
+  }
+
+  public boolean isNamed() {
+    return isNamed;
+  }
+
+  public boolean isNone() {
+    return store == null;
+  }
+
+  /** Whether a cluster has been here, which may yet run. */
+  public boolean knowsACluster() {
+    return knowsACluster.getAsBoolean();
+  }
+
+  /** For one task at a time. */
+  public Optional<WitnessFiles> files() {
+    return Optional.ofNullable(store).map(WitnessFiles::new);
+  }
+
+  @Override
+  public String toString() {
+    return store == null ? "'none'" : store.toString();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.permacode.server.witness;
+
+import dev.permacode.consensus.Consensus;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.records.WitnessEntry.Reached;
+import dev.permacode.server.catalog.Catalog;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A voter's own look at the witness. It shows that the voter sees the one that the leader writes
+ * to, before it has to lead, and tells it which versions it may show to readers.
+ */
+public final class WitnessWatch {
+  private static final Duration TICK = Duration.ofSeconds(1);
+
+  /** Ample for the leader to write, and for a slow store to answer. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final Witness witness;
+  private final Scheduler scheduler;
+  private final Catalog catalog;
+  private final Consensus consensus;
+  private final Standing standing;
+  private volatile Map<Long, Reached> seen = Map.of();
+  private volatile String trouble = "";
+  private volatile Optional<Deadline> reading = Optional.empty();
+
+  /** What the catalog had when {@code expected} began. */
+  private List<Reached> awaited = List.of();
+
+  private Deadline expected;
+  private long identity;
+
+  public WitnessWatch(Witness witness, Scheduler scheduler, Catalog catalog, Consensus consensus) {
+    this.witness = witness;
+    this.scheduler = scheduler;
+    this.catalog = catalog;
+    this.consensus = consensus;
+    this.standing = new Standing(catalog);
+    this.expected = new Deadline(scheduler, Duration.ZERO);
+  }
+
+  public void run(BooleanSupplier isClosed) {
+    WitnessFiles files = witness.files().orElse(null);
+    while (files != null && !isClosed.getAsBoolean()) {
+      try {
+        if (consensus.rejoined() && isDue()) {
+          reading = Optional.of(new Deadline(scheduler, PATIENCE));
+          trouble = look(files);
+        }
+      } catch (PermacodeException e) {
+        trouble = e.getMessage();
+      } finally {
+        reading = Optional.empty();
+      }
+      scheduler.sleep(TICK);
+    }
+  }
+
+  private boolean isDue() {
+    return expected.passed()
+        || !trouble.isEmpty()
+        || identity != catalog.witness()
+        || !standing.reach(seen, standing.ofAll());
+  }
+
+  private String look(WitnessFiles files) {
+    identity = catalog.witness();
+    WitnessFiles.Contents contents = files.read(consensus.identity());
+    if (identity != 0 && !contents.vouchesAs(identity)) {
+      return notTheClusters();
+    }
+    seen = standing.furthestHeld(contents.reached());
+    if (identity == 0 || standing.reach(seen, awaited)) {
+      awaited = standing.ofAll();
+      expected = new Deadline(scheduler, PATIENCE);
+    }
+    return expected.passed()
+        ? "Its witness %s lacks the newest versions. All nodes must see the same one, and no copy."
+            .formatted(witness)
+        : "";
+  }
+
+  private String notTheClusters() {
+    return "Its witness %s is not the cluster's. Give every node the same --witness, on storage that all of them share."
+        .formatted(witness);
+  }
+
+  /** Empty, unless this voter could take no loads as leader. */
+  public String trouble() {
+    if (!consensus.rejoined()) {
+      return "";
+    } else if (catalog.witness() != 0 && !witness.isNamed()) {
+      return notTheClusters();
+    }
+    return reading.filter(Deadline::passed).isPresent()
+        ? "Its witness " + witness + " doesn't answer."
+        : trouble;
+  }
+
+  /** Whether this voter has seen that the version can't be lost unnoticed. */
+  public boolean hasSeen(long dictionary, long version) {
+    Reached record = seen.get(dictionary);
+    return witness.isNone() || (record != null && record.head().version() >= version);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.permacode.simulator.cluster;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.records.Frame;
+import dev.permacode.records.WitnessEntry;
+import dev.permacode.server.witness.WitnessStore;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.simulator.world.World;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** Storage outside the cluster. Its calls take time, and promise no more than they must. */
+public final class SimWitness {
+  /** How it answers. */
+  public enum Health {
+    SOUND,
+    /** Every call fails. A write may land all the same. */
+    FAILING,
+    /** No call returns until it is sound again. */
+    HANGING,
+    /** An empty folder is in its place, and takes writes. */
+    UNMOUNTED
+  }
+
+  private final World world;
+  private final SortedMap<String, byte[]> files = new TreeMap<>();
+  private final SortedMap<String, byte[]> underTheMount = new TreeMap<>();
+  private Health health = Health.SOUND;
+  private CompletableFuture<Boolean> changed = new CompletableFuture<>();
+  private int writes;
+
+  public SimWitness(World world) {
+    this.world = world;
+  }
+
+  /** As it is now, in another world. */
+  public SimWitness copyTo(World elsewhere) {
+    SimWitness copy = new SimWitness(elsewhere);
+    copy.files.putAll(files);
+    return copy;
+  }
+
+  public void setHealth(Health now) {
+    health = now;
+    CompletableFuture<Boolean> awaited = changed;
+    changed = new CompletableFuture<>();
+    awaited.complete(true);
+  }
+
+  public SortedMap<String, byte[]> files() {
+    return files;
+  }
+
+  public int writes() {
+    return writes;
+  }
+
+  /** The newest version of any dictionary that it tells of. */
+  public long newestVersion() {
+    return files.entrySet().stream()
+        .filter(file -> file.getKey().endsWith(".entry"))
+        .map(file -> Frame.decode(WitnessEntry.class, file.getValue(), file.getKey()))
+        .flatMap(entry -> entry.dictionaries().stream())
+        .mapToLong(dictionary -> dictionary.head().version())
+        .max()
+        .orElse(0);
+  }
+
+  private SortedMap<String, byte[]> inSight() {
+    return health == Health.UNMOUNTED ? underTheMount : files;
+  }
+
+  public WitnessStore seenBy(SimProcess process) {
+    return new WitnessStore() {
+      // One way, there or back.
+      private void travel() {
+        process.sleep(world.chance().micros(50, 10_000));
+        while (health == Health.HANGING) {
+          process.await(changed, Scheduler.FOREVER);
+        }
+        if (health == Health.FAILING) {
+          throw PermacodeException.unavailable("The witness is down.");
+        }
+      }
+
+      @Override
+      public Set<String> names() {
+        travel();
+        Set<String> names = new TreeSet<>(inSight().keySet());
+        travel();
+        names.retainAll(inSight().keySet());
+        return names;
+      }
+
+      @Override
+      public Optional<byte[]> read(String name) {
+        travel();
+        return Optional.ofNullable(inSight().get(name));
+      }
+
+      @Override
+      public void create(String name, byte[] bytes) {
+        travel();
+        inSight().put(name, bytes);
+        writes++;
+        travel();
+      }
+
+      @Override
+      public void delete(String name) {
+        travel();
+        inSight().remove(name);
+      }
+
+      @Override
+      public String toString() {
+        return "/witness";
+      }
+    };
+  }
+}

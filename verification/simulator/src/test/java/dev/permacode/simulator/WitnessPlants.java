@@ -1,0 +1,58 @@
+package dev.permacode.simulator;
+
+import dev.permacode.simulator.Plant.Edit;
+import java.util.List;
+
+/** Bugs in the keeping of the witness. The storms catch those that name no test. */
+final class WitnessPlants {
+  private static final String ROUND = "server.leader.WitnessRound";
+  private static final String KEEPER = "server.leader.WitnessKeeper";
+  private static final String LEADER = "server.leader.Leader";
+
+  static final List<Plant> ALL =
+      List.of(
+          new Plant(
+              "a load is confirmed before the witness has it",
+              new Edit(LEADER, "witness.confirm(dictionary, load.version().version());", "")),
+          new Plant(
+              "the witness is not held against the catalog",
+              new Edit(ROUND, "new ArrayList<>(contents.reached())", "new ArrayList<>()")),
+          new Plant(
+              "an empty folder vouches as the witness",
+              new Edit(ROUND, "before.vouchesAs(identity)", "true")),
+          new Plant(
+              "a resume below the witness's heads is taken",
+              new Edit(ROUND, "lost.values().forEach(this::noteHighestCode);", "")),
+          new Plant(
+              "a version that the witness lacks is called the latest",
+              new Edit(KEEPER, "version < head && !isStopped(dictionary)", "false"),
+              new Edit(LEADER, "witness.requireRecordOf(dictionary, head);", "")),
+          new Plant(
+              "the witness is not read again after a write",
+              "test WitnessTest ofTwoHistoriesThatBothRunOnlyOneConfirmsACode",
+              new Edit(ROUND, "files.read(cluster).names().equals(expected)", "true")),
+          new Plant(
+              "an entry forgets what another dictionary has lost",
+              "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
+              new Edit(ROUND, "(standing.ofAll(), lost)", "(standing.ofAll(), List.of())")),
+          new Plant(
+              "an earlier resume excuses a lost version",
+              "test WitnessTest aLostVersionThatAddedNoCodeIsStillLost",
+              new Edit("server.witness.Standing", "id == own[own.length - 1]", "false")),
+          new Plant(
+              "the word on a missing witness opens every dictionary",
+              "test WitnessTest theWordOnOneDictionaryDoesNotVouchForAnother",
+              new Edit(
+                  "server.leader.Resumptions",
+                  "office.propose(new Command.Halt(LostHistory.WITNESS_REPLACED));",
+                  "")),
+          new Plant(
+              "init founds a cluster beside a known one",
+              "test WitnessTest initBesideAKnownClusterNeedsTheTokenOfThisStart",
+              new Edit(
+                  "server.CatalogService",
+                  "init.confirmation().equals(offer.text())",
+                  "!init.confirmation().isEmpty()")));
+
+  private WitnessPlants() {}
+}

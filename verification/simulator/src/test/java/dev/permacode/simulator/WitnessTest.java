@@ -1,0 +1,313 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.protocol.ClusterStatus.WitnessState;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.SimWitness;
+import dev.permacode.simulator.cluster.SimWitness.Health;
+import dev.permacode.simulator.world.Drive;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What the witness adds, and what it costs when it is out of reach. No client remembers. */
+class WitnessTest {
+  private static final String IDS = Cluster.DICTIONARY;
+  private static final Duration A_WHILE = Duration.ofSeconds(10);
+
+  private final Scene scene = new Scene(1, 4, 3, 1, 1 << 30, true);
+  private final Cluster cluster = scene.cluster;
+  private final SimWitness witness = cluster.witness;
+
+  WitnessTest() {
+    scene.world.allowLoggedErrors(true);
+    assertThat(load(IDS, "apple")).isEqualTo(1);
+  }
+
+  private <T> T call(Function<Permacode, T> work) {
+    return scene.new Client().call(work);
+  }
+
+  private static long load(Permacode client, String dictionary, String value) {
+    return client.dictionary(dictionary).load(Strings.of(List.of(value))).codes().get(0);
+  }
+
+  private long load(String dictionary, String value) {
+    return call(it -> load(it, dictionary, value));
+  }
+
+  private void create(String name) {
+    call(it -> it.create(name, DictionaryOptions.defaults().withShards(1)));
+  }
+
+  private String failure(Kind kind, Function<Permacode, ?> work) {
+    CompletableFuture<?> outcome = scene.finish(scene.new Client().start(work));
+    assertThat(outcome).isCompletedExceptionally();
+    Throwable thrown = outcome.exceptionNow();
+    assertThat(thrown)
+        .isInstanceOfSatisfying(
+            PermacodeException.class, it -> assertThat(it.kind()).as("%s", it).isEqualTo(kind));
+    return String.valueOf(thrown.getMessage());
+  }
+
+  private void restore(List<Drive.Image> disks) {
+    IntStream.range(0, disks.size()).forEach(each -> scene.host(each).stopWith(disks.get(each)));
+    cluster.hosts().forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+  }
+
+  private long latest() {
+    return call(it -> it.dictionary(IDS).latest().version());
+  }
+
+  @Test
+  void itsHeadsRefuseTooLowAWord() {
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, "banana");
+    load(IDS, "cherry");
+    restore(old);
+    assertThat(failure(Kind.INVALID, Permacode::resumeWithNothingLost)).contains("up to 3");
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("up to 3");
+    call(it -> it.resume(IDS, 3));
+    restore(scene.copyDisks());
+    assertThat(load(IDS, "date")).isEqualTo(4);
+  }
+
+  @Test
+  void aLostVersionThatAddedNoCodeIsStillLost() {
+    call(it -> it.resume(IDS, 1));
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, "apple");
+    restore(old);
+    assertThat(failure(Kind.INVALID, Permacode::resumeWithNothingLost)).contains("a version 3");
+  }
+
+  @Test
+  void theNewestFoldersCanBePutBack() {
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, "banana");
+    List<Drive.Image> newest = scene.copyDisks();
+    restore(old);
+    failure(Kind.HALTED, it -> load(it, IDS, "cherry"));
+    restore(newest);
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+  }
+
+  @Test
+  void aRestoreThatLosesNothingNeedsNoOperator() {
+    List<Drive.Image> old = scene.copyDisks();
+    restore(scene.copyDisks());
+    restore(old);
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+  }
+
+  @Test
+  void theResumeOfOneDictionaryKeepsWhatAnotherHasLost() {
+    create("other");
+    List<Drive.Image> old = scene.copyDisks();
+    load("other", "banana");
+    restore(old);
+    call(it -> it.resume(IDS, 1));
+    restore(scene.copyDisks());
+    assertThat(load(IDS, "cherry")).isEqualTo(2);
+
+    restore(old);
+    assertThat(failure(Kind.INVALID, it -> it.resume("other", 0))).contains("up to 1");
+  }
+
+  @Test
+  void aDictionaryThatIsMadeAgainGoesOnAboveTheLostOnesCodes() {
+    List<Drive.Image> old = scene.copyDisks();
+    create("lost");
+    load("lost", "banana");
+    restore(old);
+    assertThat(failure(Kind.HALTED, it -> load(it, IDS, "cherry"))).contains("'lost'");
+    call(it -> it.resume(IDS, 1));
+    restore(scene.copyDisks());
+    create("lost");
+    failure(Kind.HALTED, it -> load(it, "lost", "cherry"));
+    assertThat(load(IDS, "cherry")).isEqualTo(2);
+    failure(Kind.INVALID, it -> it.resume("lost", 0));
+    call(it -> it.resume("lost", 1));
+    assertThat(load("lost", "cherry")).isEqualTo(2);
+  }
+
+  @Test
+  void aLostAlterShows() {
+    create("numbers");
+    List<Drive.Image> old = scene.copyDisks();
+    call(it -> it.dictionary("numbers").alter(rule -> rule.withKind(ValueKind.INTEGER)));
+    restore(old);
+    assertThat(failure(Kind.INVALID, it -> it.resume("numbers", 0))).contains("lost an alter");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILING", "HANGING", "UNMOUNTED"})
+  void aPowerCutNeedsNoOperatorThoughTheWitnessIsLate(Health health) {
+    witness.setHealth(health);
+    restore(scene.copyDisks());
+    assertThat(failure(Kind.UNAVAILABLE, it -> load(it, IDS, "banana"))).contains("witness");
+    assertThat(this.<Long>call(it -> it.dictionary(IDS).at(1).size())).isEqualTo(1);
+    witness.setHealth(Health.SOUND);
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    scene.awaitStatus(status -> status.problems().isEmpty());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILING", "HANGING", "UNMOUNTED"})
+  void whileItIsAwayLoadsWaitAndReadsUseWhatItHas(Health health) {
+    scene.world.runFor(A_WHILE);
+    witness.setHealth(health);
+    CompletableFuture<Long> waiting = scene.new Client().start(it -> load(it, IDS, "banana"));
+    scene.world.runFor(Duration.ofSeconds(5));
+    ClusterStatus status = call(Permacode::status);
+    assertThat(status.dictionaries().getFirst().version()).isEqualTo(2);
+    assertThat(status.ready()).isFalse();
+    assertThat(status.witness())
+        .isEqualTo(health == Health.UNMOUNTED ? WitnessState.MISSING : WitnessState.DOWN);
+    assertThat(status.problems().getFirst()).startsWith("Loads wait for the witness.");
+    assertThat(latest()).isEqualTo(1);
+    List<CompletableFuture<Long>> guesses =
+        cluster.hosts().stream()
+            .map(host -> scene.new Client(host.address()))
+            .map(client -> client.start(it -> it.dictionary(IDS).at(2).size()))
+            .toList();
+    scene.world.runFor(Duration.ofSeconds(5));
+    assertThat(waiting).isNotDone();
+    assertThat(guesses).noneMatch(CompletableFuture::isDone);
+
+    witness.setHealth(Health.SOUND);
+    assertThat(scene.finish(waiting)).isCompletedWithValue(2L);
+    assertThat(latest()).isEqualTo(2);
+  }
+
+  @Test
+  void repairGoesOnWithoutIt() {
+    witness.setHealth(Health.FAILING);
+    Host holder =
+        cluster.hosts().stream()
+            .filter(host -> !host.drive().packs().isEmpty())
+            .filter(host -> !cluster.leader().orElseThrow().equals(host))
+            .findFirst()
+            .orElseThrow();
+    holder.stopWith(Drive.Image.EMPTY);
+    holder.startIfDown();
+    assertThat(scene.world.runUntil(() -> !holder.drive().packs().isEmpty(), Scene.LIMIT)).isTrue();
+  }
+
+  @Test
+  void onlyAResumeReplacesOneThatIsLost() {
+    create("other");
+    witness.files().clear();
+    restore(scene.copyDisks());
+    failure(Kind.UNAVAILABLE, it -> load(it, IDS, "banana"));
+    assertThat(witness.files()).isEmpty();
+    assertThat(call(Permacode::resumeWithNothingLost)).containsOnlyKeys(IDS, "other");
+
+    List<Drive.Image> old = scene.copyDisks();
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    restore(old);
+    failure(Kind.HALTED, it -> load(it, IDS, "cherry"));
+  }
+
+  @Test
+  void theWordOnOneDictionaryDoesNotVouchForAnother() {
+    create("other");
+    witness.files().clear();
+    call(it -> it.resume(IDS, 1));
+    failure(Kind.HALTED, it -> load(it, "other", "banana"));
+  }
+
+  @Test
+  void aDamagedEntryVouchesForNothing() {
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, "banana");
+    cluster.hosts().forEach(Host::losePower);
+    witness.files().values().stream().filter(it -> it.length > 0).forEach(it -> it[0] ^= 1);
+    restore(old);
+    failure(Kind.UNAVAILABLE, it -> load(it, IDS, "cherry"));
+  }
+
+  @Test
+  void aRestoreAtNewAddressesIsHeldToTheOriginalsHeads() {
+    List<Drive.Image> old = scene.copyDisks();
+    load(IDS, "banana");
+    cluster.hosts().forEach(Host::retire);
+    List<Address> moved = IntStream.range(0, 4).mapToObj(n -> new Address("m" + n, 7000)).toList();
+    IntStream.range(0, 4)
+        .forEach(n -> cluster.addHost(moved.get(n), old.get(n), moved.subList(0, 3)));
+    scene.world.runFor(A_WHILE);
+    Scene.Client operator = scene.new Client(moved);
+    assertThat(scene.finish(operator.start(Permacode::resumeWithNothingLost)).exceptionNow())
+        .hasMessageContaining("up to 2");
+    operator.call(it -> it.resume(IDS, 2));
+    assertThat(operator.<Long>call(it -> load(it, IDS, "cherry"))).isEqualTo(3);
+  }
+
+  /** The other history's own disks all say that it is the only one. */
+  @Test
+  void ofTwoHistoriesThatBothRunOnlyOneConfirmsACode() {
+    for (int round = 0; round < 8; round++) {
+      Scene first = new Scene(round, 3, 3, 1, 1 << 30, true);
+      first.world.allowLoggedErrors(true);
+      Scene second = first.twin();
+      // So that both have committed, and come to it at the same moment.
+      first.cluster.witness.setHealth(Health.HANGING);
+      first.world.after(A_WHILE, () -> first.cluster.witness.setHealth(Health.SOUND));
+      List<CompletableFuture<Long>> loads =
+          List.of(
+              first.new Client().start(it -> load(it, IDS, "apple")),
+              second.new Client().start(it -> load(it, IDS, "banana")));
+      assertThat(loads.stream().map(first::finish).toList())
+          .anyMatch(CompletableFuture::isCompletedExceptionally);
+    }
+  }
+
+  @Test
+  void loadsThatCommitTogetherShareAWrite() {
+    List<String> names = IntStream.range(0, 12).mapToObj(each -> "d" + each).toList();
+    names.forEach(this::create);
+    Scene.Client client = scene.new Client();
+    List<Dictionary> all = names.stream().map(n -> client.call(it -> it.dictionary(n))).toList();
+    int before = witness.writes();
+    assertThat(all.stream().map(each -> client.start(_ -> scene.load(each))).toList())
+        .allSatisfy(load -> assertThat(scene.finish(load)).isCompleted());
+    assertThat(witness.writes() - before).isBetween(1, names.size() / 2);
+  }
+
+  @Test
+  void initBesideAKnownClusterNeedsTheTokenOfThisStart() {
+    List<Drive.Image> empty = cluster.hosts().stream().map(_ -> Drive.Image.EMPTY).toList();
+    restore(empty);
+    String token = call(Permacode::initUnlessKnown).orElseThrow();
+    assertThat(failure(Kind.EXISTS, it -> init(it, ""))).contains("init --confirm " + token);
+    restore(empty);
+    failure(Kind.EXISTS, it -> init(it, token));
+    assertThat(cluster.leader()).isEmpty();
+
+    call(it -> init(it, it.initUnlessKnown().orElseThrow()));
+    restore(scene.copyDisks());
+    assertThat(call(Permacode::initUnlessKnown)).isEmpty();
+  }
+
+  private static boolean init(Permacode client, String token) {
+    client.init(token);
+    return true;
+  }
+}

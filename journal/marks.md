@@ -91,3 +91,42 @@ batches can't help, since nothing tells a file's size in memory before it is rea
 `count bitmaps/*/7.roaring` gave 1 for 2, because one day's file was `7.0.roaring` and the glob never touched its folder. Only `bitmap` can know. It now wants `--as` when one
 group is null and all others are whole floats, which is what pandas makes of integers. Without the null, an app's only release, `1.0`, would stop it. A whole day of
 `007`, or of upper-case UUIDs, is still seen only by `count --by-name` of the folders.
+
+## Marks fail closed
+
+Up to 0.4.0, codes of an unknown origin passed. So every way in which Spark could hide an origin was a wrong answer, and each got a patch: over 50 kinds of
+expression were followed by name, and a checkpoint's marks were noted as it was planned and found again by the order of RDDs' ids. Five known issues were left, and
+real tables added two. Delta gives the files that `OPTIMIZE` or `UPDATE` rewrites the mark of the table's first write, so 50 codes of another dictionary
+decoded to users, and 200 sound ones were refused. Iceberg writes no mark at all.
+
+Now the default is the other way round. `Tracer` has a short list of nodes and of expressions, anything else breaks the path, and a break is a refusal
+until the user vouches. **A wrong answer is never mended by adding to the list:** it means that something on the list is wrong. A lost mark needs no fix either,
+since the command and Spark both refuse Parquet that has none.
+
+| Choice | Other option | Why |
+|---|---|---|
+| Trace the optimized logical plan, for `decode` and writes alike | The physical plan for `decode`, as before | It needed the buffers of two-stage aggregates and five kinds of wrapper. The price: a partition that only a join leaves out now counts for `decode` too. |
+| Trace when the lookup's operator runs, through its link to the logical plan | In an optimizer rule | `explain` and `cache` would run jobs and throw. |
+| A vouch settles doubts, but is refused against a footer or lookup of another history | A vouch settles everything | It is the command's rule for `--assume-same`, and people will put `vouch` in every job. |
+| A vouch ignores the mark that a table's schema shows | Refuse if that is another dictionary's | Delta keeps its schema through an overwrite, so a sound table could have no way on. `assumeSame` does go by it, since `vouch` is then the way on. |
+| A write of a mixture gets a mark of no code | The latest mark that all parts share, as before | It saved a vouch only where a filter had already dropped the later codes. |
+| A file that can't be read is a doubt | Skip it under `ignoreCorruptFiles`, as before | A fault may pass between the footer's read and the scan's, and a cache may have the rows. |
+
+The list has a few nodes that the optimizer makes of listed ones: `Expand` for the keys of a query with two `count(DISTINCT)`, `WindowGroupLimit`, and those of
+Python's UDFs. A stream's aggregate, and a join of two streams, are breaks: their state may be of any earlier run.
+
+A load can't fail closed, since unmarked integers are what ids look like. With the short list alone it would have taken `coalesce(code, 1)` or a `rollup` of codes as values,
+for ever. So for a load the tracer goes on past each break, to every integer that the cells are made of. `count(code)` and `hash(code)` now need `exact` too.
+
+### Delta's files
+
+We hoped that a footer would give Delta away. It has the same two keys as any file of Spark's. So there are two guards:
+
+- Below `_delta_log`, `.hoodie` or `_spark_metadata`, a mark that is only in a file's schema counts as one of no code. The command does that as it reads the footer, so
+  an output that it makes of such a file doesn't carry the mark out. Files with the command's own key cost no look at their folders. Hudi was not tried.
+- A session that has opened a dictionary hands a new table a mark of no code. That holds even for a file that is copied out of the table.
+
+What is left is a file that is copied out of a table which 0.4.0, or a session with no dictionary, began. It is like any file that another program has merged.
+
+The root is that Spark's schema carries the mark, and every writer copies a schema. We thought of a writer of our own that puts the mark only under the footer's own key, which Spark never
+copies. But either all that Spark has written so far would need a vouch, or the first guard would be needed anyway. It was not built.

@@ -41,9 +41,6 @@
   <build>
     <resources>
       <resource>
-        <directory>src/main/resources</directory>
-      </resource>
-      <resource>
         <directory>src/main/python</directory>
         <includes>
           <include>*.py</include>

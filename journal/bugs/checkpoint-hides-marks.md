@@ -1,5 +1,7 @@
 # A checkpoint or a function hid a union's marks
 
+**Ended by** [marks that fail closed](../marks.md#marks-fail-closed), which replaced the fix and the tests below. Such codes are now refused until the user vouches.
+
 Found by an independent tester (a model), reading the code, as a part of cached-union-is-refused.
 
 **How it showed.** A union of two hours that went through `localCheckpoint` or `mapInPandas` was written with the first hour's mark, and then refused. A

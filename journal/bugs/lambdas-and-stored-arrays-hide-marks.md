@@ -1,5 +1,7 @@
 # Lambdas, kept `WITH` clauses and stored arrays hid marks
 
+**Ended by** [marks that fail closed](../marks.md#marks-fail-closed), which replaced the fix and the tests below. Such codes are now refused until the user vouches.
+
 **Found by** an independent tester (a model), reading the code.
 
 **How it showed.** In Spark, `decode` named users for another dictionary's codes, or two sound hours were written under the first one's mark, and then refused.

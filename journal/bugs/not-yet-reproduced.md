@@ -26,5 +26,4 @@ From independent testers and from those who wrote the fixes (all models). Each w
 - With one replica, `resume` can take about 20 s after a restore, and meanwhile advises restarts that are not needed.
 - Two killed nightly globs in a row may leave a claim that the next good night doesn't clear.
 - A paused twin of a writer failed on a missing `.tmp` file, and blamed `--out` (seen once). Its rerun worked.
-- In Spark, a stored or checkpointed struct of two hours kept the first hour's mark, so a copy of its field was refused (seen once).
 - A failed `encode` of a folder with partitions can keep readers refused after its day is restated and its other files are encoded (seen once).

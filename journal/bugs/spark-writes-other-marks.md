@@ -1,5 +1,7 @@
 # Spark wrote no mark, or the wrong one
 
+**Ended by** [marks that fail closed](../marks.md#marks-fail-closed), which replaced the fix and the tests below. Such codes are now refused until the user vouches.
+
 Cases: dedupe-then-write-drops-the-mark, copy-of-distant-hours-is-refused, stream-writes-the-first-mark, unread-partition-spoils-a-copy, copy-of-declared-table-drops-marks,
 file-sink-launders-mixed-codes.
 

@@ -1,5 +1,7 @@
 # Codes that were stored in an array beside other numbers were refused
 
+**Ended by** [marks that fail closed](../marks.md#marks-fail-closed), which replaced the fix and the tests below. Such codes are now refused until the user vouches.
+
 **Found by** an independent tester (a model), trying the fix that caused it. It was never released.
 
 **How it showed.** In Spark, `array(ts, id_code)` was written to Parquet, and a `decode` of its second cell said that rows were added after it was marked.

@@ -86,8 +86,16 @@ class Snapshot:
         return _add_column(_reading(self._java, as_).find, frame, column)
 
     def decode(self, frame: DataFrame, column: str) -> DataFrame:
-        """Adds the column `C_value`. A code that is not in this version fails the job."""
+        """Adds the column `C_value`. A code that is not here, or not verified, fails the job."""
         return _add_column(self._java.decode, frame, column)
+
+    def vouch(self, frame: DataFrame, column: str) -> DataFrame:
+        """The frame, on your word that the column's codes are this version's.
+
+        They are then verified, for `decode` and for writes. A code that is not in this version
+        still fails the job, and so do codes whose marks show another dictionary or history.
+        """
+        return _add_column(self._java.vouch, frame, column)
 
 
 def _reading(java: Any, kind: str | None, exact: bool = False) -> Any:

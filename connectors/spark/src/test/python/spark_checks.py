@@ -6,7 +6,7 @@ from typing import Any
 
 from permacode_spark import Dictionary, PermacodeError
 from pyspark.sql import DataFrame, SparkSession
-from pyspark.sql.streaming.readwriter import DataStreamWriter
+from pyspark.sql.functions import udf
 
 spark = SparkSession.builder.getOrCreate()
 
@@ -65,55 +65,49 @@ class WrapperChecks(unittest.TestCase):
 
 
 class MarkChecks(unittest.TestCase):
-    """What only Python has, or what a test in Java can't call in every Spark."""
+    """What only Python has."""
 
     def setUp(self) -> None:
         users = Dictionary(spark, "user_id")
-        self.first, self.second = (
-            users.load(spark.sql(f"SELECT '{name} {self.id()}' AS id"), "id").frame.drop("id")
-            for name in ("first", "second")
+        self.values = [f"{name} {self.id()}" for name in ("first", "second")]
+        first, second = (
+            users.load(spark.sql(f"SELECT '{value}' AS id"), "id").frame.drop("id")
+            for value in self.values
         )
+        self.codes = first.union(second)
+        self.snapshot = users.latest()
         self.folder = self.enterContext(tempfile.TemporaryDirectory())
-        self.copy = self.folder + "/copy"
 
-    def stream_of(self, name: str, *hours: DataFrame) -> DataStreamWriter:
-        for number, hour in enumerate(hours):
-            hour.write.parquet(f"{self.folder}/{name}/hour={number}")
-        rows = spark.readStream.schema(self.first.schema).parquet(f"{self.folder}/{name}")
-        progress = f"{self.folder}/{name}-progress"
-        return rows.writeStream.option("checkpointLocation", progress).trigger(availableNow=True)
+    def decoded(self, codes: DataFrame) -> list[str]:
+        return sorted(row.id_code_value for row in self.snapshot.decode(codes, "id_code").collect())
 
-    def assert_copy_has_the_later_mark(self) -> None:
-        written = spark.read.parquet(self.copy).schema["id_code"].metadata
-        self.assertEqual(written, self.second.schema["id_code"].metadata)
+    def copied(self, codes: DataFrame) -> DataFrame:
+        codes.write.mode("overwrite").parquet(self.folder + "/copy")
+        return spark.read.parquet(self.folder + "/copy")
 
-    def test_a_function_keeps_the_marks_of_all_of_a_union(self) -> None:
-        both = self.first.union(self.second)
-        both.mapInArrow(lambda batches: batches, both.schema).write.parquet(self.copy)
-        self.assert_copy_has_the_later_mark()
+    def test_what_a_function_returns_needs_a_vouch(self) -> None:
+        codes = self.codes.mapInArrow(lambda batches: batches, self.codes.schema)
 
-    def test_a_function_keeps_a_mark_that_is_only_in_footers(self) -> None:
-        self.second.write.parquet(self.folder + "/hour")
+        with self.assertRaisesRegex(Exception, r"through MapInArrow.*snapshot\.vouch"):
+            self.decoded(codes)
+        with self.assertRaisesRegex(Exception, "vouches for no code"):
+            self.decoded(self.copied(codes))
+        vouched = self.snapshot.vouch(codes, "id_code")
+        self.assertEqual(self.decoded(vouched), self.values)
+        self.assertEqual(self.decoded(self.copied(vouched)), self.values)
+
+    def test_a_function_that_drops_a_mark_is_a_refusal(self) -> None:
+        self.codes.write.parquet(self.folder + "/hour")
         table = spark.read.schema("id_code long").parquet(self.folder + "/hour")
-        table.mapInArrow(lambda batches: batches, table.schema).write.parquet(self.copy)
-        # As KnownIssue.expectFailure does: only this check may fail, and it must.
-        with self.assertRaises(AssertionError, msg="The issue is gone. Unmark its test."):
-            self.assert_copy_has_the_later_mark()
-        self.skipTest("Known issue checkpoint-hides-marks")
+        copy = self.copied(table.mapInArrow(lambda batches: batches, table.schema))
 
-    def test_a_batch_is_written_with_the_mark_of_its_files(self) -> None:
-        stream = self.stream_of("days", self.first, self.second)
-        query = stream.foreachBatch(lambda batch, _: batch.write.parquet(self.copy)).start()
-        query.awaitTermination()
-        self.assert_copy_has_the_later_mark()
+        with self.assertRaisesRegex(Exception, "has no mark"):
+            self.decoded(copy)
 
-    def test_a_stream_gives_no_file_the_mark_of_another_dictionary(self) -> None:
-        foreign = self.first.withMetadata("id_code", {"permacode.mark": "00000000000000ab:1:0"})
-        foreign = spark.createDataFrame([(1,)], foreign.schema)
-        self.stream_of("sound", self.first, self.second).start(self.copy).awaitTermination()
-        mixed = self.stream_of("mixed", self.first, foreign).start(self.folder + "/other")
-        with self.assertRaisesRegex(Exception, "different dictionaries.*foreachBatch"):
-            mixed.awaitTermination()
+    def test_a_udf_beside_the_codes_needs_none(self) -> None:
+        is_code = udf(lambda code: code > 0, "boolean")
+
+        self.assertEqual(self.decoded(self.codes.where(is_code("id_code"))), self.values)
 
 
 if __name__ == "__main__":

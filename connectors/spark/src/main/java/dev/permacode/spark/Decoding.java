@@ -11,7 +11,6 @@ import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Window;
 import java.nio.LongBuffer;
 import java.util.Iterator;
-import java.util.Map;
 import org.apache.spark.sql.catalyst.expressions.codegen.UnsafeRowWriter;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -19,9 +18,9 @@ import org.apache.spark.sql.types.DataTypes;
 /**
  * The values of a column of codes.
  *
- * @param assumeSame whether codes beyond the size of their file's mark are this dictionary's
+ * @param assumeSame whether the user has vouched for all of the session's codes
  */
-record Decoding(Target target, Mark mark, boolean assumeSame) implements Addition {
+record Decoding(Target target, Mark mark, String column, boolean assumeSame) implements Addition {
   private static final int WINDOW_ROWS = 1 << 13;
 
   @Override
@@ -30,22 +29,25 @@ record Decoding(Target target, Mark mark, boolean assumeSame) implements Additio
   }
 
   @Override
-  public void inspect(Provenance column) {
-    Map<Mark, String> holders = Marks.along(column, !assumeSame);
-    holders.put(mark, "version %d of '%s'".formatted(mark.version(), target.name()));
-    Marks.mergeAll(holders);
+  public void inspect(Provenance cells) {
+    Evidence evidence = Evidence.of(cells);
+    if (assumeSame && !evidence.doubts().isEmpty()) {
+      evidence.addShown(cells);
+    }
+    evidence.checkMixesWith(mark, target.name());
+    if (!assumeSame && !evidence.doubts().isEmpty()) {
+      throw PermacodeException.invalid(
+          ("The codes in column '%1$s' are not verified, since %2$s. If you know that they are"
+                  + " those of '%3$s', decode snapshot.vouch(frame, \"%1$s\") instead.")
+              .formatted(column, evidence.doubts().get(0), target.name()));
+    }
   }
 
   @Override
   public Worker start(int partition) {
     Snapshot snapshot = target.snapshotForTask(mark);
     Decoder decoder = snapshot.decoder();
-    return window -> {
-      window.advance(WINDOW_ROWS);
-      Codes codes = codes(window);
-      snapshot.checkCodes(codes, row -> Encoding.place(partition));
-      return cellsOf(decoder.decode(codes));
-    };
+    return window -> cellsOf(decoder.decode(nextCodes(window, snapshot, partition)));
   }
 
   private static Cells cellsOf(Iterator<Decoder.Part> parts) {
@@ -69,10 +71,14 @@ record Decoding(Target target, Mark mark, boolean assumeSame) implements Additio
     };
   }
 
-  private static Codes codes(Window window) {
-    LongBuffer codes = LongBuffer.allocate(window.count());
-    window.forEachLong(code -> codes.put(checked(code)), () -> codes.put(Codes.NONE));
-    return new Codes(codes.array());
+  /** Moves the window on. It fails on a code that is not in use in the version. */
+  static Codes nextCodes(Window window, Snapshot snapshot, int partition) {
+    window.advance(WINDOW_ROWS);
+    LongBuffer cells = LongBuffer.allocate(window.count());
+    window.forEachLong(code -> cells.put(checked(code)), () -> cells.put(Codes.NONE));
+    Codes codes = new Codes(cells.array());
+    snapshot.checkCodes(codes, row -> Encoding.place(partition));
+    return codes;
   }
 
   private static long checked(long code) {

@@ -5,19 +5,18 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.permacode.client.Mark;
 import dev.permacode.core.MarkKeys;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.spark.plan.Scan;
+import dev.permacode.spark.plan.ParquetFiles.Listed;
+import dev.permacode.spark.plan.Provenance.Scan;
 import java.io.ByteArrayInputStream;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.channels.Channels;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,7 +25,6 @@ import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.HadoopReadOptions;
-import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
@@ -37,106 +35,86 @@ import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a column's mark from each Parquet file of a scan, since Spark looks at one at most. */
-record Footers(
-    SerializableConfiguration hadoop, String column, boolean ignoreCorruptFiles, boolean wereRead)
+record Footers(SerializableConfiguration hadoop, String column, boolean wereRead)
     implements Serializable {
   private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
   private static final String ARROW_SCHEMA_KEY = "ARROW:schema";
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /**
-   * A mark, and a file that has it.
-   *
-   * @param highestCode of those that the mark must vouch for, or 0, or {@link #UNSEEN}
-   */
-  record Finding(Mark mark, String file, long highestCode) implements Serializable {
-    /** Nothing is known of the codes, not even that they all had this mark. */
-    static final long UNSEEN = -1;
-
-    boolean isUnseen() {
-      return highestCode == UNSEEN;
-    }
-
-    boolean isBeyondItsMark() {
-      return highestCode > mark.vouchesUpTo();
-    }
-
-    Finding orHigher(Finding other) {
-      return other.highestCode > highestCode ? other : this;
-    }
-  }
-
-  /** One finding for each mark and task, and whether every file was read. */
-  record Survey(List<Finding> marks, boolean isWhole) implements Serializable {}
-
   /** Runs a job. */
-  static List<Finding> marks(String column, Scan.Files files) {
-    return survey(column, files, false).marks;
-  }
-
-  /** Runs a job. */
-  static Survey survey(String column, Scan.Files files, boolean mayPassOverFailures) {
+  static Evidence read(Scan scan) {
+    List<Listed> files = scan.files().list();
     Footers footers =
         new Footers(
-            new SerializableConfiguration(files.hadoop()),
-            column,
-            files.ignoreCorrupt(),
-            files.wereRead());
+            new SerializableConfiguration(scan.files().hadoop()), scan.column(), scan.wasRead());
     JavaSparkContext context = JavaSparkContext.fromSparkContext(SparkContext.getOrCreate());
-    int tasks = Math.max(1, Math.min(files.paths().size(), context.defaultParallelism()));
-    JavaRDD<Survey> found =
+    int tasks = Math.max(1, Math.min(files.size(), context.defaultParallelism()));
+    JavaRDD<Evidence> found =
         context
-            .parallelize(files.paths(), tasks)
-            .mapPartitions(some -> List.of(footers.findIn(some, mayPassOverFailures)).iterator());
-    List<Survey> parts = Jobs.collect(found, IntStream.range(0, tasks).toArray());
-    return new Survey(
-        parts.stream().flatMap(part -> part.marks.stream()).toList(),
-        parts.stream().allMatch(Survey::isWhole));
+            .parallelize(files, tasks)
+            .mapPartitions(some -> List.of(footers.findIn(some)).iterator());
+    Evidence all = new Evidence();
+    Jobs.collect(found, IntStream.range(0, tasks).toArray()).forEach(all::add);
+    return all;
   }
 
-  private Survey findIn(Iterator<Scan.Listed> files, boolean mayPassOverFailures)
+  private Evidence findIn(Iterator<Listed> files) {
+    Evidence all = new Evidence();
+    TableLogs logs = new TableLogs(hadoop.value());
+    files.forEachRemaining(
+        file -> {
+          Evidence own = new Evidence();
+          try {
+            doubtOf(file, logs, own.marks()).ifPresent(own.doubts()::add);
+          } catch (PermacodeException damagedMark) {
+            throw PermacodeException.invalid(file.path() + ": " + damagedMark.getMessage());
+          } catch (IOException | RuntimeException unreadable) {
+            // The scan may still get rows from it: out of a cache, or once the fault has passed.
+            own.doubts().add("%s can't be read (%s)".formatted(file.path(), unreadable));
+          }
+          all.add(own);
+        });
+    return all;
+  }
+
+  /** Nothing, if the file's marks vouch for all of its codes. It adds them to {@code found}. */
+  private Optional<String> doubtOf(Listed listed, TableLogs logs, Map<Mark, String> found)
       throws IOException {
-    Map<Mark, Finding> findings = new LinkedHashMap<>();
-    boolean isWhole = true;
-    while (files.hasNext()) {
-      Scan.Listed file = files.next();
-      try {
-        findIn(file).forEach(found -> findings.merge(found.mark, found, Finding::orHigher));
-      } catch (IOException | RuntimeException unreadable) {
-        // A mark that is damaged still shows that the column holds codes.
-        if (!mayPassOverFailures || unreadable instanceof PermacodeException) {
-          throw unreadable;
-        }
-        isWhole = false;
-      }
+    Path file = new Path(listed.path());
+    FileStatus status = file.getFileSystem(hadoop.value()).getFileStatus(file);
+    if (wereRead && status.getModificationTime() != listed.writtenMillis()) {
+      return Optional.of(file + " has changed since its rows were cached");
     }
-    return new Survey(new ArrayList<>(findings.values()), isWhole);
-  }
-
-  private List<Finding> findIn(Scan.Listed listed) throws IOException {
-    String file = listed.path();
-    try (ParquetFileReader reader = open(listed)) {
-      if (reader == null) {
-        return List.of();
+    try (ParquetFileReader reader =
+        ParquetFileReader.open(
+            HadoopInputFile.fromStatus(status, hadoop.value()),
+            HadoopReadOptions.builder(hadoop.value(), file).build())) {
+      Map<String, String> footer = keysOf(reader.getFooter());
+      List<Mark> marks = marksIn(footer);
+      if (marks.isEmpty()) {
+        return HighestCode.hasOnlyNulls(reader, column)
+            ? Optional.empty()
+            : Optional.of(file + " has no mark for them");
       }
-      List<Mark> marks = marksIn(keysOf(reader.getFooter()));
-      Mark latest = Mark.latest(marks).orElse(null);
-      long highest = latest == null ? 0 : highestIn(reader, latest);
-      return marks.stream()
-          .map(mark -> new Finding(mark, file, mark.equals(latest) ? highest : 0))
-          .toList();
-    }
-  }
-
-  private long highestIn(ParquetFileReader reader, Mark mark) throws IOException {
-    try {
-      // An array may hold other numbers beside its codes, so only a mark of no code limits it.
-      return HighestCode.in(reader, column, mark.vouchesUpTo() == 0);
-    } catch (IOException | RuntimeException unreadable) {
-      if (!ignoreCorruptFiles) {
-        throw unreadable;
+      Optional<Path> log =
+          footer.containsKey(MarkKeys.inTable(column)) ? Optional.empty() : logs.above(file);
+      if (log.isPresent()) {
+        found.put(Mark.ofNoCode(marks.get(0).dictionary()), listed.path());
+        return Optional.of(
+            "%s is of a table that gives one mark to all of its files (see %s)"
+                .formatted(file, log.get()));
       }
-      return 0;
+      marks.forEach(mark -> found.put(mark, listed.path()));
+      long size = Mark.latest(marks).orElseThrow().vouchesUpTo();
+      long highest = HighestCode.in(reader, column);
+      if (highest <= size) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          size == 0
+              ? "the mark of %s vouches for no code".formatted(file)
+              : "the mark of %s is for codes up to %d, and it has %d"
+                  .formatted(file, size, highest));
     }
   }
 
@@ -184,23 +162,5 @@ record Footers(
     Map<String, String> keys = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     keys.putAll(footer.getFileMetaData().getKeyValueMetaData());
     return keys;
-  }
-
-  private @Nullable ParquetFileReader open(Scan.Listed listed) throws IOException {
-    Path file = new Path(listed.path());
-    ParquetReadOptions options = HadoopReadOptions.builder(hadoop.value(), file).build();
-    try {
-      FileStatus status = file.getFileSystem(hadoop.value()).getFileStatus(file);
-      if (!wereRead || status.getModificationTime() == listed.writtenMillis()) {
-        return ParquetFileReader.open(HadoopInputFile.fromStatus(status, hadoop.value()), options);
-      }
-    } catch (FileNotFoundException gone) {
-      // Its rows may be cached. If they are not, the scan fails or skips it, as it is set to.
-    } catch (IOException | RuntimeException unreadable) {
-      if (!ignoreCorruptFiles) {
-        throw unreadable;
-      }
-    }
-    return null;
   }
 }

@@ -14,33 +14,44 @@ import org.apache.parquet.io.api.PrimitiveConverter;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
-/**
- * The highest number in a Parquet file's column: by its statistics, or else, but for an array, by
- * its pages.
- */
+/** The highest number in a Parquet file's column: by its statistics, or else by its pages. */
 final class HighestCode {
   private HighestCode() {}
 
   /** It is 0 if there is none. */
-  static long in(ParquetFileReader file, String column, boolean inArrays) throws IOException {
+  static long in(ParquetFileReader file, String column) throws IOException {
     long highest = 0;
     List<BlockMetaData> rowGroups = file.getRowGroups();
     for (int rowGroup = 0; rowGroup < rowGroups.size(); rowGroup++) {
-      for (ColumnChunkMetaData chunk : rowGroups.get(rowGroup).getColumns()) {
-        if (!chunk.getPath().toArray()[0].equalsIgnoreCase(column)
-            || (chunk.getPath().size() > 1 && !inArrays)) {
-          continue;
-        }
+      for (ColumnChunkMetaData chunk : chunksOf(rowGroups.get(rowGroup), column)) {
         Statistics<?> statistics = chunk.getStatistics();
         if (statistics.hasNonNullValue() && statistics.genericGetMax() instanceof Number most) {
           highest = Math.max(highest, most.longValue());
-        } else if (chunk.getPath().size() == 1
-            && chunk.getValueCount() > Math.max(0, statistics.getNumNulls())) {
+        } else if (!hasOnlyNulls(chunk)) {
           highest = Math.max(highest, read(file, rowGroup, chunk));
         }
       }
     }
     return highest;
+  }
+
+  /** As far as its statistics show. Spark may give a default for a column that the file lacks. */
+  static boolean hasOnlyNulls(ParquetFileReader file, String column) {
+    return file.getRowGroups().stream()
+        .filter(rowGroup -> rowGroup.getRowCount() > 0)
+        .map(rowGroup -> chunksOf(rowGroup, column))
+        .allMatch(
+            chunks -> !chunks.isEmpty() && chunks.stream().allMatch(HighestCode::hasOnlyNulls));
+  }
+
+  private static boolean hasOnlyNulls(ColumnChunkMetaData chunk) {
+    return chunk.getValueCount() <= Math.max(0, chunk.getStatistics().getNumNulls());
+  }
+
+  private static List<ColumnChunkMetaData> chunksOf(BlockMetaData rowGroup, String column) {
+    return rowGroup.getColumns().stream()
+        .filter(chunk -> chunk.getPath().toDotString().equalsIgnoreCase(column))
+        .toList();
   }
 
   private static long read(ParquetFileReader file, int rowGroup, ColumnChunkMetaData chunk)

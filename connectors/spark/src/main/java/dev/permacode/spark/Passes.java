@@ -52,7 +52,6 @@ final class Passes {
       implements Serializable {}
 
   private final JavaSparkContext context;
-  private final Source source;
 
   private final @Nullable String cacheName;
   private Query query;
@@ -66,7 +65,6 @@ final class Passes {
   private Passes(Source source, @Nullable String cacheName) {
     this.context = JavaSparkContext.fromSparkContext(source.frame().sparkSession().sparkContext());
     this.query = source.query();
-    this.source = source;
     this.cacheName = cacheName;
   }
 
@@ -93,6 +91,11 @@ final class Passes {
     return Objects.requireNonNull(rows);
   }
 
+  /** The query of the last pass. */
+  Query query() {
+    return query;
+  }
+
   /** What each partition had in the last pass. */
   List<Tally> tallies() {
     return tallies;
@@ -113,8 +116,8 @@ final class Passes {
   }
 
   /** The inspection comes first, and may refuse the column for where it comes from. */
-  <R extends Result> Map<Integer, R> readAll(Task<R> task, Consumer<Provenance> inspection) {
-    inspection.accept(source.provenance());
+  <R extends Result> Map<Integer, R> readAll(
+      Task<R> task, Consumer<Supplier<Provenance>> inspection) {
     while (true) {
       free();
       repeats = 0;
@@ -157,9 +160,9 @@ final class Passes {
   }
 
   /** Returns all of the partitions. */
-  private int[] openAnew(Consumer<Provenance> inspection) {
+  private int[] openAnew(Consumer<Supplier<Provenance>> inspection) {
+    inspection.accept(query::suspects);
     rows = query.rows();
-    inspection.accept(rows.provenance());
     if (cacheName != null) {
       rows.batches().setName(cacheName).persist(StorageLevel.MEMORY_AND_DISK());
     }

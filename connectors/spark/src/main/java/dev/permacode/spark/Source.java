@@ -25,11 +25,12 @@ import org.apache.spark.sql.types.StructField;
  * A frame with one column to read, and one to add.
  *
  * @param readAs the type that the column is cast to
- * @param suffix makes the new column's name
+ * @param suffix makes the new column's name. It is empty for one that takes this one's place.
  */
 record Source(Dataset<Row> frame, String column, DataType readAs, String suffix) {
   Source {
-    if (Arrays.stream(frame.columns()).anyMatch((column + suffix)::equalsIgnoreCase)) {
+    if (!suffix.isEmpty()
+        && Arrays.stream(frame.columns()).anyMatch((column + suffix)::equalsIgnoreCase)) {
       throw PermacodeException.invalid(
           "The frame has a column '" + column + suffix + "' already. Drop or rename it.");
     }
@@ -55,7 +56,7 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
     return new Source(frame, field.name(), isBytes ? type : DataTypes.StringType, "_code");
   }
 
-  static Source ofCodes(Dataset<Row> frame, String column) {
+  static Source ofCodes(Dataset<Row> frame, String column, String suffix) {
     StructField field = field(frame, column);
     DataType type = field.dataType();
     if (!(type instanceof IntegralType || type instanceof NullType)) {
@@ -63,7 +64,7 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
           "Column '%s' is %s, but codes are integers."
               .formatted(field.name(), type.simpleString()));
     }
-    return new Source(frame, field.name(), DataTypes.LongType, "_value");
+    return new Source(frame, field.name(), DataTypes.LongType, suffix);
   }
 
   private static boolean isInteger(DataType type) {
@@ -97,7 +98,7 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
 
   /** As far as it shows before the frame is run. */
   Provenance provenance() {
-    return DataFrames.provenance(frame, cells());
+    return DataFrames.provenance(frame, position());
   }
 
   /** For reading the rows now. */
@@ -105,13 +106,19 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
     if (frame.isStreaming()) {
       throw PermacodeException.invalid("This is a stream. Load each batch of it in foreachBatch.");
     }
-    return new Query(frame, cells(), "permacodeLoad");
+    return new Query(frame, position(), cells(), "permacodeLoad");
   }
 
   /** The frame with the new column, which is worked out when Spark comes to it. */
   Dataset<Row> add(Addition addition) {
-    addition.inspect(provenance());
+    WrittenMarks.join(frame.sparkSession());
     return DataFrames.add(frame, cells(), addition, column + suffix);
+  }
+
+  /** The same, with the new column in the place of the one that is read. */
+  Dataset<Row> replace(Addition addition) {
+    WrittenMarks.join(frame.sparkSession());
+    return DataFrames.replace(frame, position(), cells(), addition);
   }
 
   private Expression cells() {

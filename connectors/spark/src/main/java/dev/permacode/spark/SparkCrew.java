@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.spark.api.java.JavaRDD;
 
@@ -56,9 +57,12 @@ final class SparkCrew implements Crew {
   }
 
   /** Their digits would get codes of their own for ever. */
-  private void refuseCodes(Provenance column) {
+  private void refuseCodes(Supplier<Provenance> suspects) {
     if (!duties.reading().exact()) {
-      for (String holder : Marks.along(column, false).values()) {
+      Provenance cells = suspects.get();
+      Evidence evidence = Evidence.of(cells);
+      evidence.addShown(cells);
+      for (String holder : evidence.marks().values()) {
         throw PermacodeException.invalid(
             "These are codes already, as the mark on %s shows. Load the column of their values, or use the option exact."
                 .formatted(holder));

@@ -9,8 +9,6 @@ import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.spark.plan.DataFrames;
 import dev.permacode.spark.plan.Planner;
-import dev.permacode.spark.plan.Results;
-import dev.permacode.spark.plan.WrittenColumns;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.spark.sql.Dataset;
@@ -31,12 +29,10 @@ public final class SparkDictionary {
   /** Opens a dictionary of the cluster that the session's {@code spark.permacode} settings name. */
   public static SparkDictionary open(SparkSession spark, String name) {
     Target target = Target.of(spark, name);
-    Marks.remember(target.dictionary().identity(), () -> target.dictionary().latest().mark());
+    WrittenMarks.remember(
+        target.dictionary().identity(), () -> target.dictionary().latest().mark());
     Planner.join(spark);
-    Planner.join(spark, new WrittenColumns(Marks::toWrite));
-    if (Planner.join(spark, new Results(Checkpoints::note))) {
-      Checkpoints.beginLate();
-    }
+    WrittenMarks.join(spark);
     return new SparkDictionary(target, Target.reading(spark));
   }
 
@@ -93,7 +89,8 @@ public final class SparkDictionary {
     KeptCodes kept =
         new KeptCodes(crew, passes.pass(), passes.tallies(), passes.origins(), byString, lookedUp);
     Dataset<Row> withCodes =
-        DataFrames.stashed(source.add(byString), passes.rows(), kept, passes.total().rowHashes());
+        DataFrames.stashed(
+            source.add(byString), passes.query(), passes.rows(), kept, passes.total().rowHashes());
     return new LoadedFrame(withCodes, result, passes.rows().batches(), lookedUp);
   }
 

@@ -54,11 +54,28 @@ public final class SparkSnapshot {
   }
 
   /**
-   * Adds the column {@code C_value}. A code that is not in this version fails the job, and a column
-   * whose mark is of another dictionary or history is refused.
+   * Adds the column {@code C_value}. A code that is not in this version fails the job. So does a
+   * column that is not verified to be of this dictionary and history: see {@link #vouch}.
    */
   public Dataset<Row> decode(Dataset<Row> frame, String column) {
-    boolean assumeSame = Target.isOn(frame.sparkSession(), "assumeSame");
-    return Source.ofCodes(frame, column).add(new Decoding(target, snapshot.mark(), assumeSame));
+    boolean assumeSame = Target.assumesSame(frame.sparkSession());
+    return codes(frame, column, "_value")
+        .add(new Decoding(target, snapshot.mark(), column, assumeSame));
+  }
+
+  /**
+   * The frame, on your word that the column's codes are this version's. They are then verified, for
+   * {@link #decode} and for writes. A code that is not in this version still fails the job, and so
+   * do codes whose marks show that they are of another dictionary or history.
+   */
+  public Dataset<Row> vouch(Dataset<Row> frame, String column) {
+    return codes(frame, column, "").replace(new Vouching(target, snapshot.mark()));
+  }
+
+  /** What shows without running anything is refused at once. */
+  private Source codes(Dataset<Row> frame, String column, String suffix) {
+    Source codes = Source.ofCodes(frame, column, suffix);
+    Evidence.inPlan(codes.provenance()).checkMixesWith(snapshot.mark(), target.name());
+    return codes;
   }
 }

@@ -85,7 +85,11 @@ record Target(
     return Reading.DEFAULT.withExact(isOn(spark, "exact"));
   }
 
-  static boolean isOn(SparkSession spark, String name) {
+  static boolean assumesSame(SparkSession spark) {
+    return isOn(spark, "assumeSame");
+  }
+
+  private static boolean isOn(SparkSession spark, String name) {
     String value = setting(spark, name, "false");
     if (!value.matches("(?i)true|false")) {
       throw PermacodeException.invalid(

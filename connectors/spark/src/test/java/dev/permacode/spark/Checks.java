@@ -93,18 +93,14 @@ public abstract class Checks {
     }
   }
 
-  /** A session that has opened no dictionary, and finds its extensions through this loader. */
-  static SparkSession begunWith(ClassLoader jars) {
-    Thread thread = Thread.currentThread();
-    ClassLoader own = thread.getContextClassLoader();
+  /** A session that has opened no dictionary, and shares no rules with one that has. */
+  static SparkSession newlyBegun() {
     SparkSession first = SparkSession.active();
     SparkSession.clearActiveSession();
     SparkSession.clearDefaultSession();
-    thread.setContextClassLoader(jars);
     try {
       return SparkSession.builder().getOrCreate();
     } finally {
-      thread.setContextClassLoader(own);
       SparkSession.setDefaultSession(first);
       SparkSession.setActiveSession(first);
     }

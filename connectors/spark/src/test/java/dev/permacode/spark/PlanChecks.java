@@ -222,7 +222,7 @@ class PlanChecks extends Checks {
             inPlainSpark.add(doomed),
             snapshot.encode(doomed, "id"),
             snapshot.find(doomed, "id"),
-            snapshot.decode(doomed, "n"))) {
+            snapshot.decode(snapshot.vouch(doomed, "n"), "n"))) {
       assertThatThrownBy(frame::collectAsList).hasStackTraceContaining("Planned.");
     }
   }

@@ -17,6 +17,9 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Submits the finished jar to real Sparks, as a user would, beside a real cluster. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -28,47 +31,79 @@ class SparkTest {
 
   @TempDir Path folder;
 
-  @Test
-  void spark35WithScala212() throws Exception {
-    checkOnCluster("3.5.10", "2.12");
+  /** A Spark, and the checks of one driver. No driver has more than two minutes of them or so. */
+  record Driver(String spark, String scala, List<Class<?>> checks) {
+    @Override
+    public String toString() {
+      return "Spark %s, Scala %s: %s"
+          .formatted(
+              spark, scala, checks.stream().map(Class::getSimpleName).collect(joining(", ")));
+    }
   }
 
-  @Test
-  void spark4() throws Exception {
-    checkOnCluster("4.3.0", "2.13");
+  private static Stream<Driver> onBothSparks(Class<?>... checks) {
+    return Stream.of(
+        new Driver("3.5.10", "2.12", List.of(checks)),
+        new Driver("4.3.0", "2.13", List.of(checks)));
   }
 
-  @Test
-  void framesOfSpark35() throws Exception {
+  static Stream<Driver> onACluster() {
+    return Stream.concat(
+        onBothSparks(FaultChecks.class),
+        onBothSparks(SettingChecks.class, OrderChecks.class, ValueChecks.class));
+  }
+
+  static Stream<Driver> inTheDriver() {
+    return Stream.of(
+            onBothSparks(PlanChecks.class),
+            onBothSparks(VerifiedChecks.class, StreamChecks.class),
+            onBothSparks(VouchChecks.class, FooterChecks.class),
+            Stream.of(new Driver("4.3.0", "2.13", List.of(SpellingChecks.class, PoolChecks.class))))
+        .flatMap(drivers -> drivers);
+  }
+
+  static Stream<Driver> withScala213AndKryo() {
+    return Stream.of(
+        new Driver("3.5.10", "2.13", List.of(FaultChecks.class)),
+        new Driver("3.5.10", "2.13", List.of(ValueChecks.class, SpellingChecks.class)));
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void inTheDriver(Driver driver) throws Exception {
+    checkInTheDriver(driver, List.of());
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void withScala213AndKryo(Driver driver) throws Exception {
     checkInTheDriver(
-        "3.5.10",
-        "2.12",
-        List.of(),
-        UnopenedChecks.class,
-        PlanChecks.class,
-        MarkChecks.class,
-        RestartChecks.class);
+        driver, List.of("--conf", "spark.serializer=org.apache.spark.serializer.KryoSerializer"));
   }
 
-  @Test
-  void framesOfSpark4() throws Exception {
+  /** Each release of Delta is for one of Spark. */
+  @ParameterizedTest
+  @CsvSource({"3.5.10, 2.12, 3.3.2, 2.12, 3.5_2.12", "4.1.2, 2.13, 4.1.0, 4.1_2.13, 4.1_2.13"})
+  void withDeltaAndIceberg(
+      String spark, String scala, String delta, String deltaFor, String icebergFor)
+      throws Exception {
+    Path jars = folder.resolve("tables.classpath");
+    Cli.in(Cli.CHECKOUT)
+        .launchedBy(Cli.CHECKOUT.resolve("mvnw"), "-B", "-q", "-f", "connectors/spark/tables")
+        .run(
+            List.of("-Ddelta=" + delta, "-DdeltaFor=" + deltaFor, "-DicebergFor=" + icebergFor),
+            "-Dmdep.outputFile=" + jars,
+            "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:build-classpath")
+        .succeeded();
     checkInTheDriver(
-        "4.3.0",
-        "2.13",
-        List.of(),
-        UnopenedChecks.class,
-        PlanChecks.class,
-        MarkChecks.class,
-        SpellingChecks.class,
-        PoolChecks.class);
-  }
-
-  @Test
-  void spark35WithScala213AndKryo() throws Exception {
-    List<String> kryo =
-        List.of("--conf", "spark.serializer=org.apache.spark.serializer.KryoSerializer");
-    checkInTheDriver(
-        "3.5.10", "2.13", kryo, ValueChecks.class, SpellingChecks.class, FaultChecks.class);
+        new Driver(spark, scala, List.of(TableChecks.class)),
+        List.of(
+            "--driver-class-path", Files.readString(jars),
+            "--conf", "spark.databricks.delta.snapshotPartitions=1",
+            "--conf",
+                "spark.sql.catalog.spark_catalog=org.apache.spark.sql.delta.catalog.DeltaCatalog",
+            "--conf",
+                "spark.sql.extensions=io.delta.sql.DeltaSparkSessionExtension,org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions"));
   }
 
   @Test
@@ -123,23 +158,24 @@ class SparkTest {
     return cli;
   }
 
-  private void checkInTheDriver(
-      String version, String scala, List<String> options, Class<?>... checks) throws Exception {
+  private void checkInTheDriver(Driver driver, List<String> options) throws Exception {
     try (TestCluster cluster = TestCluster.of(3);
-        Spark spark = new Spark(version, scala, cluster.cli(folder))) {
-      submitChecks(spark, cluster, options, checks);
+        Spark spark = new Spark(driver.spark, driver.scala, cluster.cli(folder))) {
+      submitChecks(spark, cluster, options, driver.checks);
     }
   }
 
   /** With TLS. The event log holds all that Spark's UI shows. */
-  private void checkOnCluster(String version, String scala) throws Exception {
+  @ParameterizedTest
+  @MethodSource
+  void onACluster(Driver driver) throws Exception {
     try (TestCluster cluster = TestCluster.of(3, "--tls")) {
       Path credential = cluster.folder().resolve("credentials/load.pem");
       Cli cli = cluster.cli(folder).with("PERMACODE_CREDENTIAL", credential);
-      Cli.Result driver;
-      try (Spark spark = new Spark(version, scala, cli)) {
+      Cli.Result result;
+      try (Spark spark = new Spark(driver.spark, driver.scala, cli)) {
         spark.startCluster();
-        driver =
+        result =
             submitChecks(
                 spark,
                 cluster,
@@ -148,13 +184,10 @@ class SparkTest {
                     "--conf", "spark.eventLog.enabled=true",
                     "--conf", "spark.eventLog.compress=false",
                     "--conf", "spark.eventLog.dir=" + folder),
-                SettingChecks.class,
-                OrderChecks.class,
-                ValueChecks.class,
-                FaultChecks.class);
+                driver.checks);
       }
       String secret = lineOfKey(credential);
-      assertThat(driver.out() + driver.err()).doesNotContain(secret);
+      assertThat(result.out() + result.err()).doesNotContain(secret);
       assertThat(filesWith("SparkListenerSQLExecutionStart")).as("event log").isNotEmpty();
       assertThat(filesWith("CoarseGrainedExecutorBackend")).as("executors' logs").isNotEmpty();
       assertThat(filesWith(secret)).isEmpty();
@@ -172,7 +205,8 @@ class SparkTest {
   }
 
   private Cli.Result submitChecks(
-      Spark spark, TestCluster cluster, List<String> options, Class<?>... checks) throws Exception {
+      Spark spark, TestCluster cluster, List<String> options, List<Class<?>> checks)
+      throws Exception {
     Cli.Result result =
         spark.submit(
             options,
@@ -180,7 +214,7 @@ class SparkTest {
             List.of("--conf", "spark.checks.launcher=" + Cli.LAUNCHER),
             List.of("--jars", Spark.JAR + "," + testLibraries(), "--class", Checks.class.getName()),
             jarOf(TEST_CLASSES),
-            Stream.of(checks).map(Class::getName).toList());
+            checks.stream().map(Class::getName).toList());
     assertThat(result.status()).as("%s%n%s", result.out(), result.err()).isZero();
     System.out.print(result.out());
     return result;

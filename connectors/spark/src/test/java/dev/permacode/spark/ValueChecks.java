@@ -66,7 +66,8 @@ class ValueChecks extends Checks {
             .selectExpr(
                 "id", "array(%d, %d, null)[int(id %% 3)] AS code".formatted(codes[0], codes[1]));
 
-    Dataset<Row> decoded = users().latest().decode(rows, "code");
+    SparkSnapshot snapshot = users().latest();
+    Dataset<Row> decoded = snapshot.decode(snapshot.vouch(rows, "code"), "code");
 
     String right = "octet_length(code_value) <=> array(65000, 64000, null)[int(id % 3)]";
     assertThat(decoded.where(right).count()).isEqualTo(9000);
@@ -139,6 +140,7 @@ class ValueChecks extends Checks {
         .containsExactly("ann", null, "bob");
     assertThatThrownBy(() -> first.decode(encoded, "id_code").collectAsList())
         .hasMessageContaining("Code 2, at a row of partition 0, is not in version 1");
+    spark.conf().set("spark.permacode.assumeSame", true);
     assertThatThrownBy(() -> first.decode(ids("1, 0"), "id").collectAsList())
         .hasMessageContaining("0 is not a code");
     SparkDictionary devices = SparkDictionary.open(spark, client.create("d" + plain.name()).name());

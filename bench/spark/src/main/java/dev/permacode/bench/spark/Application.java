@@ -71,7 +71,7 @@ public final class Application {
 
   private void copyDictionary() {
     SparkSnapshot all = users.latest();
-    Dataset<Row> codes = spark.range(1, all.size() + 1).toDF(CODE);
+    Dataset<Row> codes = all.vouch(spark.range(1, all.size() + 1).toDF(CODE), CODE);
     plain.build(all.decode(codes, CODE).withColumnRenamed(CODE + "_value", ID), all.size());
   }
 

@@ -16,7 +16,7 @@ public interface Addition extends Serializable {
     return Metadata.empty();
   }
 
-  /** On the driver, before any task starts. It may refuse the column. */
+  /** On the driver, at each action, before any task starts. It may refuse the column. */
   default void inspect(Provenance column) {}
 
   Worker start(int partition);

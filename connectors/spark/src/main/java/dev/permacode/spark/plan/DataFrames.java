@@ -31,13 +31,33 @@ public final class DataFrames {
    */
   public static Dataset<Row> add(
       Dataset<Row> frame, Expression from, Addition addition, String name) {
-    Planner.join(frame.sparkSession());
-    String generated = "permacode_" + UUID.randomUUID().toString().replace("-", "");
-    Column lookup = Catalyst.column(new Lookup(from, addition));
-    return frame
-        .select(col("*"), stack(lit(1), lookup).as(generated))
+    String generated = unusedName();
+    return withLookup(frame, new Lookup(from, addition), generated)
         .select(col("*"), col(generated).as(name, addition.metadata()))
         .drop(generated);
+  }
+
+  /** Like {@link #add}, but the new column takes the place and the name of an old one. */
+  public static Dataset<Row> replace(
+      Dataset<Row> frame, int position, Expression from, Addition addition) {
+    String generated = unusedName();
+    Dataset<Row> wider = withLookup(frame, new Lookup(from, addition), generated);
+    Column[] columns =
+        Catalyst.output(plan(wider)).stream()
+            .limit(frame.schema().size())
+            .map(Catalyst::column)
+            .toArray(Column[]::new);
+    columns[position] = col(generated).as(frame.columns()[position], addition.metadata());
+    return wider.select(columns);
+  }
+
+  private static String unusedName() {
+    return "permacode_" + UUID.randomUUID().toString().replace("-", "");
+  }
+
+  private static Dataset<Row> withLookup(Dataset<Row> frame, Lookup lookup, String name) {
+    Planner.join(frame.sparkSession());
+    return frame.select(col("*"), stack(lit(1), Catalyst.column(lookup)).as(name));
   }
 
   /**
@@ -47,8 +67,8 @@ public final class DataFrames {
    * @param rowHashes the sum of all of their {@link Window#rowHashes}
    */
   public static Dataset<Row> stashed(
-      Dataset<Row> frame, Rows rows, Addition addition, long rowHashes) {
-    Stash stash = new Stash(rows, addition, frame.schema().size(), rowHashes);
+      Dataset<Row> frame, Query read, Rows rows, Addition addition, long rowHashes) {
+    Stash stash = new Stash(rows, read.provenances(), addition, rowHashes);
     return Catalyst.frame(frame, new Stashed(stash, plan(frame)));
   }
 
@@ -62,9 +82,9 @@ public final class DataFrames {
     return frame.select(Catalyst.column(column(frame, position)));
   }
 
-  /** Of an expression over the frame's columns, as far as it shows before the frame is run. */
-  public static Provenance provenance(Dataset<Row> frame, Expression cells) {
-    return new Provenance(plan(frame), Catalyst.output(plan(frame)), cells);
+  /** Of the column at a position, as far as it shows before the frame is run. */
+  public static Provenance provenance(Dataset<Row> frame, int position) {
+    return new Tracer().ofColumn(plan(frame), position);
   }
 
   /** For numbers, whose text depends on no time zone. In this mode a decimal's has no exponent. */

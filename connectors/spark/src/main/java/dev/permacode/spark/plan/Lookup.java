@@ -8,8 +8,8 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Stack;
 import org.apache.spark.sql.catalyst.expressions.codegen.CodegenContext;
 import org.apache.spark.sql.catalyst.expressions.codegen.ExprCode;
-import org.apache.spark.sql.catalyst.plans.QueryPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.types.DataType;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +28,7 @@ public final class Lookup extends Expression implements CaseClass {
   }
 
   /** The one whose cells are a node's last column, if there is one. */
-  static Optional<Lookup> in(QueryPlan<?> plan) {
-    if (plan instanceof LookupExec running) {
-      return Optional.of(running.lookup);
-    }
+  static Optional<Lookup> in(LogicalPlan plan) {
     return plan instanceof Generate generate
             && generate.generator() instanceof Stack stack
             && Catalyst.list(stack, "children").get(1) instanceof Lookup lookup

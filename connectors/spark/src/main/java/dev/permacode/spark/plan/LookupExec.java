@@ -4,7 +4,9 @@ import java.util.List;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning;
 import org.apache.spark.sql.execution.SparkPlan;
 import scala.collection.immutable.Seq;
@@ -13,7 +15,7 @@ import scala.collection.immutable.Seq;
 public final class LookupExec extends Operator {
   private static final long serialVersionUID = 1L;
 
-  final Lookup lookup;
+  private final Lookup lookup;
   private final SparkPlan child;
 
   public LookupExec(scala.collection.Seq<Attribute> output, Lookup lookup, SparkPlan child) {
@@ -26,8 +28,10 @@ public final class LookupExec extends Operator {
   public RDD<InternalRow> doExecute() {
     List<Attribute> input = Catalyst.output(child);
     List<Attribute> kept = columns.subList(0, columns.size() - 1);
+    LogicalPlan planned = logicalLink().get();
+    Expression cells = Lookup.in(planned).orElseThrow().child();
+    lookup.addition().inspect(new Tracer().ofInput(planned, cells));
     Rows rows = new Rows(child, input, lookup.child());
-    lookup.addition().inspect(rows.provenance());
     return rows.append(
         kept.stream().mapToInt(each -> Catalyst.indexOf(input, each)), lookup.addition());
   }

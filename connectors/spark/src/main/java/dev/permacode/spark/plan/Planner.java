@@ -34,20 +34,11 @@ public final class Planner extends SparkStrategy {
     join(spark, new TopRows());
   }
 
-  /**
-   * Has one rule of this class run once on each plan, when filters have found their places. Returns
-   * whether there was none.
-   */
-  public static boolean join(SparkSession spark, Rule<LogicalPlan> rule) {
-    return join(Catalyst.extensions(spark), rule);
-  }
-
-  public static synchronized boolean join(SparkSessionExtensions sessions, Rule<LogicalPlan> rule) {
-    boolean isNew = isNew(sessions, rule.getClass());
-    if (isNew) {
-      sessions.injectPreCBORule(session -> rule);
+  /** Has one rule of this class run once on each plan, when filters have found their places. */
+  public static synchronized void join(SparkSession spark, Rule<LogicalPlan> rule) {
+    if (isNew(Catalyst.extensions(spark), rule.getClass())) {
+      Catalyst.extensions(spark).injectPreCBORule(session -> rule);
     }
-    return isNew;
   }
 
   private static boolean isNew(SparkSessionExtensions sessions, Class<?> part) {

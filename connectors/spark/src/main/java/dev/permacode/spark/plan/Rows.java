@@ -24,9 +24,7 @@ public final class Rows {
     R run(int partition, Window window);
   }
 
-  final SparkPlan plan;
   final Expression[] bound;
-  private final Provenance provenance;
   private final JavaRDD<byte[]> batches;
   private final List<DataType> types;
   private final int column;
@@ -42,11 +40,8 @@ public final class Rows {
       columns.add(matters);
     }
     Expression[] bound = columns.stream().map(each -> bind(each, input)).toArray(Expression[]::new);
-    this.plan = plan;
     this.bound = bound;
     this.batches = plan.execute().toJavaRDD().mapPartitions(rows -> pack(rows, bound, computed));
-    // Only now has Spark settled the plan, and chosen its files.
-    this.provenance = new Provenance(plan, input, matters);
     this.types = columns.stream().map(Expression::dataType).toList();
     this.column = computed ? input.size() : Catalyst.indexOf(input, (Attribute) matters);
   }
@@ -62,11 +57,6 @@ public final class Rows {
     Function<InternalRow, UnsafeRow> toUnsafe =
         row -> !computed && row instanceof UnsafeRow unsafe ? unsafe : projection.apply(row);
     return new Batcher(rows, toUnsafe);
-  }
-
-  /** Of the column that matters. */
-  public Provenance provenance() {
-    return provenance;
   }
 
   public JavaRDD<byte[]> batches() {

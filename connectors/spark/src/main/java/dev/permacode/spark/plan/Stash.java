@@ -5,7 +5,6 @@ import java.util.List;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.storage.StorageLevel;
 
 /**
@@ -17,15 +16,17 @@ public final class Stash implements Serializable {
   /** Spark sends whole plans to executors, which have no use for these. */
   private final transient Rows rows;
 
+  private final transient List<Provenance> provenances;
   private final transient Addition addition;
   private final int width;
   private final long rowHashes;
 
-  Stash(Rows rows, Addition addition, int width, long rowHashes) {
+  Stash(Rows rows, List<Provenance> provenances, Addition addition, long rowHashes) {
     this.rowHashes = rowHashes;
     this.rows = rows;
     this.addition = addition;
-    this.width = width;
+    this.provenances = provenances;
+    this.width = provenances.size() + 1;
   }
 
   /** It can't once it has been freed, or if the frame has gained a column such as a hidden one. */
@@ -47,9 +48,9 @@ public final class Stash implements Serializable {
     return rows.bound;
   }
 
-  /** The plan that gave the rows. */
-  SparkPlan source() {
-    return rows.plan;
+  /** Of a cached column, as it was when the rows were read. */
+  Provenance provenanceOf(int position) {
+    return provenances.get(position);
   }
 
   /** The cached columns at these positions, and then the last. */

@@ -11,10 +11,10 @@ import scala.collection.immutable.Seq;
 public final class StashedExec extends Operator {
   private static final long serialVersionUID = 1L;
 
-  final Stash stash;
+  private final Stash stash;
 
   /** Where in the stash each column is, but the last. */
-  final List<Integer> kept;
+  private final List<Integer> kept;
 
   public StashedExec(scala.collection.Seq<Attribute> output, Stash stash, List<Integer> kept) {
     super(output);

@@ -1,6 +1,11 @@
 package dev.permacode.spark.plan;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -10,13 +15,19 @@ import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationComm
 import org.apache.spark.sql.types.Metadata;
 
 /**
- * Corrects the metadata that columns of integers are written to files with. Spark gives them that
- * of the table that they are added to, or of a union's first part.
+ * Corrects the metadata that columns are written with. Spark gives them that of the table that they
+ * are added to, of a folder's first file or of a union's first part.
  */
 public final class WrittenColumns extends Rule<LogicalPlan> {
-  /** Gives the metadata to write in place of Spark's choice. */
+  /** These hand a schema to another's format, which may give it to any files later. */
+  private static final Set<String> MAKERS_OF_TABLES =
+      Set.of("SaveIntoDataSourceCommand", "CreateTableAsSelect", "ReplaceTableAsSelect");
+
+  /** Gives the metadata to write in place of the column's. */
   public interface Correction {
-    Metadata of(Metadata chosen, Provenance cells);
+    Metadata inFiles(Attribute column, Supplier<Provenance> cells);
+
+    Metadata inTable(Attribute column);
   }
 
   private final Correction correction;
@@ -28,32 +39,51 @@ public final class WrittenColumns extends Rule<LogicalPlan> {
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
     // Spark 3.5 lifts the clauses that it has not inlined above the write.
-    if (plan instanceof WithCTE with
-        && with.plan() instanceof InsertIntoHadoopFsRelationCommand write) {
-      return with.withNewPlan(corrected(write, with.withNewPlan(write.query())));
+    if (plan instanceof WithCTE with) {
+      return with.withNewPlan(apply(with.plan()));
+    } else if (plan instanceof InsertIntoHadoopFsRelationCommand write) {
+      return write.mapChildren(query -> forFiles(query, Catalyst.list(write, "partitionColumns")));
+    } else if (MAKERS_OF_TABLES.contains(plan.nodeName())) {
+      return forTable(plan);
     }
-    return plan instanceof InsertIntoHadoopFsRelationCommand write
-        ? corrected(write, write.query())
-        : plan;
+    return plan;
   }
 
-  private LogicalPlan corrected(InsertIntoHadoopFsRelationCommand write, LogicalPlan rows) {
-    List<Attribute> chosen = Catalyst.output(write.query());
-    List<NamedExpression> columns =
-        chosen.stream().map(each -> corrected(each, write, rows)).toList();
-    return columns.equals(chosen)
-        ? write
-        : write.mapChildren(query -> Catalyst.select(columns, query));
+  private LogicalPlan forFiles(LogicalPlan query, List<Attribute> namesOfFolders) {
+    List<Attribute> columns = Catalyst.output(query);
+    Tracer tracer = new Tracer();
+    return withMetadata(
+        query,
+        position -> {
+          Attribute column = columns.get(position);
+          return Catalyst.indexOf(namesOfFolders, column) >= 0
+              ? column.metadata()
+              : correction.inFiles(column, () -> tracer.ofColumn(query, position));
+        });
   }
 
-  private NamedExpression corrected(
-      Attribute column, InsertIntoHadoopFsRelationCommand write, LogicalPlan rows) {
-    boolean namesFolders = Catalyst.indexOf(Catalyst.list(write, "partitionColumns"), column) >= 0;
-    if (namesFolders || !Scan.hasIntegers(column.dataType())) {
-      return column;
+  /** The query is not among such a command's children. */
+  @SuppressWarnings("ReferenceEquality")
+  private LogicalPlan forTable(LogicalPlan command) {
+    LogicalPlan query = Catalyst.get(command, "query");
+    List<Attribute> columns = Catalyst.output(query);
+    LogicalPlan right = withMetadata(query, position -> correction.inTable(columns.get(position)));
+    Object[] parts =
+        IntStream.range(0, command.productArity())
+            .mapToObj(command::productElement)
+            .map(part -> part == query ? right : part)
+            .toArray();
+    return right == query ? command : command.makeCopy(parts);
+  }
+
+  private static LogicalPlan withMetadata(LogicalPlan query, IntFunction<Metadata> atPosition) {
+    List<Attribute> chosen = Catalyst.output(query);
+    List<NamedExpression> columns = new ArrayList<>();
+    for (Attribute column : chosen) {
+      Metadata right = atPosition.apply(columns.size());
+      columns.add(
+          right.equals(column.metadata()) ? column : Catalyst.alias(column, column.name(), right));
     }
-    Provenance cells = new Provenance(rows, Catalyst.output(rows), column);
-    Metadata right = correction.of(column.metadata(), cells);
-    return right.equals(column.metadata()) ? column : Catalyst.alias(column, column.name(), right);
+    return columns.equals(chosen) ? query : Catalyst.select(columns, query);
   }
 }

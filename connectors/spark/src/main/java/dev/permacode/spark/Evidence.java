@@ -1,0 +1,71 @@
+package dev.permacode.spark;
+
+import dev.permacode.client.Mark;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.spark.plan.Provenance;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What is known of whose codes a column holds. They are <i>verified</i> if there is no doubt.
+ *
+ * @param marks each with what has it. Codes of these are among the cells, or may be.
+ * @param doubts why other codes may be among them too. Each can follow "since".
+ */
+record Evidence(Map<Mark, String> marks, List<String> doubts) implements Serializable {
+  Evidence() {
+    this(new LinkedHashMap<>(), new ArrayList<>());
+  }
+
+  /** Of the lookups and the breaks alone, so that it runs no job. */
+  static Evidence inPlan(Provenance cells) {
+    Evidence all = new Evidence();
+    cells.lookups().stream()
+        .flatMap(Marks::in)
+        .forEach(mark -> all.marks.put(mark, "a lookup at version " + mark.version()));
+    cells.breaks().forEach(node -> all.doubts.add("they come through " + node));
+    return all;
+  }
+
+  /** It runs a job for each scan. */
+  static Evidence of(Provenance cells) {
+    Evidence all = inPlan(cells);
+    cells.scans().stream().distinct().map(Footers::read).forEach(all::add);
+    return all;
+  }
+
+  /** One doubt is enough, of what may be a million files. */
+  void add(Evidence other) {
+    other.marks.forEach(marks::putIfAbsent);
+    if (doubts.isEmpty()) {
+      doubts.addAll(other.doubts);
+    }
+  }
+
+  /** Refuses codes that are known not to be a version's. Marks too far apart become a doubt. */
+  void checkMixesWith(Mark version, String dictionary) {
+    Map<Mark, String> all = new LinkedHashMap<>(marks);
+    all.put(version, "version %d of '%s'".formatted(version.version(), dictionary));
+    try {
+      Mark.mergeAll(all, gap -> doubts.add("their marks are too far apart to compare"));
+    } catch (PermacodeException doNotMix) {
+      throw PermacodeException.invalid(
+          doNotMix.getMessage()
+              + " Use the dictionary that made them, or leave their files out with a filter on a"
+              + " partition's column.");
+    }
+  }
+
+  /** Adds the marks that columns show on the way. Spark chose them, so they prove nothing. */
+  void addShown(Provenance cells) {
+    cells
+        .columns()
+        .forEach(
+            column ->
+                Marks.in(column.metadata())
+                    .forEach(mark -> marks.putIfAbsent(mark, "column '" + column.name() + "'")));
+  }
+}

@@ -1,0 +1,285 @@
+package dev.permacode.spark.plan;
+
+import dev.permacode.spark.plan.Provenance.Scan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.analysis.NamedRelation;
+import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.ExprId;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.WindowSpecDefinition;
+import org.apache.spark.sql.catalyst.plans.logical.Aggregate;
+import org.apache.spark.sql.catalyst.plans.logical.Expand;
+import org.apache.spark.sql.catalyst.plans.logical.Generate;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
+import org.apache.spark.sql.execution.adaptive.LogicalQueryStage;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.IntegralType;
+import org.apache.spark.sql.types.LongType;
+import org.apache.spark.sql.types.Metadata;
+
+/**
+ * Follows columns back through a logical plan. Whatever is not on its two lists breaks the path, so
+ * what nobody thought of is refused. Never add to them to mend a wrong answer: see
+ * journal/marks.md.
+ */
+final class Tracer {
+  /** Nodes that hand on their children's cells. They go by name, since no Spark has them all. */
+  private static final Set<String> NODES =
+      Stream.of(
+              "Project BatchEvalPython ArrowEvalPython Generate",
+              "Filter TypedFilter Sample",
+              "Join Union Except Intersect",
+              "Aggregate Expand Distinct Deduplicate",
+              "Window WindowGroupLimit",
+              "Sort GlobalLimit LocalLimit Offset Tail",
+              "Repartition RepartitionByExpression RebalancePartitions",
+              "View SubqueryAlias ResolvedHint WithCTE CollectMetrics Stashed")
+          .flatMap(names -> Stream.of(names.split(" ")))
+          .collect(Collectors.toUnmodifiableSet());
+
+  /** Expressions that give a cell of their first argument. So does a cast to long. */
+  private static final Set<String> EXPRESSIONS =
+      Set.of("Alias", "AggregateExpression", "First", "Last", "Min", "Max");
+
+  private record Columns(List<Attribute> inOrder, Map<ExprId, Integer> positions) {}
+
+  private final IdentityHashMap<LogicalPlan, Columns> outputs = new IdentityHashMap<>();
+  private final IdentityHashMap<LogicalPlan, Optional<ParquetFiles>> files =
+      new IdentityHashMap<>();
+
+  /** Of an expression over the columns of the plan's children. */
+  Provenance ofInput(LogicalPlan plan, Expression cells) {
+    Walk walk = new Walk(false);
+    walk.expression(plan, cells, false);
+    return walk.found;
+  }
+
+  Provenance ofColumn(LogicalPlan plan, int position) {
+    return walked(plan, position, false);
+  }
+
+  /**
+   * Goes on past each break, to all integers that the cells are worked out from. That can show that
+   * they may be codes, and never whose.
+   */
+  Provenance suspectsOf(LogicalPlan plan, int position) {
+    return walked(plan, position, true);
+  }
+
+  private Provenance walked(LogicalPlan plan, int position, boolean passesBreaks) {
+    Walk walk = new Walk(passesBreaks);
+    walk.column(plan, position, false);
+    return walk.found;
+  }
+
+  private Columns outputOf(LogicalPlan plan) {
+    return outputs.computeIfAbsent(
+        plan,
+        absent -> {
+          List<Attribute> columns = Catalyst.output(plan);
+          Map<ExprId, Integer> positions = new HashMap<>();
+          for (int position = 0; position < columns.size(); position++) {
+            positions.putIfAbsent(columns.get(position).exprId(), position);
+          }
+          return new Columns(columns, positions);
+        });
+  }
+
+  private final class Walk {
+    private final Provenance found =
+        new Provenance(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    private final IdentityHashMap<LogicalPlan, Set<List<Object>>> seen = new IdentityHashMap<>();
+    private final boolean passesBreaks;
+
+    Walk(boolean passesBreaks) {
+      this.passesBreaks = passesBreaks;
+    }
+
+    void column(LogicalPlan plan, int position, boolean isCached) {
+      if (!seen.computeIfAbsent(plan, absent -> new HashSet<>()).add(List.of(position, isCached))) {
+        return;
+      }
+      List<Attribute> output = outputOf(plan).inOrder;
+      Attribute column = output.get(position);
+      boolean isLast = position == output.size() - 1;
+      List<LogicalPlan> children = Catalyst.list(plan, "children");
+      Optional<Metadata> lookup = Lookup.in(plan).map(it -> it.addition().metadata());
+      Optional<ParquetFiles> parquet = files.computeIfAbsent(plan, ParquetFiles::readBy);
+      found.columns().add(column);
+      if (isLast && lookup.isPresent() && !lookup.get().equals(Metadata.empty())) {
+        found.lookups().add(lookup.get());
+      } else if (parquet.isPresent()) {
+        scan(parquet.get(), column, isCached);
+      } else if (plan instanceof Stashed stashed
+          && stashed.isAtHand()
+          && !isLast
+          && !passesBreaks) {
+        add(stashed.stash().provenanceOf(position));
+      } else if (plan instanceof InMemoryRelation cache) {
+        cached(cache.cachedPlan(), Catalyst.output(cache.cachedPlan()).get(position));
+      } else if (plan instanceof LogicalQueryStage stage) {
+        column(stage.logicalPlan(), position, isCached);
+      } else if (plan instanceof Union) {
+        children.forEach(child -> column(child, position, isCached));
+      } else if (children.isEmpty()) {
+        if (!plan.maxRows().contains(0L)) {
+          found.breaks().add(describeLeaf(plan));
+        }
+      } else if (keepsState(plan) && !passesBreaks) {
+        found.breaks().add("the state of a stream's " + plan.nodeName());
+      } else if (!NODES.contains(plan.nodeName()) && !passesBreaks) {
+        found.breaks().add(plan.nodeName());
+      } else {
+        definitionsOf(plan, position, column).forEach(cells -> expression(plan, cells, isCached));
+      }
+    }
+
+    private List<Expression> definitionsOf(LogicalPlan plan, int position, Attribute column) {
+      if (plan instanceof Project || plan instanceof Aggregate) {
+        String list = plan instanceof Project ? "projectList" : "aggregateExpressions";
+        return List.of(Catalyst.<Expression>list(plan, list).get(position));
+      } else if (!passesBreaks || plan.inputSet().contains(column)) {
+        return List.of(column);
+      } else if (plan instanceof Expand) {
+        return Catalyst.list(plan, "projections").stream()
+            .map(row -> Catalyst.<Expression>list(row).get(position))
+            .toList();
+      } else if (plan instanceof Generate generate) {
+        return Catalyst.list(generate.generator(), "children");
+      }
+      return Catalyst.<Expression>list(plan, "expressions").stream()
+          .filter(each -> each instanceof Alias alias && alias.exprId().equals(column.exprId()))
+          .toList();
+    }
+
+    /** The cells are an expression over the columns of the plan's children. */
+    void expression(LogicalPlan plan, Expression cells, boolean isCached) {
+      List<Expression> arguments = Catalyst.list(cells, "children");
+      if (cells instanceof Attribute column) {
+        input(plan, column, isCached);
+      } else if (EXPRESSIONS.contains(cells.getClass().getSimpleName())
+          || (cells instanceof Cast && (cells.dataType() instanceof LongType || passesBreaks))) {
+        expression(plan, arguments.get(0), isCached);
+      } else if (passesBreaks) {
+        arguments.stream()
+            .filter(argument -> !(argument instanceof WindowSpecDefinition)) // It has no type.
+            .filter(argument -> hasIntegers(cells.dataType()) && hasIntegers(argument.dataType()))
+            .forEach(argument -> expression(plan, argument, isCached));
+      } else if (!(cells instanceof Literal constant && constant.value() == null)) {
+        found.breaks().add("%s in %s".formatted(describe(cells), plan.nodeName()));
+      }
+    }
+
+    private void input(LogicalPlan plan, Attribute column, boolean isCached) {
+      boolean isHandedOn = false;
+      for (LogicalPlan child : Catalyst.<LogicalPlan>list(plan, "children")) {
+        isHandedOn |= followInto(child, column, isCached);
+      }
+      if (!isHandedOn) {
+        found.breaks().add("a column that %s works out".formatted(plan.nodeName()));
+      }
+    }
+
+    /** Returns whether the plan has the column. */
+    private boolean followInto(LogicalPlan plan, Attribute column, boolean isCached) {
+      Integer position = outputOf(plan).positions.get(column.exprId());
+      if (position != null) {
+        column(plan, position, isCached);
+      }
+      return position != null;
+    }
+
+    private void scan(ParquetFiles parquet, Attribute column, boolean isCached) {
+      if (!(column.dataType() instanceof IntegralType)
+          && !(passesBreaks && hasIntegers(column.dataType()))) {
+        found.breaks().add("a Parquet column of type " + column.dataType().simpleString());
+      } else if (!parquet.areReadByName(column)) {
+        found.breaks().add("a column that is read from folders' names, or by its field's id");
+      } else {
+        found.scans().add(new Scan(parquet, column.name(), isCached));
+      }
+    }
+
+    /** A cache keeps its physical plan alone. The topmost node that was planned knows the rest. */
+    private void cached(SparkPlan plan, Attribute column) {
+      List<SparkPlan> children = Catalyst.list(plan, "children");
+      if (plan instanceof AdaptiveSparkPlanExec adaptive) {
+        cached(adaptive.inputPlan(), column);
+      } else if (plan.logicalLink().isDefined()) {
+        LogicalPlan logical = plan.logicalLink().get();
+        if (!followInto(logical, column, true)) {
+          found.breaks().add("a cache of " + logical.nodeName());
+        }
+      } else if (children.size() == 1) {
+        cached(children.get(0), column);
+      } else {
+        found.breaks().add("a cache of " + plan.nodeName());
+      }
+    }
+
+    private void add(Provenance cached) {
+      found.columns().addAll(cached.columns());
+      found.lookups().addAll(cached.lookups());
+      found.breaks().addAll(cached.breaks());
+      cached.scans().forEach(it -> found.scans().add(new Scan(it.files(), it.column(), true)));
+    }
+  }
+
+  /** Its cells may be those of any earlier batch, or of an earlier run. */
+  private static boolean keepsState(LogicalPlan plan) {
+    return plan instanceof Join join
+        ? join.left().isStreaming() && join.right().isStreaming()
+        : plan instanceof Aggregate && plan.isStreaming();
+  }
+
+  private static boolean hasIntegers(DataType type) {
+    return type instanceof ArrayType array
+        ? hasIntegers(array.elementType())
+        : type instanceof IntegralType;
+  }
+
+  private static String describe(Expression cells) {
+    if (cells instanceof Cast) {
+      return "a cast to " + cells.dataType().simpleString();
+    }
+    return cells instanceof Literal ? "a constant" : cells.prettyName();
+  }
+
+  private static String describeLeaf(LogicalPlan leaf) {
+    String what = "";
+    if (leaf instanceof LogicalRDD) {
+      what = "a checkpoint, an RDD or a stream's batch";
+    } else if (leaf instanceof LogicalRelation table) {
+      Object source =
+          table.relation() instanceof HadoopFsRelation folder
+              ? folder.fileFormat()
+              : table.relation();
+      what = source.getClass().getSimpleName();
+    } else if (leaf instanceof NamedRelation table) {
+      what = table.name();
+    }
+    return what.isEmpty() ? leaf.nodeName() : "%s (%s)".formatted(leaf.nodeName(), what);
+  }
+}

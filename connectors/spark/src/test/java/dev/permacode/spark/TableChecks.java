@@ -1,0 +1,165 @@
+package dev.permacode.spark;
+
+import static org.apache.spark.sql.functions.input_file_name;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Mark;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.Test;
+
+/** Real Delta and Iceberg tables, whose jars and catalogs the driver is given. */
+class TableChecks extends MarkChecks {
+  private static final String ICEBERG = "ice";
+
+  /** The code 1 of another dictionary, with its mark. */
+  private Dataset<Row> phone() {
+    return SparkDictionary.open(spark, client.create("d" + plain.name()).name())
+        .load(spark.sql("SELECT 'phone' AS id"), "id")
+        .frame()
+        .drop("id");
+  }
+
+  private String delta(String name, List<Dataset<Row>> hours) {
+    String path = folder.resolve(name).toString();
+    hours.forEach(hour -> hour.coalesce(1).write().format("delta").mode("append").save(path));
+    return path;
+  }
+
+  private Dataset<Row> readDelta(String path) {
+    return spark.read().format("delta").load(path);
+  }
+
+  /** Gives the one file that then has all rows. */
+  private Path compactDelta(String path) {
+    spark.sql("OPTIMIZE delta.`%s`".formatted(path)).collect();
+    return onlyFileOf(readDelta(path));
+  }
+
+  private static Path onlyFileOf(Dataset<Row> table) {
+    List<Row> files = table.select(input_file_name()).distinct().collectAsList();
+    assertThat(files).hasSize(1);
+    return Path.of(URI.create(files.get(0).getString(0)).getPath());
+  }
+
+  /** By Spark and by the command, which then take it on the user's word. */
+  private void assertFileVouchesForNothing(Path file, String inSpark, String byCommand)
+      throws Exception {
+    Dataset<Row> asParquet = spark.read().parquet(file.toString());
+    Path out = folder.resolve(UUID.randomUUID().toString());
+
+    assertUnverified(asParquet, inSpark);
+    assertUnverified(copied(asParquet), ".parquet");
+    assertThat(command(1, "decode", plain.name(), file, "--column", "id_code", "--out", out))
+        .contains(byCommand, "--assume-same");
+  }
+
+  @Test
+  void aDeltaTableNeverVouches() throws Exception {
+    String table = delta("events", List.of(ours, phone()));
+    assertUnverified(readDelta(table), "DeltaParquetFileFormat");
+
+    Path file = compactDelta(table);
+
+    assertUnverified(readDelta(table), "DeltaParquetFileFormat");
+    assertFileVouchesForNothing(file, "_delta_log", "vouches for no code");
+    Path takenOut = Files.copy(file, folder.resolve("taken-out.parquet"));
+    assertFileVouchesForNothing(takenOut, "vouches for no code", "vouches for no code");
+  }
+
+  /** As with a table that an earlier release began, its schema has the first hour's good mark. */
+  @Test
+  void norDoesOneThatASessionWithNoDictionaryBegan() throws Exception {
+    Dataset<Row> first = newlyBegun().read().parquet(copied(ours).inputFiles());
+    String table = delta("events", List.of(first, phone()));
+    assertThat(markOf(readDelta(table))).isEqualTo(markOf(ours));
+
+    Path file = compactDelta(table);
+
+    assertUnverified(readDelta(table), "DeltaParquetFileFormat");
+    assertUnverified(copied(readDelta(table)), "vouches for no code");
+    assertFileVouchesForNothing(file, "_delta_log", "vouches for no code");
+  }
+
+  @Test
+  void aSoundDeltaTableIsDecodedAfterAVouch() throws Exception {
+    String name = plain.name().replace('-', '_');
+    Dataset<Row> bob = loaded("bob");
+    ours.write().format("delta").option("path", folder + "/events").saveAsTable(name);
+    String table = delta("events", List.of(bob));
+    assertThat(Mark.parse(markOf(spark.table(name))).vouchesUpTo()).isZero();
+    assertThat(decoded(vouched(spark.table(name)))).containsExactlyInAnyOrder("ann", "bob");
+
+    Path file = compactDelta(table);
+
+    assertThat(decoded(vouched(readDelta(table)))).containsExactlyInAnyOrder("ann", "bob");
+    assertThat(markOf(copied(vouched(readDelta(table))))).isEqualTo(markOf(bob));
+    command(
+        0,
+        "decode",
+        plain.name(),
+        file,
+        "--column",
+        "id_code",
+        "--out",
+        folder + "/values",
+        "--assume-same");
+    assertThat(
+            spark
+                .read()
+                .parquet(folder + "/values")
+                .select("id_code_value")
+                .as(Encoders.STRING())
+                .collectAsList())
+        .containsExactlyInAnyOrder("ann", "bob");
+  }
+
+  private String iceberg(Dataset<Row> first, Dataset<Row> second) throws Exception {
+    String catalog = "spark.sql.catalog." + ICEBERG;
+    spark.conf().set(catalog, "org.apache.iceberg.spark.SparkCatalog");
+    spark.conf().set(catalog + ".type", "hadoop");
+    spark.conf().set(catalog + ".warehouse", folder + "/warehouse");
+    String table = ICEBERG + ".events";
+    first.writeTo(table).create();
+    second.writeTo(table).append();
+    return table;
+  }
+
+  private Path compactIceberg(String table) {
+    SparkSession.setActiveSession(spark);
+    spark
+        .sql(
+            "CALL %s.system.rewrite_data_files(table => '%s', options => map('rewrite-all', 'true'))"
+                .formatted(ICEBERG, table))
+        .collect();
+    return onlyFileOf(spark.table(table));
+  }
+
+  @Test
+  void anIcebergTableNeverVouches() throws Exception {
+    String table = iceberg(ours, phone());
+    assertUnverified(spark.table(table), table);
+
+    Path file = compactIceberg(table);
+
+    assertUnverified(spark.table(table), table);
+    assertFileVouchesForNothing(file, "has no mark", "no mark");
+  }
+
+  @Test
+  void aSoundIcebergTableIsDecodedAfterAVouch() throws Exception {
+    String table = iceberg(ours, loaded("bob"));
+    assertThat(decoded(vouched(spark.table(table)))).containsExactlyInAnyOrder("ann", "bob");
+
+    compactIceberg(table);
+
+    assertThat(decoded(vouched(spark.table(table)))).containsExactlyInAnyOrder("ann", "bob");
+  }
+}

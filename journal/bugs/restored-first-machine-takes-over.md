@@ -25,12 +25,15 @@
 - No message advises deleting a dictionary's files or emptying a folder. `verify`, which two of them named as the test, knows only the dictionaries of the catalog that runs. They now say to move the files away, and keep them.
 - An only voter whose dictionaries are all stopped asks those who have called it. If most voters of a larger roster run with commits that it lacks, it stops and shuts its gate (`Abdication`). The others already disregard a forked log that is shut.
 
-The rule only takes a voter away, and no rule for votes or logs has changed. It doesn't apply to a catalog that has ever had a `resume`, which the later voters [would otherwise undo](resumed-only-voter-gives-way.md).
+The rule only takes a voter away, and no rule for votes or logs has changed. It doesn't apply to a catalog that has had a `resume` which they lack, and [would otherwise undo](resumed-only-voter-gives-way.md).
 
 **Test.** `GrownClusterTest`.
 
 **Cost.** Until it gives way, which takes about a second, callers may still be told that a later dictionary doesn't exist. If the restore doesn't show and it has committed something alone, its node tells the later voters, and their loads wait for `resume`.
 It doesn't give way to later voters that have restarted, since those look just like voters that an operator has left behind. Loads then stay stopped, as after any restore. To go on with the later voters, start it with all of the seeds and no `catalog/`, and run `give-up` for it.
 
-**Still open.** If the backup itself has a `resume`, the later voters follow the restored machine as before, until it is switched off. Loads are stopped, and nothing is lost. Telling that `resume` from one that gave the later voters up
-needs its place in the log, which the catalog doesn't keep. `GrownClusterTest.aResumeFromBeforeTheBackupDoesNotKeepItInTheLead` is expected to fail.
+## A `resume` in the backup
+
+At first any `resume` kept the machine in the lead, even one that the later voters had too. Now the command names an entry of its leader's term, and the catalog keeps the last. Whoever has committed that entry is of the history
+that was chosen. `Terms.mayHold` would not do for this, since it says yes of an entry that is older than the terms that it keeps. A `resume` of format 3 names no entry, and counts as one that they lack.
+`GrownClusterTest.aResumeFromBeforeTheBackupDoesNotKeepItInTheLead` and `unlessAnotherHasFollowedTheRestore` test it.

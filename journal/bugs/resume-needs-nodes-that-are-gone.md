@@ -6,10 +6,11 @@
 
 **Cause.** It asks the holders that the old catalog names, and no replica moves while a dictionary is stopped. An empty node at such an address fetches its shards from whoever has them, but nothing said so.
 
-**Fix.** The refusal names the holders and that step, and so does the manual. The step is still the operator's: to move replicas before `resume` would change a catalog that may yet be put aside.
+**Fix.** For the shards that no holder proves, it asks every running node whether it has kept them (`ProveKept`). That is a request of its own, since `Prove` lets other nodes delete their copies.
+No replica moves before `resume`, which would change a catalog that may yet be put aside. Afterwards the gone holder is replaced as any other, and its successor fetches from whoever has the strings.
 
 Nodes that run through the restore [need no restart](unnamed-running-node-blocks-resume.md).
 
-**Test.** `MovedShardsTest.resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup`. `resumeNeedsNoHolderThatWasReplacedSinceTheBackup` asserts that no such step is needed, and is expected to fail.
+**Test.** `MovedShardsTest.resumeNeedsNoHolderThatWasReplacedSinceTheBackup`.
 
-**Cost.** None.
+**Cost.** A kept file that goes on into lost versions is believed by its header. Its strings are checked only when they are fetched.

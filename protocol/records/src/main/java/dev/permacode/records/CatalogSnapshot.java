@@ -12,6 +12,7 @@ import java.util.List;
  * @param formerClusters the identities that the cluster had before it was copied or moved
  * @param witness the identity of the one that it has adopted, or 0
  * @param rules one for each dictionary, from format 3 on
+ * @param lastResumeAt as in {@link Command.Resume}
  */
 public record CatalogSnapshot(
     @Tag(1) StoredTopology topology,
@@ -22,4 +23,6 @@ public record CatalogSnapshot(
     @Tag(30) List<Closure> closures,
     @Tag(10) long[] formerClusters,
     @Tag(20) long witness,
-    @Tag(55) List<RuleRecord> rules) {}
+    
+    @Tag(55) List<RuleRecord> rules,
+    @Tag(31) StoredPosition lastResumeAt) {}

@@ -13,13 +13,18 @@ final class Abdication {
   static void ifDue(Leadership leadership, Surveyor surveyor) {
     Voter voter = leadership.voter;
     Position applied = voter.read(leadership.applier::applied);
-    if (!leadership.followers().isEmpty() || !leadership.applier.mayBePutAside()) {
+    if (!leadership.followers().isEmpty() || !leadership.applier.mayBePutAside(_ -> true)) {
       return;
     }
     List<Reply.Status> rivals = surveyor.take(List.of()).majorityOfAnotherHistory();
+    if (rivals.isEmpty()
+        || !leadership.applier.mayBePutAside(
+            entry -> rivals.stream().anyMatch(it -> it.hasCommitted(entry)))) {
+      return;
+    }
     synchronized (voter) {
       // A later entry may be the operator's word to go on from this log.
-      if (!rivals.isEmpty() && leadership.isHeld() && voter.log.last().equals(applied)) {
+      if (leadership.isHeld() && voter.log.last().equals(applied)) {
         voter.giveWay(Advice.onGivingWay(rivals));
       }
     }

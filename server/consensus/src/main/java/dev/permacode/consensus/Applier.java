@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the state machine up with the committed entries, and takes its snapshots. */
@@ -52,8 +53,8 @@ final class Applier {
     return machine.doubt();
   }
 
-  boolean mayBePutAside() {
-    return machine.mayBePutAside();
+  boolean mayBePutAside(Predicate<Position> rivalHolds) {
+    return machine.mayBePutAside(rivalHolds);
   }
 
   Roster roster() {

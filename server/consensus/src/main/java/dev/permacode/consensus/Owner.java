@@ -46,7 +46,11 @@ record Owner(
         || !Collections.disjoint(oldPlace, now.seeds())) {
       return cluster;
     }
-    long[] place = now.seeds().stream().mapToLong(seed -> seed.toString().hashCode()).toArray();
+    return clusterMovedTo(now.seeds());
+  }
+
+  long clusterMovedTo(List<Address> newSeeds) {
+    long[] place = newSeeds.stream().mapToLong(seed -> seed.toString().hashCode()).toArray();
     return Digests.fold(cluster, place) | 1;
   }
 }

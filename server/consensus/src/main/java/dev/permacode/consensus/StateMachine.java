@@ -3,6 +3,7 @@ package dev.permacode.consensus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.function.Predicate;
 
 /**
  * What the log's commands are applied to. It starts empty and keeps nothing across a restart: the
@@ -29,8 +30,8 @@ public interface StateMachine {
    */
   byte[] doubt();
 
-  /** Whether it is stopped, and nobody has chosen it over another history. Any thread may ask. */
-  default boolean mayBePutAside() {
+  /** Whether it is stopped, and nobody has chosen it over a rival history. Any thread may ask. */
+  default boolean mayBePutAside(Predicate<Position> rivalHolds) {
     return false;
   }
 

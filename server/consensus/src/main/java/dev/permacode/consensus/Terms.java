@@ -34,6 +34,11 @@ record Terms(List<Position> starts, Position last) {
     return entry.term() <= later;
   }
 
+  /** True only if the log is known to have the entry. */
+  boolean holds(Position entry) {
+    return starts.stream().anyMatch(start -> start.index() <= entry.index()) && mayHold(entry);
+  }
+
   static byte[] trailer(List<Position> starts) {
     ByteBuffer bytes = ByteBuffer.allocate(starts.size() * BYTES_EACH + FOOTER_BYTES);
     starts.forEach(start -> bytes.putLong(start.term()).putLong(start.index()));

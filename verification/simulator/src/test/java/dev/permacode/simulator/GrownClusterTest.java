@@ -9,10 +9,8 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -155,15 +153,21 @@ class GrownClusterTest {
     assertThat(restore.load(Cluster.DICTIONARY)).isEqualTo(3);
   }
 
-  /** Nothing tells it whether the later voters' history has that resume too. */
+  /** The later voters' history has that resume too. */
   @Test
-  void aResumeFromBeforeTheBackupDoesNotKeepItInTheLead() throws Exception {
+  void aResumeFromBeforeTheBackupDoesNotKeepItInTheLead() {
     Restore restore = new Restore(1, true, true);
     restore.wakeTheLaterVoters();
 
-    CompletableFuture<?> opened =
-        restore.scene.finish(restore.scene.new Client().start(it -> it.dictionary("later")));
-    KnownIssue.expectFailure(
-        "restored-first-machine-takes-over", () -> assertThat(opened).isCompleted());
+    assertThat(restore.load("later")).isEqualTo(2);
+  }
+
+  @Test
+  void unlessAnotherHasFollowedTheRestore() {
+    Restore restore = new Restore(1, true, true);
+    restore.scene.new Client().call(it -> it.resume(Cluster.DICTIONARY, 20));
+    restore.wakeTheLaterVoters();
+
+    assertThat(restore.problems()).contains("are stopped").doesNotContain("catalog/ away");
   }
 }

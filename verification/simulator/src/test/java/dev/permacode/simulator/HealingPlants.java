@@ -33,6 +33,30 @@ final class HealingPlants {
               "test LatestTest aNewClientKnowsByItsStateFolderWhatEveryNodeHasForgotten",
               new Edit("client.Dictionary", "highestLostOf(seen)", "highestLostOf(List.of())")),
           new Plant(
+              "any leader can say that a load did not commit",
+              "test OldCatalogTest norAfterARestoreThatNothingShows",
+              new Edit("client.load.Participation", "era == eraWhileReading", "true")),
+          new Plant(
+              "resume opens under an old rule",
+              "test LostRuleTest resumeWaitsForTheAlterAndGivesItItsVersion",
+              new Edit("server.leader.Sightings", "!milestones.isHeld(seen)", "false")),
+          new Plant(
+              "a stopped dictionary's own alters pass for lost ones",
+              "test LostRuleTest altersThatBringBackOnlyPartOfItAreNotEnough",
+              new Edit("server.leader.Sightings", "!milestones.isHeld(seen)", "true")),
+          new Plant(
+              "a rule that was given up is missed again",
+              "test LostRuleTest aRuleThatWasGivenUpStopsNothingAgainNorDoesAnEarlierOne",
+              new Edit("server.catalog.RuleLog", "Math.max(number, other + 1)", "number")),
+          new Plant(
+              "resume takes a code below those that survive",
+              "test OldCatalogTest aCodeBelowThoseThatSurviveIsRefusedAndGivesNoVoterUp",
+              new Edit("server.catalog.LostHistory", "word.after() < surviving.size()", "false")),
+          new Plant(
+              "a restored machine gives way although it was resumed since",
+              "test GrownClusterTest unlessAnotherHasFollowedTheRestore",
+              new Edit("consensus.Abdication", "it.hasCommitted(entry)", "true")),
+          new Plant(
               "R12 a node that is far behind stages every load",
               "test CatchUpTest whileItsRepairIsHeldUpItPilesUpNoLoads",
               STAGE_EVERYTHING),

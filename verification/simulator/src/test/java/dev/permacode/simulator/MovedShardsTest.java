@@ -361,32 +361,32 @@ class MovedShardsTest {
   }
 
   /** Running nodes have every string, and the restored catalog names a holder that is gone. */
-  private CompletableFuture<?> resumeFromBeforeAHolderWasReplaced() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 12})
+  void resumeNeedsNoHolderThatWasReplacedSinceTheBackup(int lostLoads) {
+    List<Drive.Image> old = loadAndBackUp(100);
+    IntStream.range(0, lostLoads).forEach(_ -> load(50));
+    drain(odd);
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+    odd.retire();
+    restartVotersWith(old);
+
+    scene.new Client().call(it -> it.resume(NAME, strings));
+    // In this scene, no time is long enough for a node to be replaced unasked.
+    drain(odd);
+    scene.world.runFor(A_WHILE.multipliedBy(3));
+
+    strings = 100;
+    assertThat(readAll()).isCompleted();
+  }
+
+  @Test
+  void anEmptyNodeAtThatHoldersAddressFetchesItsShards() {
     List<Drive.Image> old = loadAndBackUp(100);
     drain(odd);
     scene.world.runFor(A_WHILE.multipliedBy(3));
     odd.retire();
     restartVotersWith(old);
-    return scene.finish(scene.new Client().start(it -> it.resume(NAME, strings)));
-  }
-
-  @Test
-  void resumeNeedsNoHolderThatWasReplacedSinceTheBackup() throws Exception {
-    CompletableFuture<?> resumed = resumeFromBeforeAHolderWasReplaced();
-    KnownIssue.expectFailure(
-        "resume-needs-nodes-that-are-gone",
-        () -> {
-          assertThat(resumed).isCompleted();
-          assertThat(readAll()).isCompleted();
-        });
-  }
-
-  @Test
-  void resumeTellsHowToStandInForAHolderThatWasReplacedSinceTheBackup() {
-    assertThat(resumeFromBeforeAHolderWasReplaced().exceptionNow())
-        .hasMessageContaining("Start its nodes: " + odd.address())
-        .hasMessageContaining("Restart those")
-        .hasMessageContaining("an empty node");
 
     scene.cluster.addHost(odd.address(), Drive.Image.EMPTY, List.of(scene.host(0).address()));
     scene.world.runFor(A_WHILE.multipliedBy(2));

@@ -317,7 +317,7 @@ class OldCatalogTest {
     restartWith(scene.copyDisks(), old);
 
     assertThat(refused(Kind.UNAVAILABLE, it -> it.resume(Cluster.DICTIONARY, 1000)))
-        .hasMessageContaining("No running holder");
+        .hasMessageContaining("No running node has");
     assertThat(scene.new Client().call(Permacode::status).dictionaries().getFirst().version())
         .isEqualTo(2);
   }

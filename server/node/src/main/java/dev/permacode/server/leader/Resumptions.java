@@ -1,5 +1,6 @@
 package dev.permacode.server.leader;
 
+import dev.permacode.consensus.Position;
 import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
@@ -14,6 +15,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
+import dev.permacode.records.StoredPosition;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.catalog.LostHistory;
 import java.time.Duration;
@@ -21,6 +23,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Takes an operator's word that a dictionary is to go on above some code. */
 final class Resumptions {
@@ -73,8 +77,14 @@ final class Resumptions {
         office.propose(new Command.Halt(LostHistory.WITNESS_REPLACED));
         office.propose(new Command.Witness(0));
       }
+      Position at = office.consensus.committed();
       office.propose(
-          new Command.Resume(dictionary, request.after(), office.era, request.oldRule()));
+          new Command.Resume(
+              dictionary,
+              request.after(),
+              office.era,
+              request.oldRule(),
+              new StoredPosition(at.term(), at.index())));
       pulses.hurry();
       awaitNodes(dictionary);
     }
@@ -98,7 +108,7 @@ final class Resumptions {
                   .mapToObj(node -> catalog.topology().member(node).address().toString())
                   .toList());
       throw PermacodeException.unavailable(
-          "No running holder of shard %d of '%s' has version %d whole. Start its nodes: %s. Restart those that ran through a restore. If one is gone for good, start an empty node at its address, which fetches the shard from any node that has it. If they were restored, their data/ must be whole, and no older than the voters' catalog/. If no copy has its strings, create another dictionary."
+          "No running node has version %3$d of shard %1$d of '%2$s' whole. Start its nodes (%4$s), and any that have replaced them. If they were restored, their data/ must be whole, and no older than the voters' catalog/. If no copy has its strings, create another dictionary."
               .formatted(lacked, layout.spec().name(), head.version(), holders));
     }
   }
@@ -108,29 +118,41 @@ final class Resumptions {
     return firstShardLacked(layout, catalog.head(layout.spec().id())) == layout.spec().shards();
   }
 
-  /** The number of shards, if each has a running holder of that version. */
+  /** The number of shards, if some running node has that version of each. */
   private int firstShardLacked(Layout layout, Head head) {
+    long dictionary = layout.spec().id();
+    BitSet proved =
+        prove(
+            Arrays.stream(layout.nodes()),
+            node -> new NodeRequest.Prove(dictionary, head, layout.shardsOf(node)));
+    int[] rest = IntStream.range(0, layout.spec().shards()).filter(it -> !proved.get(it)).toArray();
+    if (rest.length > 0) {
+      // They may have moved since this catalog. Repair then finds them there.
+      proved.or(
+          prove(
+              IntStream.range(0, catalog.topology().members().size()),
+              _ -> new NodeRequest.ProveKept(dictionary, head, rest)));
+    }
+    return proved.nextClearBit(0);
+  }
+
+  private BitSet prove(IntStream nodes, IntFunction<NodeRequest<Reply.Proved>> request) {
     Topology topology = catalog.topology();
     List<Call<Reply.Proved>> calls =
-        Arrays.stream(layout.nodes())
+        nodes
             .filter(pulses::isUp)
-            .mapToObj(
-                node ->
-                    office.call(
-                        topology,
-                        node,
-                        new NodeRequest.Prove(layout.spec().id(), head, layout.shardsOf(node))))
+            .mapToObj(node -> office.call(topology, node, request.apply(node)))
             .toList();
     Deadline deadline = new Deadline(office.scheduler, PATIENCE);
     BitSet proved = new BitSet();
     for (Call<Reply.Proved> call : calls) {
       try {
         Arrays.stream(call.await(deadline.left()).shards()).forEach(proved::set);
-      } catch (PermacodeException anotherHolderMayHaveIt) {
+      } catch (PermacodeException anotherNodeMayHaveIt) {
         // A shard that none has is named.
       }
     }
-    return proved.nextClearBit(0);
+    return proved;
   }
 
   /** So that the operator's next command finds no node that still holds the abandoned versions. */

@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,6 +23,20 @@ final class Departures {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private Departures() {}
+
+  /** A slab that goes on into lost versions counts, since its first strings can be fetched. */
+  static Reply.Proved prove(Shards shards, NodeRequest.ProveKept request) {
+    List<Integer> departed = shards.holdings.departed();
+    List<Integer> kept =
+        Arrays.stream(request.shards()).boxed().filter(departed::contains).toList();
+    long version = request.at().version();
+    shards.retrace(kept, version);
+    return new Reply.Proved(
+        kept.stream()
+            .filter(shard -> !Shards.lacks(shards.holdings.retrace(shard), version))
+            .mapToInt(shard -> shard)
+            .toArray());
+  }
 
   /** Throws, saying why, if all of some shard's holders answer that they lack it. */
   static void settle(Shards shards, Progress progress) {

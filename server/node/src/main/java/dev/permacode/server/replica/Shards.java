@@ -276,9 +276,11 @@ final class Shards {
    */
   void retrace(Collection<Integer> departed, long version) {
     // One that is further on may end in a lost version, which must not pass for confirmed.
-    follow(
-        departed.stream().map(holdings::retrace).filter(it -> lacks(it, version)).toList(),
-        version);
+    following.run(
+        () ->
+            follow(
+                departed.stream().map(holdings::retrace).filter(it -> lacks(it, version)).toList(),
+                version));
   }
 
   private void follow(Predicate<ShardHolding> chosen, long version) {

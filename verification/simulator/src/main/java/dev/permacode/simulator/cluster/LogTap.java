@@ -1,6 +1,7 @@
 package dev.permacode.simulator.cluster;
 
 import dev.permacode.consensus.Consensus;
+import dev.permacode.consensus.Position;
 import dev.permacode.consensus.StateMachine;
 import dev.permacode.simulator.world.Network;
 import dev.permacode.simulator.world.SimProcess;
@@ -18,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Stands between every node's log and its catalog. The first node to apply a command tells the
@@ -94,8 +96,8 @@ public final class LogTap {
       }
 
       @Override
-      public boolean mayBePutAside() {
-        return machine.mayBePutAside();
+      public boolean mayBePutAside(Predicate<Position> rivalHolds) {
+        return machine.mayBePutAside(rivalHolds);
       }
 
       @Override

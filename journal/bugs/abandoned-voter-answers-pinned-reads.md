@@ -9,6 +9,8 @@
 **Fix.** Behind a shut gate it answers nothing until the operator has given up every voter whose log is missing. To except the case of empty nodes at those addresses would be wrong: the abandoned voter sees just that too.
 `resume` still hears the nodes' evidence before any voter is given up, under a guard of its own (`knowsItsAddresses`).
 
+At first the emptied nodes refused reads too, even once the survivor would have answered them. Five seeds in 400 found that.
+
 **Test.** `log.LostHistoryTest.aSurvivorThatHasRestartedAnswersOnlyOnceAllOthersAreGivenUp`.
 
 **Cost.** A survivor that has restarted serves no read before `give-up`. A voter that is given up while it runs on behind a cut still answers those who reach it, as any voter that is cut off does.

@@ -23,6 +23,5 @@ public record CatalogSnapshot(
     @Tag(30) List<Closure> closures,
     @Tag(10) long[] formerClusters,
     @Tag(20) long witness,
-    
     @Tag(55) List<RuleRecord> rules,
     @Tag(31) StoredPosition lastResumeAt) {}

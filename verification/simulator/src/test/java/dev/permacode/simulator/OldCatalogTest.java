@@ -571,6 +571,22 @@ class OldCatalogTest {
   }
 
   @Test
+  void aLoneSurvivorServesReadsOnlyAfterAGiveUpWhicheverNodeIsAsked() {
+    hosts.forEach(Host::losePower);
+    hosts.subList(1, 3).forEach(host -> host.stopWith(Drive.Image.EMPTY));
+    hosts.forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE);
+    assertThat(refused(Kind.HALTED, it -> open(it).at(1))).hasMessageContaining("give-up");
+
+    scene.new Client().call(it -> it.giveUp(hosts.get(1).address(), hosts.get(2).address()));
+
+    for (Host asked : hosts.subList(0, 3)) {
+      Scene.Client reader = scene.new Client(asked.address());
+      assertThat(reader.<Long>call(it -> open(it).at(1).size())).isEqualTo(40);
+    }
+  }
+
+  @Test
   void theWordOnOneDictionaryOpensNoOther() {
     scene.new Client().call(it -> it.create("another"));
     scene.world.runFor(A_WHILE);

@@ -78,11 +78,11 @@ public final class AmnesiaDrill {
     survivor.losePower();
     Resumption resumption = commit(workload, 1);
     cluster.world.log("FAULT", () -> "every disk is lost but that of " + survivor.name());
-    cluster.hosts().stream()
-        .filter(host -> !host.equals(survivor))
-        .forEach(host -> host.stopWith(Drive.Image.EMPTY));
+    List<Host> others = cluster.hosts().stream().filter(host -> !host.equals(survivor)).toList();
+    others.forEach(host -> host.stopWith(Drive.Image.EMPTY));
     restartAndAwaitHalt(workload);
     resumption.tryAnotherDictionary();
+    resumption.giveUp(others);
     awaitHalt(workload);
     cluster.coverage.reach(Case.LOST_DISKS_OF_MOST_VOTERS_HALT_LOADS);
     return resumption;

@@ -7,9 +7,11 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.client.Verification;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Address;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.Violation;
 import java.time.Duration;
@@ -85,6 +87,13 @@ final class Resumption {
             require(
                 isRefused(Kind.NOT_FOUND, () -> client.resume("another", 0)),
                 "there is another dictionary"));
+  }
+
+  /** A survivor that has restarted answers no read before that. */
+  void giveUp(List<Host> voters) {
+    Address[] addresses = voters.stream().map(Host::address).toArray(Address[]::new);
+    operate(
+        client -> require(!patiently(() -> client.giveUp(addresses)), "a minority has a leader"));
   }
 
   void run(Runnable echo) {

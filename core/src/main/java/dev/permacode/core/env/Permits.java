@@ -11,7 +11,7 @@ public final class Permits {
 
   private final Scheduler scheduler;
   private final int total;
-  private final Queue<Waiter> waiting = new ArrayDeque<>();
+  private final Queue<Waiter> waiting = new ArrayDeque<>(0);
   private int free;
 
   public Permits(Scheduler scheduler, int count) {

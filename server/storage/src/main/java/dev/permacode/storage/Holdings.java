@@ -79,10 +79,12 @@ public final class Holdings implements AutoCloseable {
     try {
       for (String name : disk.list()) {
         if (name.startsWith(spec.identity()) && name.endsWith(PackFile.SUFFIX)) {
-          open(name);
+          open(name).ifPresentOrElse(files::add, () -> noteUnreadable(name));
         }
       }
-      takeInSlabs(files.stream().flatMap(file -> file.slabs().stream()).toList());
+      List<Slab> found = files.stream().flatMap(file -> file.slabs().stream()).toList();
+      checkAlternatives(found);
+      takeInSlabs(found);
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -90,58 +92,81 @@ public final class Holdings implements AutoCloseable {
   }
 
   /** A read error can pass, and until they are repaired these files may be the only copies. */
-  public synchronized void retryUnreadable() {
-    for (String name : List.copyOf(unreadable)) {
-      int known = files.size();
+  public void retryUnreadable() {
+    for (String name : unreadable()) {
       if (disk.list().contains(name)) {
-        open(name);
-      }
-      if (files.size() > known) {
-        unreadable.remove(name);
-        takeInSlabs(files.getLast().slabs());
+        open(name).ifPresent(this::takeInReadable);
       }
     }
   }
 
-  private void open(String name) {
+  private synchronized void takeInReadable(PackFile file) {
+    if (unreadable.remove(file.name())) {
+      files.add(file);
+      takeInSlabs(file.slabs());
+    } else {
+      // It was given up while it was being opened.
+      file.close();
+    }
+  }
+
+  private Optional<PackFile> open(String name) {
     try {
-      files.add(PackFile.open(disk, name, spec));
+      return Optional.of(PackFile.open(scheduler, disk, name, spec));
     } catch (PermacodeException e) {
       if (e.kind() != Kind.DAMAGED && e.kind() != Kind.UNAVAILABLE) {
         throw e;
       }
-      if (unreadable.add(name)) {
-        // It may hold any shard that was ever here.
-        IntStream.range(0, spec.shards()).forEach(this::noteIfDeparted);
+      if (!unreadable().contains(name)) {
         LOG.log(Level.WARNING, "{0} Its strings will be copied from other nodes.", e.getMessage());
       }
+      return Optional.empty();
     }
+  }
+
+  private void noteUnreadable(String name) {
+    unreadable.add(name);
+    // It may hold any shard that was ever here.
+    IntStream.range(0, spec.shards()).forEach(this::noteIfDeparted);
   }
 
   /** A shard that is placed here again starts from what it left, which may be the only copy. */
-  public synchronized void takeBackDeparted() {
+  public void takeBackDeparted() {
     for (int shard : departed()) {
-      List<Slab> left = departed.get(shard);
-      if (left != null && shards.containsKey(shard)) {
-        takeInSlabs(left);
-        release(shard);
+      Optional<List<Slab>> left = leftByReturned(shard);
+      left.ifPresent(this::checkAlternatives);
+      synchronized (this) {
+        if (left.isPresent() && left.equals(leftByReturned(shard))) {
+          takeInSlabs(left.get());
+          release(shard);
+        }
       }
     }
   }
 
-  private void takeInSlabs(List<Slab> found) {
-    found.forEach(this::keepIfDeparted);
-    Map<Start, List<Slab>> byStart =
-        found.stream()
-            .filter(slab -> shards.containsKey(slab.header().shard()))
-            .collect(Collectors.groupingBy(Start::of, LinkedHashMap::new, Collectors.toList()));
-    // Only one will be kept, and another may have been written because this one is damaged.
-    byStart.values().stream()
+  private synchronized Optional<List<Slab>> leftByReturned(int shard) {
+    return find(shard).map(_ -> departed.get(shard)).map(List::copyOf);
+  }
+
+  private Collection<List<Slab>> placedByStart(List<Slab> found) {
+    return found.stream()
+        .filter(slab -> shards.containsKey(slab.header().shard()))
+        .collect(Collectors.groupingBy(Start::of, LinkedHashMap::new, Collectors.toList()))
+        .values();
+  }
+
+  /** Only one will be kept, and another may have been written because this one is damaged. */
+  private void checkAlternatives(List<Slab> found) {
+    placedByStart(found).stream()
         .filter(alternatives -> alternatives.size() > 1)
         .flatMap(List::stream)
         .collect(Collectors.groupingBy(Slab::file, LinkedHashMap::new, Collectors.toList()))
         .forEach(PackCheck::markDamaged);
-    for (List<Slab> alternatives : byStart.values()) {
+  }
+
+  private void takeInSlabs(List<Slab> found) {
+    found.forEach(this::keepIfDeparted);
+    for (List<Slab> alternatives : placedByStart(found)) {
       for (Slab slab : alternatives) {
         switch (slab.header().origin()) {
           case SlabHeader.Staged _ ->

@@ -1,4 +1,5 @@
 package dev.permacode.storage;
+import dev.permacode.core.env.Scheduler;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 public final class PackFile {
   public static final String SUFFIX = ".pack";
 
+  private final Scheduler scheduler;
   private final Disk disk;
   private final String name;
   private final List<Slab> slabs = new ArrayList<>();
@@ -28,7 +30,8 @@ public final class PackFile {
   private volatile long size;
   private volatile long modified;
 
-  PackFile(Disk disk, String name, Disk.File file) {
+  PackFile(Scheduler scheduler, Disk disk, String name, Disk.File file) {
+    this.scheduler = scheduler;
     this.disk = disk;
     this.name = name;
     this.file = file;
@@ -36,8 +39,8 @@ public final class PackFile {
     handles.add(file);
   }
 
-  static PackFile open(Disk disk, String name, DictionarySpec spec) {
-    PackFile pack = new PackFile(disk, name, disk.open(name));
+  static PackFile open(Scheduler scheduler, Disk disk, String name, DictionarySpec spec) {
+    PackFile pack = new PackFile(scheduler, disk, name, disk.open(name));
     try {
       pack.noteModified(disk.modified(name));
       PackDirectory directory = pack.directoryIn(pack.file);
@@ -75,6 +78,10 @@ public final class PackFile {
   private static boolean describes(PackDirectory.Entry entry, Slab slab) {
     return entry.header().equals(slab.header().stored())
         && Arrays.equals(entry.extents(), slab.extents());
+  }
+
+  Scheduler scheduler() {
+    return scheduler;
   }
 
   Disk disk() {

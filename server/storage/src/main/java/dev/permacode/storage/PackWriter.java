@@ -36,6 +36,10 @@ public final class PackWriter implements AutoCloseable {
     this.name = "%s-%016x%s".formatted(spec.identity(), scheduler.randomLong(), PackFile.SUFFIX);
   }
 
+  Scheduler scheduler() {
+    return scheduler;
+  }
+
   DictionarySpec spec() {
     return spec;
   }
@@ -54,7 +58,7 @@ public final class PackWriter implements AutoCloseable {
     }
     if (started == null) {
       Disk.File file = disk.createBulk(name + UNFINISHED);
-      started = new Started(file, new PackFile(disk, name, file));
+      started = new Started(file, new PackFile(scheduler, disk, name, file));
     }
     return started;
   }

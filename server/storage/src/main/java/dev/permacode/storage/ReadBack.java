@@ -29,7 +29,7 @@ final class ReadBack implements FinishedFile {
     PackFile file = written.file();
     long[] extents =
         LongStream.range(0, written.header().extents()).map(n -> n * EXTENT_BYTES).toArray();
-    return new PackFile(file.disk(), file.name(), new ReadBack(written, inMemory))
+    return new PackFile(file.scheduler(), file.disk(), file.name(), new ReadBack(written, inMemory))
         .add(written.header(), extents);
   }
 

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
  * segment as it is, so it is read back and checked, and its strings looked for again, first (R4).
  */
 public final class SegmentWriter {
+  private final PackWriter pack;
   private final DictionarySpec spec;
   private final KeyedHash hash;
   private final int shard;
@@ -24,6 +25,7 @@ public final class SegmentWriter {
 
   /** {@code keeper} is shown each extent in turn, and says whether it has kept the array. */
   public SegmentWriter(PackWriter pack, int shard, Predicate<byte[]> keeper) {
+    this.pack = pack;
     this.spec = pack.spec();
     this.hash = spec.hash();
     this.shard = shard;
@@ -70,7 +72,7 @@ public final class SegmentWriter {
   public StagedSegment finish(StagingId id, SecondSearch search) {
     SlabHeader.Staged origin = new SlabHeader.Staged(id, search.size(), search.count(), digest);
     return slab.count() == 0
-        ? StagedSegment.empty(spec, shard, origin)
+        ? StagedSegment.empty(pack, shard, origin)
         : StagedSegment.of(spec, slab.finish(origin, Spans.NONE, built -> check(built, search)));
   }
 

@@ -1,4 +1,5 @@
 package dev.permacode.storage;
+import dev.permacode.core.env.Permits;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.PackedBlock;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Slab {
   private static final AtomicLong MARKINGS = new AtomicLong();
+
+  /** Held through its first {@link SlabCheck}. */
+  final Permits checking;
 
   private final PackFile file;
   private final SlabHeader header;
@@ -63,6 +67,7 @@ public final class Slab {
   }
 
   Slab(PackFile file, SlabHeader header, long[] extents) {
+    this.checking = new Permits(file.scheduler(), 1);
     this.file = file;
     this.header = header;
     this.extents = extents;

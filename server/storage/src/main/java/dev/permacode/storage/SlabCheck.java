@@ -46,14 +46,15 @@ public final class SlabCheck {
   static void require(DictionarySpec spec, Link link) {
     Slab slab = link.slab();
     if (!slab.isChecked()) {
-      synchronized (slab) {
-        if (slab.isDamaged()) {
-          throw PermacodeException.unavailable(
-              "Shard " + slab.header().shard() + " is being repaired.");
-        } else if (!slab.isChecked()) {
-          check(spec, link, (_, _, _, _, _) -> {});
-        }
-      }
+      slab.checking.run(
+          () -> {
+            if (slab.isDamaged()) {
+              throw PermacodeException.unavailable(
+                  "Shard " + slab.header().shard() + " is being repaired.");
+            } else if (!slab.isChecked()) {
+              check(spec, link, (_, _, _, _, _) -> {});
+            }
+          });
     }
   }
 

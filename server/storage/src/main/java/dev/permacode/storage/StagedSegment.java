@@ -1,4 +1,5 @@
 package dev.permacode.storage;
+import dev.permacode.core.env.Permits;
 
 import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
@@ -23,6 +24,10 @@ public final class StagedSegment {
   private final DictionarySpec spec;
   private final SlabHeader header;
   private final @Nullable Slab slab;
+
+  /** Guards the drops. It is held while files are read, so it is no monitor. */
+  private final Permits dropping;
+
   private final BitSet dropped = new BitSet(0);
 
   /** A digest of the dropped ordinals, since no other covers the codes that they decide. */
@@ -40,7 +45,8 @@ public final class StagedSegment {
 
   private boolean searchCounted;
 
-  private StagedSegment(DictionarySpec spec, SlabHeader header, @Nullable Slab slab) {
+  private StagedSegment(DictionarySpec spec, SlabHeader header, @Nullable Slab slab, Permits dropping) {
+    this.dropping = dropping;
     this.spec = spec;
     this.header = header;
     this.slab = slab;
@@ -51,17 +57,18 @@ public final class StagedSegment {
   }
 
   public static StagedSegment of(DictionarySpec spec, Slab slab) {
-    return new StagedSegment(spec, slab.header(), slab);
+    return new StagedSegment(spec, slab.header(), slab, new Permits(slab.file().scheduler(), 1));
   }
 
   /** A shard with no candidates has nothing to store. */
-  public static StagedSegment empty(DictionarySpec spec, int shard, SlabHeader.Staged origin) {
-    return new StagedSegment(spec, SlabHeader.sealed(spec, shard, 0, 0, 0, 0, origin), null);
+  public static StagedSegment empty(PackWriter pack, int shard, SlabHeader.Staged origin) {
+    SlabHeader header = SlabHeader.sealed(pack.spec(), shard, 0, 0, 0, 0, origin);
+    return new StagedSegment(pack.spec(), header, null, new Permits(pack.scheduler(), 1));
   }
 
   /** The same candidates with nothing dropped yet, unless the catalog has confirmed the drops. */
   StagedSegment afresh() {
-    return adopted == null ? new StagedSegment(spec, header, slab) : this;
+    return adopted == null ? new StagedSegment(spec, header, slab, dropping) : this;
   }
 
   public SlabHeader header() {
@@ -89,7 +96,11 @@ public final class StagedSegment {
   }
 
   /** Drops every string that has a code up to {@code size}, and describes what is left. */
-  public synchronized Acknowledgement rebase(Chain chain, long size) {
+  public Acknowledgement rebase(Chain chain, long size) {
+    return dropping.call(() -> rebaseAlone(chain, size));
+  }
+
+  private Acknowledgement rebaseAlone(Chain chain, long size) {
     dropThrough(chain, size);
     if (isDamaged()) {
       throw PermacodeException.damaged("A segment of shard " + header.shard() + " is damaged.");
@@ -195,7 +206,11 @@ public final class StagedSegment {
   }
 
   /** Makes this the chain's next link, if its content is what the catalog committed. */
-  synchronized Optional<Link> adopt(Chain chain, Step step) {
+  Optional<Link> adopt(Chain chain, Step step) {
+    return dropping.call(() -> adoptAlone(chain, step));
+  }
+
+  private Optional<Link> adoptAlone(Chain chain, Step step) {
     Change.Segment committed = step.segment();
     dropThrough(chain, step.parent().size());
     long extended = Digests.extendShard(chain.digest(), committed.firstCode(), count, digest);

@@ -299,7 +299,7 @@ final class StagingPass {
       throw PermacodeException.unavailable("A segment changed while it was being copied.");
     }
     if (header.count() == 0) {
-      written.put(header.shard(), StagedSegment.empty(shards.spec, header.shard(), origin));
+      written.put(header.shard(), StagedSegment.empty(pack, header.shard(), origin));
       copied.remove(header.shard());
       return;
     }

@@ -17,6 +17,7 @@ import dev.permacode.simulator.workload.SnapshotDrill;
 import dev.permacode.simulator.workload.StalledCommitDrill;
 import dev.permacode.simulator.workload.Workload;
 import dev.permacode.simulator.world.Chance;
+import dev.permacode.simulator.world.DiskSpeed;
 import dev.permacode.simulator.world.Violation;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
@@ -83,6 +84,10 @@ final class Simulation {
   }
 
   private void play() {
+    // The rest are as a machine whose files are all in memory.
+    if (!chance.oneIn(4)) {
+      cluster.runDisksAt(DiskSpeed.choose(chance, cluster.settings.hashBits() < Long.SIZE));
+    }
     workload.createDictionary();
     for (int storms = chance.between(1, 3); storms > 0; storms--) {
       nemesis.lull();

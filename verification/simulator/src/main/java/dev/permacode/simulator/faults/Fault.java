@@ -9,6 +9,8 @@ enum Fault {
   CLOCK_STEP,
   /** From all other hosts or some, in one direction or both. */
   CUT_OFF,
+  /** Other work takes the cache, and perhaps most of the disk's time. */
+  BUSY_DISK,
   FULL_DISK,
   DISK_ERRORS,
   /** A restart, after which one sound file can't be read for a while. */

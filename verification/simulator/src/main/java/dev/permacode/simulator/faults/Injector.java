@@ -56,6 +56,12 @@ final class Injector {
             yield () -> {};
           }
           case CUT_OFF -> cutOff(target.host());
+          case BUSY_DISK -> {
+            Optional<Drive> drive = host.map(Host::drive);
+            drive.ifPresent(Drive::emptyCache);
+            drive.ifPresent(busy -> busy.slowBy(chance.pickOf(1, 10, 100)));
+            yield () -> drive.ifPresent(busy -> busy.slowBy(1));
+          }
           case FULL_DISK -> {
             host.ifPresent(full -> full.drive().leaveRoomFor(chance.below(2_000)));
             yield () -> host.ifPresent(full -> full.drive().mend());

@@ -51,6 +51,10 @@ public final class Drive {
 
   Memory memory = (_, _, _, _) -> {};
   long freeBytes = ROOMY_BYTES;
+
+  /** With none, reads take no time, and nothing leaves the cache. */
+  @Nullable Device device;
+
   private int errorPercent;
   private @Nullable DiskError nextError;
   private final Set<String> unreadable = new HashSet<>();
@@ -80,6 +84,24 @@ public final class Drive {
       open.clear();
     }
     return new MountedDrive(world, this, process, folder);
+  }
+
+  /** From now on reads take time. The cache starts empty. */
+  public void runAt(DiskSpeed speed) {
+    device = new Device(world, speed);
+  }
+
+  /** As when other work takes the machine's memory. */
+  public void emptyCache() {
+    if (device != null) {
+      device.emptyCache();
+    }
+  }
+
+  public void slowBy(int factor) {
+    if (device != null) {
+      device.slowness = factor;
+    }
   }
 
   public void beforeOperation(BiConsumer<String, String> watcher) {
@@ -154,6 +176,7 @@ public final class Drive {
   /** Replaces everything. No process may be using the drive. */
   public void restore(Image image) {
     files.clear();
+    emptyCache();
     unsyncedChanges.clear();
     image.files.forEach((name, bytes) -> files.put(name, Inode.holding(bytes)));
     files.forEach((name, inode) -> inode.born = image.births.getOrDefault(name, 0L));
@@ -225,6 +248,7 @@ public final class Drive {
 
   public void mend() {
     errorPercent = 0;
+    slowBy(1);
     unreadable.clear();
     freeBytes = ROOMY_BYTES;
   }

@@ -54,6 +54,24 @@ final class Inode {
     dirty.clear();
   }
 
+  /** These bytes come from the device again, and so show its rot. Dirty ones never left. */
+  void reload(int from, int to) {
+    for (int start = from; start < Math.min(to, size); start += SECTOR_BYTES) {
+      if (!dirty.get(start / SECTOR_BYTES)) {
+        int end = Math.min(start + SECTOR_BYTES, size);
+        int kept = Math.clamp(synced.length, start, end);
+        if (kept > start) {
+          System.arraycopy(synced, start, bytes, start, kept - start);
+        }
+        Arrays.fill(bytes, kept, end, (byte) 0);
+      }
+    }
+  }
+
+  long dirtyBytes() {
+    return (long) dirty.cardinality() * SECTOR_BYTES;
+  }
+
   /** What a read around the cache finds, which first sends the dirty sectors on their way. */
   byte[] uncached() {
     return dirty.isEmpty() && synced.length == size ? synced : withSectors(size, dirty.stream());

@@ -2,6 +2,8 @@ package dev.permacode.simulator.world;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.storage.PackFile;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -86,6 +88,16 @@ final class MountedDrive implements Disk {
 
   @Override
   public File create(String name) {
+    return create(name, true);
+  }
+
+  /** As on Linux, such a file is written around the cache. */
+  @Override
+  public File createBulk(String name) {
+    return create(name, false);
+  }
+
+  private File create(String name, boolean keepsWrites) {
     beginChange("create", name, () -> {});
     if (drive.files.containsKey(folder + name)) {
       throw PermacodeException.unavailable("The file " + name + " exists.");
@@ -93,19 +105,19 @@ final class MountedDrive implements Disk {
     Inode inode = new Inode();
     inode.born = world.nanos() + 1;
     drive.changeDirectory(folder, files -> files.put(folder + name, inode));
-    return new OpenFile(name, inode, true);
+    return new OpenFile(name, inode, true, keepsWrites);
   }
 
   @Override
   public File open(String name) {
     begin("open", name, () -> {});
-    return new OpenFile(name, find(name), true);
+    return new OpenFile(name, find(name), true, true);
   }
 
   @Override
   public File openUncached(String name) {
     begin("open", name, () -> {});
-    return new OpenFile(name, find(name), false);
+    return new OpenFile(name, find(name), false, false);
   }
 
   @Override
@@ -141,16 +153,23 @@ final class MountedDrive implements Disk {
     return drive.freeBytes;
   }
 
+  @Override
+  public boolean isCold() {
+    return drive.device != null && drive.device.isCold();
+  }
+
   private final class OpenFile implements File {
     private final String name;
     private final Inode inode;
     private final boolean cached;
+    private final boolean keepsWrites;
     private boolean closed;
 
-    OpenFile(String name, Inode inode, boolean cached) {
+    OpenFile(String name, Inode inode, boolean cached, boolean keepsWrites) {
       this.name = name;
       this.inode = inode;
       this.cached = cached;
+      this.keepsWrites = keepsWrites;
       drive.open.add(inode);
     }
 
@@ -168,6 +187,12 @@ final class MountedDrive implements Disk {
 
     @Override
     public void read(long position, byte[] into, int offset, int length) {
+      process.proceed();
+      Device device = drive.device;
+      if (device != null) {
+        long ready = cached ? device.fetch(inode, position, length) : device.transfer(length);
+        await(Duration.ofNanos(ready - world.nanos()));
+      }
       begin("read", name, () -> {});
       requireOpen();
       if (position < 0 || position + length > inode.size) {
@@ -176,6 +201,22 @@ final class MountedDrive implements Disk {
       System.arraycopy(
           cached ? inode.bytes : inode.uncached(), (int) position, into, offset, length);
       drive.memory.pass("read", into, offset, length);
+    }
+
+    /** The catalog reads its spilled records in its monitor, where they must take no time. */
+    private void await(Duration wait) {
+      if (wait.isPositive() && name.contains(PackFile.SUFFIX)) {
+        process.awaitDisk(wait);
+      } else if (wait.isPositive()) {
+        process.spend(wait);
+      }
+    }
+
+    @Override
+    public void readAhead(long position, long length) {
+      if (drive.device != null && cached && !closed && process.isAlive()) {
+        drive.device.fetch(inode, position, length);
+      }
     }
 
     @Override
@@ -190,6 +231,9 @@ final class MountedDrive implements Disk {
       int fits = (int) Math.min(length, drive.freeBytes);
       drive.freeBytes -= fits;
       inode.write(Math.toIntExact(position), from, offset, fits);
+      if (drive.device != null && keepsWrites) {
+        drive.device.noteWritten(inode, position, fits);
+      }
       if (fits < length) {
         throw DiskError.NO_ROOM.of("write");
       }
@@ -197,6 +241,10 @@ final class MountedDrive implements Disk {
 
     @Override
     public void sync() {
+      process.proceed();
+      if (drive.device != null) {
+        process.spend(Duration.ofNanos(drive.device.transfer(inode.dirtyBytes()) - world.nanos()));
+      }
       beginChange("sync", name, () -> inode.failSync(world.chance()));
       requireOpen();
       inode.sync();

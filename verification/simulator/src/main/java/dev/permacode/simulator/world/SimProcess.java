@@ -118,6 +118,24 @@ public final class SimProcess implements Scheduler {
     }
   }
 
+  /** As {@link #spend}, for work that must never be done in a monitor. */
+  void awaitDisk(Duration duration) {
+    if (world.currentProcess == this) {
+      // Some places are rare, so this looks more often than other waits do.
+      if (chance.oneIn(16) && world.currentFiber != null && Fiber.holdsMonitor()) {
+        throw misuse("reads");
+      }
+      sleep(duration);
+    }
+  }
+
+  private Violation misuse(String deed) {
+    Violation misuse =
+        new Violation("Waiting", name + " " + deed + " in a monitor or on a network thread");
+    world.fail(misuse);
+    return misuse;
+  }
+
   /** A real thread can lose its core between any two steps. */
   void mayBePreempted() {
     proceed();
@@ -178,10 +196,7 @@ public final class SimProcess implements Scheduler {
     Fiber fiber = world.currentFiber;
     // Walking the stack is slow, and over many waits a sample finds any place that does this.
     if (fiber == null || (chance.oneIn(256) && Fiber.holdsMonitor())) {
-      Violation misuse =
-          new Violation("Waiting", name + " waits in a monitor or on a network thread");
-      world.fail(misuse);
-      throw misuse;
+      throw misuse("waits");
     }
     Waker waker = new Waker(fiber);
     future.whenComplete((value, failure) -> waker.run());

@@ -18,7 +18,7 @@ import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.records.Frame;
 import dev.permacode.records.PackDirectory;
-import dev.permacode.storage.SlabHeader;
+import dev.permacode.records.StoredSlab;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Path;
@@ -231,24 +231,24 @@ final class MakeStoredCluster extends Workbench {
     for (int node = 0; node < StoredCluster.NODES; node++) {
       Path data = cluster.folder().resolve("node-" + node + "/data");
       assertThat(slabs(data, users))
-          .extracting(SlabHeader::origin)
-          .hasAtLeastOneElementOfType(SlabHeader.Merged.class)
-          .hasAtLeastOneElementOfType(SlabHeader.Staged.class);
+          .extracting(StoredSlab::origin)
+          .hasAtLeastOneElementOfType(StoredSlab.FromMerge.class)
+          .hasAtLeastOneElementOfType(StoredSlab.FromLoad.class);
       assertThat(filesNamed(data, pages.identity() + ".*")).hasSameSizeAs(pages.versions());
-      assertThat(slabs(data, pages).stream().mapToInt(SlabHeader::count).sum())
+      assertThat(slabs(data, pages).stream().mapToInt(StoredSlab::count).sum())
           .as("strings staged, of which a rebase dropped some")
           .isGreaterThan(pages.values().size());
     }
   }
 
-  private static List<SlabHeader> slabs(Path data, Answers of) throws Exception {
-    List<SlabHeader> slabs = new ArrayList<>();
+  private static List<StoredSlab> slabs(Path data, Answers of) throws Exception {
+    List<StoredSlab> slabs = new ArrayList<>();
     for (Path pack : filesNamed(data, of.identity() + ".*")) {
       String name = pack.getFileName().toString();
       try (Disk.File file = new LocalDisk(data).open(name)) {
         Frame.read(PackDirectory.class, file, name)
             .entries()
-            .forEach(entry -> slabs.add(SlabHeader.of(entry.header())));
+            .forEach(entry -> slabs.add(entry.header()));
       }
     }
     return slabs;

@@ -19,11 +19,10 @@ import java.util.stream.Collectors;
  * first, but only once other nodes have proved their shards (R8).
  */
 public final class Ballast {
-  private final Holdings holdings;
+  private final PackHoldings holdings;
   private final Progress progress;
 
-  /** All that the files hold is from versions up to the head of this progress. */
-  public Ballast(Holdings holdings, Progress progress) {
+  Ballast(PackHoldings holdings, Progress progress) {
     this.holdings = holdings;
     this.progress = progress;
   }

@@ -6,14 +6,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes and decodes in the shards of one dictionary. Reusable; not thread-safe. */
-public final class ChainReader {
+final class ChainReader {
   private final int shards;
   private final Prefetch pages = new Prefetch();
   private @Nullable SlabReader reader;
   private int[] missing = new int[0];
 
   /** The strings {@code from} to {@code to}, all of one shard, and where to look for them. */
-  public static final class Part {
+  static final class Part {
     private final List<Link> links;
     private final int from;
     private int to;
@@ -21,7 +21,7 @@ public final class ChainReader {
     /** Whether some may have been found since {@code to} was set. */
     private boolean searched;
 
-    public Part(Chain chain, long size, int from, int to) {
+    Part(Chain chain, long size, int from, int to) {
       this(chain.between(0, size), from, to);
     }
 
@@ -32,7 +32,7 @@ public final class ChainReader {
     }
   }
 
-  public ChainReader(int shards) {
+  ChainReader(int shards) {
     this.shards = shards;
   }
 
@@ -40,7 +40,7 @@ public final class ChainReader {
    * For strings {@code from} to {@code to}, all of this shard and so far without codes, sets those
    * codes that are at most {@code size}.
    */
-  public void encode(
+  void encode(
       Chain chain, long size, Strings strings, long[] hashes, int from, int to, long[] codes) {
     encode(chain.between(0, size), size, strings, hashes, from, to, codes);
   }
@@ -53,7 +53,7 @@ public final class ChainReader {
   /**
    * The same for many shards at once, so that their waits for memory overlap. Uses up the parts.
    */
-  public void encode(List<Part> parts, long size, Strings strings, long[] hashes, long[] codes) {
+  void encode(List<Part> parts, long size, Strings strings, long[] hashes, long[] codes) {
     if (missing.length < codes.length) {
       missing = new int[codes.length + codes.length / 8];
     }
@@ -107,11 +107,8 @@ public final class ChainReader {
     return kept;
   }
 
-  /**
-   * Adds the codes' strings to a list until it fills a block. Stops at a code that is not in the
-   * chain given for its row, and returns whether there was none.
-   */
-  public boolean decode(Chain[] chains, long[] codes, Strings into) {
+  /** See {@link Finder#decode}. */
+  boolean decode(Chain[] chains, long[] codes, Strings into) {
     if (codes.length == 0 || chains[0].links().isEmpty()) {
       return codes.length == 0;
     }

@@ -25,25 +25,20 @@ public final class Compaction {
   private static final int BYTES_PER_WASTED_BYTE = 100;
 
   private final Disk disk;
-  private final Holdings holdings;
+  private final PackHoldings holdings;
   private final Set<PackFile> inputs;
   private final List<List<Link>> merges;
 
-  private Compaction(Disk disk, Holdings holdings, Set<PackFile> inputs, List<Chain> chains) {
+  private Compaction(Disk disk, PackHoldings holdings, Set<PackFile> inputs, List<Chain> chains) {
     this.disk = disk;
     this.holdings = holdings;
     this.inputs = inputs;
     this.merges = chains.stream().flatMap(chain -> linksIn(chain, inputs).stream()).toList();
   }
 
-  /**
-   * Claims a merge that is due, of files that are newer than those of any running one. It must then
-   * be run.
-   *
-   * @param needsRoom whether even a few shards that have left a file are worth rewriting it for
-   */
-  public static Optional<Compaction> claim(
-      Disk disk, Holdings holdings, long maxBytes, boolean needsRoom) {
+  /** See {@link Holdings#claimMerge}. */
+  static Optional<Compaction> claim(
+      Disk disk, PackHoldings holdings, long maxBytes, boolean needsRoom) {
     long free = disk.freeBytes();
     synchronized (holdings.merging) {
       // Shards that are behind count too, or a moment's lag would make the largest file look
@@ -73,7 +68,8 @@ public final class Compaction {
   }
 
   /** Goes by the shards that have left, since even a new file has some bytes that are not live. */
-  private static Predicate<MergePolicy.Candidate<PackFile>> wastefulWhenFull(Holdings holdings) {
+  private static Predicate<MergePolicy.Candidate<PackFile>> wastefulWhenFull(
+      PackHoldings holdings) {
     List<Integer> kept = holdings.departed();
     return file -> {
       long released =
@@ -92,7 +88,7 @@ public final class Compaction {
 
   /** The smallest of the wasteful files, if no merge is running and none can shrink it. */
   static Optional<MergePolicy.Candidate<PackFile>> tooLargeToShrink(
-      Holdings holdings, long freeBytes) {
+      PackHoldings holdings, long freeBytes) {
     synchronized (holdings.merging) {
       Map<PackFile, Long> liveBytes = new LinkedHashMap<>();
       Set<PackFile> beyondAGap = new HashSet<>();

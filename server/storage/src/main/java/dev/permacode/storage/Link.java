@@ -61,6 +61,20 @@ record Link(
     }
   }
 
+  /** The code of the string that so many others with codes come before. */
+  long codeAt(int position) {
+    try {
+      return adopted != null ? adopted.firstCode() + position : codeOf(position);
+    } catch (Numbering.Changed e) {
+      throw slab.markChanged();
+    }
+  }
+
+  /** That string's ordinal. Only a staged slab has strings with no code. */
+  int ordinalAt(int position) {
+    return adopted != null ? ordinalOf(codeAt(position)) : position;
+  }
+
   /** The strings that have a code. */
   int count() {
     if (adopted == null) {

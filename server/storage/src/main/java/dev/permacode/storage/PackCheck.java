@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * Reads a pack file as a restart would: by its name, and from the disk. A mapping outlives its
  * file's name, and a cached page outlives the one on the disk, so neither can vouch for anything.
  */
-public final class PackCheck {
+final class PackCheck {
   private final Map<Slab, String> faults = new LinkedHashMap<>();
 
   private record Extent(Slab slab, int number) {
@@ -52,18 +52,13 @@ public final class PackCheck {
     return opened;
   }
 
-  /**
-   * Marks the slabs in use that are damaged, so that they get repaired, and says what it found.
-   *
-   * @param pace hears how many bytes are about to be read, and may hold the check back
-   */
-  public static Optional<String> findDamage(Holdings holdings, PackFile pack, LongConsumer pace) {
+  /** Marks the slabs in use that are damaged, and says what it found. */
+  static Optional<String> findDamage(PackHoldings holdings, PackFile pack, LongConsumer pace) {
     List<Slab> trusted = holdings.slabsInUse(pack).filter(slab -> !slab.isDamaged()).toList();
     return findDamage(holdings, pack, trusted, pace);
   }
 
-  /** The same for one replica, before another node gives up its own copy (R8). */
-  public static Optional<String> findDamage(Holdings holdings, Chain chain) {
+  static Optional<String> findDamage(PackHoldings holdings, Chain chain) {
     return chain.links().stream()
         .map(Link::slab)
         .flatMap(slab -> findDamage(holdings, slab.file(), List.of(slab), _ -> {}).stream())
@@ -71,7 +66,7 @@ public final class PackCheck {
   }
 
   private static Optional<String> findDamage(
-      Holdings holdings, PackFile pack, List<Slab> slabs, LongConsumer pace) {
+      PackHoldings holdings, PackFile pack, List<Slab> slabs, LongConsumer pace) {
     PackCheck check = new PackCheck(pack, pack.name(), slabs, pace);
     // A file that a merge has replaced meanwhile is gone for a good reason.
     return holdings.files().contains(pack) ? check.markFaults() : Optional.empty();
@@ -82,8 +77,7 @@ public final class PackCheck {
     new PackCheck(pack, pack.name(), slabs, _ -> {}).markFaults();
   }
 
-  /** Reads the slabs that other files are waiting to make way for (R8), and marks any damage. */
-  public static void readReplacements(Holdings holdings) {
+  static void readReplacements(PackHoldings holdings) {
     Map<PackFile, List<Link>> byFile = new LinkedHashMap<>();
     for (Link link : holdings.replacementsToRead()) {
       byFile.computeIfAbsent(link.slab().file(), _ -> new ArrayList<>()).add(link);
@@ -103,15 +97,13 @@ public final class PackCheck {
   /** Throws unless a file that has yet to get its name reads back whole. */
   static void requireSound(PackFile pack) {
     Optional<String> damage =
-        new PackCheck(pack, pack.name() + PackWriter.UNFINISHED, pack.slabs(), _ -> {})
-            .markFaults();
+        new PackCheck(pack, pack.name() + PackFile.UNFINISHED, pack.slabs(), _ -> {}).markFaults();
     if (damage.isPresent()) {
       throw PermacodeException.damaged("The disk changed what was written. " + damage.get());
     }
   }
 
-  /** For when there is no other copy: the error may have passed, or the file been put back. */
-  public static void reconsider(Holdings holdings) {
+  static void reconsider(PackHoldings holdings) {
     for (PackFile pack : holdings.files()) {
       List<Slab> readable =
           new ArrayList<>(holdings.slabsInUse(pack).filter(Slab::mayRecover).toList());

@@ -1,8 +1,8 @@
 package dev.permacode.storage;
-import dev.permacode.core.env.Scheduler;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.CheckTimes;
 import dev.permacode.records.Frame;
@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
  */
 public final class PackFile {
   public static final String SUFFIX = ".pack";
+
+  /** Ends the name of any file of a node's until it is durable. */
+  public static final String UNFINISHED = ".tmp";
 
   private final Scheduler scheduler;
   private final Disk disk;

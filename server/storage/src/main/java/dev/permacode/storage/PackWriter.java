@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Writes one pack file from many threads. The file has a name of its own (R8), and gets its final
  * one only when it is durable; closing the writer before that removes it.
  */
-public final class PackWriter implements AutoCloseable {
-  public static final String UNFINISHED = ".tmp";
-
+final class PackWriter implements AutoCloseable {
   private final Scheduler scheduler;
   private final Disk disk;
   private final DictionarySpec spec;
@@ -29,7 +27,7 @@ public final class PackWriter implements AutoCloseable {
 
   private record Started(Disk.File file, PackFile pack) {}
 
-  public PackWriter(Scheduler scheduler, Disk disk, DictionarySpec spec) {
+  PackWriter(Scheduler scheduler, Disk disk, DictionarySpec spec) {
     this.scheduler = scheduler;
     this.disk = disk;
     this.spec = spec;
@@ -44,7 +42,7 @@ public final class PackWriter implements AutoCloseable {
     return spec;
   }
 
-  public synchronized long size() {
+  synchronized long size() {
     return size;
   }
 
@@ -57,7 +55,7 @@ public final class PackWriter implements AutoCloseable {
       throw PermacodeException.unavailable("The file is no longer being written.");
     }
     if (started == null) {
-      Disk.File file = disk.createBulk(name + UNFINISHED);
+      Disk.File file = disk.createBulk(name + PackFile.UNFINISHED);
       started = new Started(file, new PackFile(scheduler, disk, name, file));
     }
     return started;
@@ -76,7 +74,7 @@ public final class PackWriter implements AutoCloseable {
   }
 
   /** Writes one extent of a slab that another node built, and returns where. */
-  public long appendCopy(SlabHeader header, int extent, byte[] pages) {
+  long appendCopy(SlabHeader header, int extent, byte[] pages) {
     if (pages.length != header.extentBytes(extent)
         || !Pages.isSoundExtent(pages, header.salt(), extent)) {
       throw PermacodeException.damaged("A copy of shard " + header.shard() + " arrived damaged.");
@@ -85,7 +83,7 @@ public final class PackWriter implements AutoCloseable {
   }
 
   /** Enters a copy whose extents are all written. Its builder checked it before letting it out. */
-  public Slab addCopy(SlabHeader header, long[] extents) {
+  Slab addCopy(SlabHeader header, long[] extents) {
     return add(header, extents, Slab::markChecked);
   }
 
@@ -100,12 +98,12 @@ public final class PackWriter implements AutoCloseable {
   }
 
   /** Makes the file and its name durable. Without a slab there is no file. */
-  public Optional<PackFile> seal() {
+  Optional<PackFile> seal() {
     return seal(_ -> {});
   }
 
   /** As {@link #seal()}, for repaired slabs: the file must first read back whole and right. */
-  public Optional<PackFile> sealChecked() {
+  Optional<PackFile> sealChecked() {
     return seal(
         file -> {
           PackCheck.requireSound(file);
@@ -147,10 +145,10 @@ public final class PackWriter implements AutoCloseable {
         Frame.encode(PackDirectory.class, new PackDirectory(spec.id(), spec.shards(), entries));
     append(directory, directory.length);
     writing.file().sync();
-    writing.pack().readThrough(disk.open(name + UNFINISHED));
-    writing.pack().noteModified(disk.modified(name + UNFINISHED));
+    writing.pack().readThrough(disk.open(name + PackFile.UNFINISHED));
+    writing.pack().noteModified(disk.modified(name + PackFile.UNFINISHED));
     check.accept(writing.pack());
-    disk.rename(name + UNFINISHED, name);
+    disk.rename(name + PackFile.UNFINISHED, name);
     disk.syncDirectory();
     synchronized (this) {
       ended = true;
@@ -162,7 +160,7 @@ public final class PackWriter implements AutoCloseable {
   public synchronized void close() {
     if (!ended && started != null) {
       started.pack().close();
-      disk.delete(name + UNFINISHED);
+      disk.delete(name + PackFile.UNFINISHED);
       disk.delete(name);
     }
     ended = true;

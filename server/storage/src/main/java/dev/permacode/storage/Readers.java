@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Who is reading a dictionary's files, so that one that a merge has replaced stays open for them.
  */
-public final class Readers {
+final class Readers {
   private final AtomicLong retirements = new AtomicLong();
   private final Set<Reader> reading = ConcurrentHashMap.newKeySet();
 
@@ -30,12 +30,12 @@ public final class Readers {
   }
 
   /** Keeps every file open that the work can come upon. */
-  public <T> T during(Supplier<T> work) {
+  <T> T during(Supplier<T> work) {
     return asReader(_ -> work.get());
   }
 
   /** For work that may take minutes: only the files of its chain stay open for it. */
-  public <T> T over(Supplier<Chain> source, Function<Chain, T> work) {
+  <T> T over(Supplier<Chain> source, Function<Chain, T> work) {
     return asReader(
         reader -> {
           Chain chain = source.get();

@@ -24,7 +24,7 @@ public final class RepairWriter {
     static final int MAX_SORTED_IN_MEMORY = 1 << 17;
   }
 
-  public RepairWriter(PackWriter pack, Gap gap) {
+  RepairWriter(PackWriter pack, Gap gap) {
     this.spec = pack.spec();
     this.gap = gap;
     this.slab = new SlabWriter(pack, gap.shard());

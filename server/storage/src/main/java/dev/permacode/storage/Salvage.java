@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Reads committed strings for a repair from whatever slabs a node has, complete or not (R9). */
-public final class Salvage {
+final class Salvage {
   private final List<Link> links;
   private final ChainReader reader;
   private final Strings strings = new Strings();
@@ -18,10 +18,8 @@ public final class Salvage {
     this.reader = new ChainReader(shards);
   }
 
-  /**
-   * The strings of the ranges of codes, up to the first that can't be read or one block's worth.
-   */
-  public static Strings read(Holdings holdings, int shard, long[] firstCodes, int[] counts) {
+  /** See {@link Holdings#salvage}. */
+  static Strings read(PackHoldings holdings, int shard, long[] firstCodes, int[] counts) {
     List<Link> links = holdings.find(shard).map(ShardHolding::committed).orElse(List.of());
     return new Salvage(links, holdings.spec().shards()).read(firstCodes, counts);
   }
@@ -30,8 +28,8 @@ public final class Salvage {
    * The same from slabs that end in a lost version. They start with surviving ones, and nothing
    * here tells where those end, so this is a last resort, and reads only the first range.
    */
-  public static Strings readUnconfirmed(
-      Holdings holdings, int shard, long[] firstCodes, int[] counts) {
+  static Strings readUnconfirmed(
+      PackHoldings holdings, int shard, long[] firstCodes, int[] counts) {
     return new Salvage(holdings.unconfirmedOf(shard), holdings.spec().shards())
         .read(Arrays.copyOf(firstCodes, Math.min(1, counts.length)), counts);
   }

@@ -13,7 +13,7 @@ import java.util.List;
  * search (R4). It has a loop of its own, and its own copies of pages and of slabs' contents, and it
  * uses only indexes that have passed a {@link SlabCheck}. Callers hash the strings afresh.
  */
-public final class SecondSearch {
+final class SecondSearch {
   private static final System.Logger LOG = System.getLogger(SecondSearch.class.getName());
 
   private final DictionarySpec spec;
@@ -22,7 +22,7 @@ public final class SecondSearch {
   private final long size;
 
   /** Among the chain's strings with codes up to {@code size}. */
-  public SecondSearch(DictionarySpec spec, ShardHolding holding, Chain chain, long size) {
+  SecondSearch(DictionarySpec spec, ShardHolding holding, Chain chain, long size) {
     if (chain.through().size() < size) {
       throw PermacodeException.unavailable("Shard " + holding.shard() + " is still catching up.");
     }
@@ -45,7 +45,7 @@ public final class SecondSearch {
   }
 
   /** Throws if one of the strings {@code from} to {@code to} is there, and doubts the shard. */
-  public void confirmMisses(Strings strings, long[] hashes, int from, int to) {
+  void confirmMisses(Strings strings, long[] hashes, int from, int to) {
     if (links.isEmpty()) {
       return;
     }

@@ -23,13 +23,16 @@ public final class SegmentWriter {
   private boolean keptLast;
   private long digest;
 
-  /** {@code keeper} is shown each extent in turn, and says whether it has kept the array. */
-  public SegmentWriter(PackWriter pack, int shard, Predicate<byte[]> keeper) {
+  SegmentWriter(PackWriter pack, int shard, Predicate<byte[]> keeper) {
     this.pack = pack;
     this.spec = pack.spec();
     this.hash = spec.hash();
     this.shard = shard;
     this.slab = new SlabWriter(pack, shard, extent -> keep(extent, keeper));
+  }
+
+  int shard() {
+    return shard;
   }
 
   /** An array that is not kept is filled again, unless it is the last. */
@@ -69,7 +72,7 @@ public final class SegmentWriter {
   /**
    * Throws {@code DAMAGED} if the segment is not as it was meant to be, or the search finds one.
    */
-  public StagedSegment finish(StagingId id, SecondSearch search) {
+  StagedSegment finish(StagingId id, SecondSearch search) {
     SlabHeader.Staged origin = new SlabHeader.Staged(id, search.size(), search.count(), digest);
     return slab.count() == 0
         ? StagedSegment.empty(pack, shard, origin)

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -319,12 +320,15 @@ public final class ShardHolding {
     return List.copyOf(toRead);
   }
 
-  /** The staged segments whose attempts have ended, in a commit or not. */
-  public synchronized List<SlabHeader.Staged> stagedAndClosed(Progress progress) {
+  /**
+   * The staged segments whose attempts have ended, in a commit or not, each with the size that it
+   * was checked through.
+   */
+  public synchronized Map<StagingId, Long> stagedAndClosed(Progress progress) {
     return staged.values().stream()
         .map(StagedSegment::origin)
         .filter(origin -> progress.isClosed(origin.id().attempt()))
-        .toList();
+        .collect(Collectors.toMap(SlabHeader.Staged::id, SlabHeader.Staged::checkedSize));
   }
 
   /** Forgets staged segments that the catalog has closed without using them (R8). */

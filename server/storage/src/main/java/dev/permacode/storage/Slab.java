@@ -1,7 +1,7 @@
 package dev.permacode.storage;
-import dev.permacode.core.env.Permits;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Permits;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.wire.ByteReader;
 import java.lang.ref.SoftReference;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Immutable strings of one shard, in code order, with their index. Once a read has failed its
  * checksum, the slab stays marked as damaged until it is replaced, or reads well again.
  */
-public final class Slab {
+final class Slab {
   private static final AtomicLong MARKINGS = new AtomicLong();
 
   /** Held through its first {@link SlabCheck}. */
@@ -73,11 +73,11 @@ public final class Slab {
     this.extents = extents;
   }
 
-  public SlabHeader header() {
+  SlabHeader header() {
     return header;
   }
 
-  public boolean isDamaged() {
+  boolean isDamaged() {
     return damaged;
   }
 
@@ -182,7 +182,7 @@ public final class Slab {
   }
 
   /** An extent as it is stored, checked. */
-  public byte[] readExtent(int extent) {
+  byte[] readExtent(int extent) {
     byte[] pages = new byte[header.extentBytes(extent)];
     file.readAhead(extents[extent], pages.length);
     read(extents[extent], pages, 0, pages.length);

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * Rereads a slab whole: its strings against its digest, and its index against them. A checksum says
  * only that a page is as it was sealed, so no index proves a miss until it has passed this (R4).
  */
-public final class SlabCheck {
+final class SlabCheck {
   private final DictionarySpec spec;
   private final Link link;
   private final Slab slab;
@@ -87,35 +87,35 @@ public final class SlabCheck {
     }
   }
 
-  /**
-   * Checks every slab of a chain, and that each string with a code up to {@code size} encodes to
-   * that code and no lower one. Returns how many such strings there are.
-   */
-  public static long verify(DictionarySpec spec, Chain chain, long size) {
+  /** Checks every slab of a chain too. See {@link Checks#verify}. */
+  static long verify(DictionarySpec spec, Chain chain, long size) {
     ChainReader reader = new ChainReader(spec.shards());
     List<Link> links = chain.between(0, size);
     links.forEach(link -> require(spec, link));
-    for (Link link : links) {
+    Ranks ranks = new Ranks(chain);
+    for (int number = 0; number < links.size(); number++) {
+      Link link = links.get(number);
       long[] misencoded = {Codes.NONE};
-      check(
-          spec,
-          link,
-          (strings, hashes, from, to, first) -> {
+      Ranks.Visitor encoding =
+          (strings, hashes, from, to, firstRank) -> {
             long[] encoded = new long[to];
             reader.encode(chain, size, strings, hashes, from, to, encoded);
             for (int i = from; i < to; i++) {
-              long code = link.codeOf(first + i);
-              if (code != Codes.NONE && code <= size && encoded[i] != code) {
+              long code = ranks.codeOf(firstRank + i - from);
+              // One string of each block is also read back on its own, as a decode would.
+              if ((code <= size && encoded[i] != code)
+                  || (i == from && !ranks.holds(firstRank, strings, i))) {
                 misencoded[0] = code;
               }
             }
-          });
+          };
+      check(spec, link, ranks.ranking(number, encoding));
       if (misencoded[0] != Codes.NONE) {
         throw link.slab()
             .markWrongIndex("has a string that doesn't encode to its code " + misencoded[0]);
       }
     }
-    return Link.countThrough(links, size);
+    return ranks.countThrough(size);
   }
 
   /** Takes a block of strings, and as much of the index, so that a slab is read once, in order. */

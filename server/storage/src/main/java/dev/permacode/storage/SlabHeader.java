@@ -14,11 +14,11 @@ import dev.permacode.records.StoredSlab;
  * @param length the bytes in its pages; the {@link Contents} lie at {@code contentsOffset}, last
  * @param seal a digest of all the rest, and of how its builder hashed; formats 1 and 2 have 0
  */
-public record SlabHeader(
+record SlabHeader(
     int shard, int count, long salt, long length, long contentsOffset, Origin origin, long seal) {
 
   /** Where a slab's strings came from. */
-  public sealed interface Origin {}
+  sealed interface Origin {}
 
   /**
    * One load's candidates in segment order, without codes.
@@ -26,13 +26,12 @@ public record SlabHeader(
    * @param checkedSize none of them has a code this low (R6)
    * @param checkedCount how many strings with such codes its builder found in the shard
    */
-  public record Staged(StagingId id, long checkedSize, long checkedCount, long digest)
-      implements Origin {}
+  record Staged(StagingId id, long checkedSize, long checkedCount, long digest) implements Origin {}
 
   /** Whole committed segments, which take the shard from one digest to another. */
-  public record Merged(long parentDigest, long digest, Head last) implements Origin {}
+  record Merged(long parentDigest, long digest, Head last) implements Origin {}
 
-  public static SlabHeader of(StoredSlab stored) {
+  static SlabHeader of(StoredSlab stored) {
     Origin origin =
         switch (stored.origin()) {
           case StoredSlab.FromLoad load ->
@@ -54,7 +53,7 @@ public record SlabHeader(
         stored.seal());
   }
 
-  public StoredSlab stored() {
+  StoredSlab stored() {
     StoredSlab.Source source =
         switch (origin) {
           case Staged(StagingId id, long checkedSize, long checkedCount, long digest) ->
@@ -103,7 +102,7 @@ public record SlabHeader(
   }
 
   /** The seal is made before a new slab is checked, so it carries that check to other nodes. */
-  public boolean hasSealOf(DictionarySpec spec) {
+  boolean hasSealOf(DictionarySpec spec) {
     return seal == sealed(spec, shard, count, salt, length, contentsOffset, origin).seal;
   }
 
@@ -111,11 +110,11 @@ public record SlabHeader(
     return Math.ceilDiv(length, Pages.DATA_BYTES);
   }
 
-  public int extents() {
+  int extents() {
     return (int) Math.ceilDiv(pages(), Pages.PER_EXTENT);
   }
 
-  public int extentBytes(int extent) {
+  int extentBytes(int extent) {
     long left = pages() - (long) extent * Pages.PER_EXTENT;
     return (int) Math.min(left, Pages.PER_EXTENT) * Pages.STORED_BYTES;
   }

@@ -1,13 +1,15 @@
 package dev.permacode.storage;
-import dev.permacode.core.env.Permits;
 
 import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Permits;
 import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Reply.Acknowledgement;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.wire.Codec;
+import dev.permacode.records.StoredSlab;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -45,7 +47,8 @@ public final class StagedSegment {
 
   private boolean searchCounted;
 
-  private StagedSegment(DictionarySpec spec, SlabHeader header, @Nullable Slab slab, Permits dropping) {
+  private StagedSegment(
+      DictionarySpec spec, SlabHeader header, @Nullable Slab slab, Permits dropping) {
     this.dropping = dropping;
     this.spec = spec;
     this.header = header;
@@ -56,12 +59,12 @@ public final class StagedSegment {
     this.attemptedSize = checkedSize;
   }
 
-  public static StagedSegment of(DictionarySpec spec, Slab slab) {
+  static StagedSegment of(DictionarySpec spec, Slab slab) {
     return new StagedSegment(spec, slab.header(), slab, new Permits(slab.file().scheduler(), 1));
   }
 
   /** A shard with no candidates has nothing to store. */
-  public static StagedSegment empty(PackWriter pack, int shard, SlabHeader.Staged origin) {
+  static StagedSegment empty(PackWriter pack, int shard, SlabHeader.Staged origin) {
     SlabHeader header = SlabHeader.sealed(pack.spec(), shard, 0, 0, 0, 0, origin);
     return new StagedSegment(pack.spec(), header, null, new Permits(pack.scheduler(), 1));
   }
@@ -71,11 +74,38 @@ public final class StagedSegment {
     return adopted == null ? new StagedSegment(spec, header, slab, dropping) : this;
   }
 
-  public SlabHeader header() {
+  public int shard() {
+    return header.shard();
+  }
+
+  /** The strings that were staged, whether or not they have been dropped. */
+  public int stagedCount() {
+    return header.count();
+  }
+
+  /** How many parts another node copies it in. An empty segment has none. */
+  public int extents() {
+    return header.extents();
+  }
+
+  public int extentBytes(int extent) {
+    return header.extentBytes(extent);
+  }
+
+  public byte[] readExtent(int extent) {
+    return slab().orElseThrow().readExtent(extent);
+  }
+
+  /** What {@link SegmentCopies} needs with each extent. */
+  public byte[] encodeHeader() {
+    return Codec.encode(StoredSlab.class, header.stored());
+  }
+
+  SlabHeader header() {
     return header;
   }
 
-  public Optional<Slab> slab() {
+  Optional<Slab> slab() {
     return Optional.ofNullable(slab);
   }
 
@@ -118,7 +148,7 @@ public final class StagedSegment {
       searchCounted = true;
     }
     if (slab != null && size > checkedSize) {
-      dropRivals(slab, chain.between(checkedSize, size), size);
+      dropRivals(slab, chain, size);
     }
     checkedSize = size;
   }
@@ -137,15 +167,14 @@ public final class StagedSegment {
    * Scans the smaller side and probes the larger, so a backfill pays little for a small rival. One
    * way needs this slab's index and the other its strings, so each stands in for the other.
    */
-  private void dropRivals(Slab staged, List<Link> rivals, long size) {
+  private void dropRivals(Slab staged, Chain chain, long size) {
     KeyedHash hash = spec.hash();
-    long rivalCount = 0;
-    for (Link rival : rivals) {
-      rivalCount += rival.numbering().endThrough(size) - rival.numbering().endThrough(checkedSize);
-    }
-    Runnable probe = () -> rivals.forEach(rival -> dropStringsOf(rival, staged, hash, size));
-    Runnable scan = () -> dropStringsIn(rivals, staged, hash, size);
-    boolean probeFirst = rivalCount < header.count() && staged.isChecked();
+    Ranks ranks = new Ranks(chain);
+    long firstRival = ranks.countThrough(checkedSize);
+    long end = ranks.countThrough(size);
+    Runnable probe = () -> ranks.scan(hash, firstRival, end, droppingFrom(staged, hash));
+    Runnable scan = () -> dropStringsIn(chain.between(checkedSize, size), staged, hash, size);
+    boolean probeFirst = end - firstRival < header.count() && staged.isChecked();
     try {
       (probeFirst ? probe : scan).run();
     } catch (PermacodeException e) {
@@ -172,24 +201,18 @@ public final class StagedSegment {
         });
   }
 
-  /** A string that the rival itself dropped has a lower code, so it goes just the same. */
-  private void dropStringsOf(Link rival, Slab staged, KeyedHash hash, long size) {
+  private Ranks.Visitor droppingFrom(Slab staged, KeyedHash hash) {
     ChainReader reader = new ChainReader(spec.shards());
     List<Link> own = List.of(Link.numberedFromOne(staged));
-    SlabScan.range(
-        rival.slab(),
-        hash,
-        rival.numbering().endThrough(checkedSize),
-        rival.numbering().endThrough(size),
-        (strings, hashes, from, to, first) -> {
-          long[] numbers = new long[to];
-          reader.encode(own, header.count(), strings, hashes, from, to, numbers);
-          for (int i = from; i < to; i++) {
-            if (numbers[i] != Codes.NONE) {
-              drop((int) numbers[i] - 1, hash.digestTerm(strings, i, hashes[i]));
-            }
-          }
-        });
+    return (strings, hashes, from, to, _) -> {
+      long[] numbers = new long[to];
+      reader.encode(own, header.count(), strings, hashes, from, to, numbers);
+      for (int i = from; i < to; i++) {
+        if (numbers[i] != Codes.NONE) {
+          drop((int) numbers[i] - 1, hash.digestTerm(strings, i, hashes[i]));
+        }
+      }
+    };
   }
 
   private void drop(int ordinal, long digestTerm) {

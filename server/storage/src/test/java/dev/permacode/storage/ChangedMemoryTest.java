@@ -83,10 +83,10 @@ class ChangedMemoryTest {
     DictionarySpec spec = reference.spec;
     DictionarySpec wrong = new DictionarySpec(spec.id(), "test", spec.seed() ^ 4, 1, 3, 64, 1);
 
-    replica.holdings.requireOwnSeed();
-    try (Holdings misled =
-        new Holdings(new InlineScheduler(), replica.disk, wrong, new int[] {0})) {
-      assertThatThrownBy(misled::requireOwnSeed).hasMessageContaining("seed");
+    replica.holdings.checks().requireOwnSeed();
+    try (PackHoldings misled =
+        new PackHoldings(new InlineScheduler(), replica.disk, wrong, new int[] {0})) {
+      assertThatThrownBy(misled.checks()::requireOwnSeed).hasMessageContaining("seed");
     }
   }
 }

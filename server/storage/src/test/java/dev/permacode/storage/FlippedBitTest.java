@@ -63,7 +63,7 @@ class FlippedBitTest {
   /** Returns whether the slab was refused. Otherwise both searches must find every string. */
   private boolean isRefusedOrRight(List<String> known) {
     try {
-      replica.holdings.checkIndexes(1);
+      replica.holdings.checks().checkIndexes(1);
     } catch (PermacodeException refusal) {
       assertThat(replica.holdings.shard(0).isBehind()).as("marked for repair").isTrue();
       return true;

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
 /** Every shard of a dictionary on one disk, driven as a node drives them. */
 final class TestReplica {
   final MemoryDisk disk = new MemoryDisk();
-  Holdings holdings;
+  PackHoldings holdings;
   private final Reference reference;
   private final DictionarySpec spec;
   private final InlineScheduler scheduler;
@@ -31,8 +32,8 @@ final class TestReplica {
     this.holdings = open();
   }
 
-  private Holdings open() {
-    return new Holdings(scheduler, disk, spec, IntStream.range(0, spec.shards()).toArray());
+  private PackHoldings open() {
+    return new PackHoldings(scheduler, disk, spec, IntStream.range(0, spec.shards()).toArray());
   }
 
   void restart() {
@@ -40,10 +41,9 @@ final class TestReplica {
     holdings = open();
     holdings.confirm(
         _ -> true,
-        header ->
-            reference.steps(header.shard()).stream()
-                .map(step -> step.segment().shardDigest())
-                .anyMatch(digest -> digest == ((SlabHeader.Merged) header.origin()).digest()));
+        claim ->
+            reference.steps(claim.shard()).stream()
+                .anyMatch(step -> step.segment().shardDigest() == claim.digest()));
     follow();
   }
 
@@ -145,7 +145,7 @@ final class TestReplica {
 
   private static void fill(RepairWriter writer, int shard, TestReplica[] sources) {
     for (int turn = 0, misses = 0; !writer.isComplete(); turn++) {
-      Holdings source = sources[turn % sources.length].holdings;
+      PackHoldings source = sources[turn % sources.length].holdings;
       Strings read = Salvage.read(source, shard, writer.wantedFirstCodes(), writer.wantedCounts());
       writer.add(read);
       misses = read.count() > 0 ? 0 : misses + 1;
@@ -159,11 +159,9 @@ final class TestReplica {
   /** Encodes values of one shard, and decodes the codes that they should have. */
   void assertAnswers(Head version, int shard, List<String> values) {
     Chain chain = holdings.shard(shard).provenThrough(version);
-    ChainReader reader = new ChainReader(spec.shards());
     Strings strings = Reference.toStrings(values);
-    long[] codes = new long[values.size()];
-    reader.encode(
-        chain, version.size(), strings, spec.hash().ofAll(strings), 0, codes.length, codes);
+    long[] codes =
+        holdings.newFinder().find(chain, version.size(), strings, spec.hash().ofAll(strings)).codes;
     assertThat(codes)
         .isEqualTo(values.stream().mapToLong(value -> reference.codeAt(version, value)).toArray());
 
@@ -171,6 +169,34 @@ final class TestReplica {
         IntStream.range(0, codes.length).filter(i -> codes[i] != 0).mapToObj(values::get).toList();
     assertThat(decode(chain, Arrays.stream(codes).filter(code -> code != 0).toArray()))
         .isEqualTo(known);
+  }
+
+  /** From the middle on, so that the scan may start inside a slab. */
+  private void assertRanks(Head version, int shard, List<String> values) {
+    List<String> byCode =
+        values.stream()
+            .filter(value -> reference.codeAt(version, value) != 0)
+            .sorted(Comparator.comparingLong(value -> reference.codeAt(version, value)))
+            .toList();
+    Strings expected = Reference.toStrings(byCode);
+    Ranks ranks = new Ranks(holdings.shard(shard).chain());
+    assertThat(ranks.countThrough(version.size())).isEqualTo(byCode.size());
+    int[] next = {byCode.size() / 2};
+    ranks.scan(
+        spec.hash(),
+        next[0],
+        byCode.size(),
+        (strings, _, from, to, firstRank) -> {
+          assertThat(firstRank).isEqualTo(next[0]);
+          for (int i = from; i < to; i++) {
+            int rank = next[0]++;
+            assertThat(expected.equal(rank, strings, i)).isTrue();
+            assertThat(ranks.codeOf(rank)).isEqualTo(reference.codeAt(version, byCode.get(rank)));
+            assertThat(ranks.holds(rank, strings, i)).isTrue();
+          }
+          assertThat(firstRank > 0 && ranks.holds(firstRank - 1, strings, from)).isFalse();
+        });
+    assertThat(next[0]).isEqualTo(byCode.size());
   }
 
   static List<String> decode(Chain chain, long[] codes) {
@@ -197,6 +223,7 @@ final class TestReplica {
     for (int shard = 0; shard < spec.shards(); shard++) {
       assertAnswers(version, shard, byShard.get(shard));
       assertAnswers(version, shard, byShard.get(shard).reversed());
+      assertRanks(version, shard, byShard.get(shard));
       verified += SlabCheck.verify(spec, holdings.shard(shard).chain(), version.size());
     }
     assertThat(verified).isEqualTo(version.size() - spec.emptyHead().size());

@@ -30,7 +30,8 @@ record Plant(String name, String command, Edit... edits) {
               new Edit(
                   "server.replica.Replica",
                   "load.candidates.add(",
-                  "for (int i = 0; i < count; i++) codes[misses[i]] = size + 1 + i;"
+                  "for (int i = 0; i < found.missCount; i++)"
+                      + " found.codes[found.misses[i]] = size + 1 + i;"
                       + " load.candidates.add(")),
           new Plant(
               "R3 a lookup trusts the hash",
@@ -79,9 +80,9 @@ record Plant(String name, String command, Edit... edits) {
               "R7 a replica keeps the result of a rebase that lost",
               new Edit(
                   "storage.StagedSegment",
-                  "dropRivals(slab, chain.between(checkedSize, size), size);",
+                  "dropRivals(slab, chain, size);",
                   "if (checkedSize == origin().checkedSize())"
-                      + " dropRivals(slab, chain.between(checkedSize, size), size);")),
+                      + " dropRivals(slab, chain, size);")),
           new Plant(
               "R7 one acknowledgement is enough",
               new Edit("server.leader.Quorums", ">= layout.spec().majority()", ">= 1")),
@@ -159,7 +160,7 @@ record Plant(String name, String command, Edit... edits) {
                   "server.catalog.Catalog", "resume.after() < closure.highestCode()", "false")),
           new Plant(
               "a merged file that spans the fork is let go",
-              new Edit("storage.Holdings", "discard(isKnown);", "discard(header -> true);")),
+              new Edit("storage.PackHoldings", "discard(isKnown);", "discard(header -> true);")),
           new Plant(
               "a late alter undoes a later one",
               new Edit("server.catalog.Catalog", "old.revision() == set.revision()", "true"),
@@ -198,7 +199,8 @@ record Plant(String name, String command, Edit... edits) {
               new Edit("server.leader.Mover", "plan::wants", "_ -> true")),
           new Plant(
               "R8 an old pulse lets an unreadable file go",
-              new Edit("storage.Holdings", "progress.isClosedThrough(lastAttemptFound)", "true")),
+              new Edit(
+                  "storage.PackHoldings", "progress.isClosedThrough(lastAttemptFound)", "true")),
           new Plant(
               "R7 the first acknowledgement is taken for the truth",
               new Edit(

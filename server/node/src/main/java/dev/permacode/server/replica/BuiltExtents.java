@@ -1,6 +1,6 @@
 package dev.permacode.server.replica;
+import dev.permacode.storage.StagedSegment;
 
-import dev.permacode.storage.SlabHeader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  */
 final class BuiltExtents implements AutoCloseable {
   private final AtomicLong freeMemory;
-  private final Map<SlabHeader, List<byte[]>> bySlab = new HashMap<>();
+  private final Map<StagedSegment, List<byte[]>> bySegment = new HashMap<>();
   private long heldBytes;
   private boolean closed;
 
@@ -30,9 +30,9 @@ final class BuiltExtents implements AutoCloseable {
       return !full && kept.add(extent);
     }
 
-    void finish(SlabHeader header) {
+    void finish(StagedSegment segment) {
       synchronized (BuiltExtents.this) {
-        bySlab.put(header, kept);
+        bySegment.put(segment, kept);
       }
     }
   }
@@ -54,15 +54,15 @@ final class BuiltExtents implements AutoCloseable {
     return true;
   }
 
-  synchronized Optional<byte[]> find(SlabHeader header, int extent) {
-    List<byte[]> kept = bySlab.getOrDefault(header, List.of());
+  synchronized Optional<byte[]> find(StagedSegment segment, int extent) {
+    List<byte[]> kept = bySegment.getOrDefault(segment, List.of());
     return extent < kept.size() ? Optional.of(kept.get(extent)) : Optional.empty();
   }
 
   @Override
   public synchronized void close() {
     closed = true;
-    bySlab.clear();
+    bySegment.clear();
     freeMemory.addAndGet(heldBytes);
     heldBytes = 0;
   }

@@ -92,7 +92,7 @@ final class IdentityFiles {
   void requireFit(Topology topology, int id) {
     int[] matches = new int[topology.members().size()];
     for (Layout layout : topology.layouts()) {
-      try (Holdings found = new Holdings(scheduler, disk, layout.spec(), new int[0])) {
+      try (Holdings found = Holdings.open(scheduler, disk, layout.spec(), new int[0])) {
         for (int shard : found.shardsInFiles()) {
           Arrays.stream(layout.holdersOf(shard)).forEach(holder -> matches[holder]++);
         }

@@ -12,9 +12,8 @@ import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Chain;
-import dev.permacode.storage.ChainReader;
+import dev.permacode.storage.Finder;
 import dev.permacode.storage.Holdings;
-import dev.permacode.storage.SecondSearch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -46,15 +45,12 @@ final class Lookups {
     this.proof = proof;
   }
 
-  long[] find(ChainReader reader, Chain chain, Head version, Strings strings) {
-    long[] hashes = hash.ofAll(strings);
-    long[] codes = new long[hashes.length];
-    reader.encode(chain, version.size(), strings, hashes, 0, codes.length, codes);
-    return codes;
+  long[] find(Finder finder, Chain chain, Head version, Strings strings) {
+    return finder.find(chain, version.size(), strings, hash.ofAll(strings)).codes;
   }
 
   Reply.Blocks encode(NodeRequest.Encode encode) {
-    ChainReader reader = new ChainReader(spec.shards());
+    Finder finder = holdings.newFinder();
     Strings strings = new Strings();
     List<byte[]> answers = new ArrayList<>();
     int total = 0;
@@ -67,23 +63,21 @@ final class Lookups {
             "A request has over " + MAX_STRINGS_TO_ENCODE + " strings.");
       }
       long[] hashes = hash.ofAll(strings);
-      long[] codes = new long[hashes.length];
-      long size = encode.at().size();
-      List<ChainReader.Part> parts = new ArrayList<>();
+      List<Finder.Part> parts = new ArrayList<>();
       for (int from = 0, to; from < hashes.length; from = to) {
         to = endOfShard(hashes, from);
         Chain chain = proof.proven(spec.shardOf(hashes[from]), encode.at());
-        parts.add(new ChainReader.Part(chain, size, from, to));
+        parts.add(new Finder.Part(chain, from, to));
       }
-      reader.encode(parts, size, strings, hashes, codes);
-      confirmMisses(encode.at(), strings, codes);
+      long[] codes = finder.find(parts, encode.at().size(), strings, hashes);
+      confirmMisses(finder, encode.at(), strings, codes);
       answers.add(PackedCodes.pack(codes));
     }
     return new Reply.Blocks(answers);
   }
 
   /** A miss is worked out twice (R4). A hit is its own proof. */
-  private void confirmMisses(Head version, Strings strings, long[] codes) {
+  private void confirmMisses(Finder finder, Head version, Strings strings, long[] codes) {
     if (spec.shards() != secondShardCount) {
       throw PermacodeException.damaged(
           "The shard count of '%s' has changed in memory. Restart this node, and test its memory."
@@ -99,8 +93,8 @@ final class Lookups {
     for (int from = 0, to; from < hashes.length; from = to) {
       to = endOfShard(hashes, from);
       int shard = spec.shardOf(hashes[from]);
-      new SecondSearch(spec, holdings.shard(shard), proof.proven(shard, version), version.size())
-          .confirmMisses(misses, hashes, from, to);
+      Finder.Part part = new Finder.Part(proof.proven(shard, version), from, to);
+      finder.confirmMisses(shard, part, version.size(), misses, hashes);
     }
   }
 
@@ -125,7 +119,7 @@ final class Lookups {
     }
     int expected = Math.min(codes.length, PackedBlock.MAX_COUNT);
     Strings strings = new Strings(expected, USUAL_STRING_BYTES * expected);
-    if (!inVersion || !new ChainReader(spec.shards()).decode(chains, codes, strings)) {
+    if (!inVersion || !holdings.newFinder().decode(chains, codes, strings)) {
       throw PermacodeException.invalid("A code is not in the shard that was asked.");
     }
     return new Reply.Blocks(List.of(Packer.pack(strings)));

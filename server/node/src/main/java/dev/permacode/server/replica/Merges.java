@@ -1,6 +1,5 @@
 package dev.permacode.server.replica;
 
-import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.storage.Compaction;
 import dev.permacode.storage.Holdings;
@@ -21,7 +20,6 @@ final class Merges {
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
   private final Scheduler scheduler;
-  private final Disk disk;
   private final Supplier<List<Holdings>> dictionaries;
   private final BooleanSupplier needsRoom;
   private final LongConsumer pace;
@@ -30,13 +28,11 @@ final class Merges {
 
   Merges(
       Scheduler scheduler,
-      Disk disk,
       Supplier<List<Holdings>> dictionaries,
       BooleanSupplier needsRoom,
       LongConsumer pace) {
     this.needsRoom = needsRoom;
     this.scheduler = scheduler;
-    this.disk = disk;
     this.dictionaries = dictionaries;
     this.pace = pace;
     this.lanes = LANE_BYTES.stream().map(Lane::new).toList();
@@ -83,9 +79,7 @@ final class Merges {
 
     private void mergeOnce(Holdings holdings) {
       Compaction merge =
-          isOpen()
-              ? Compaction.claim(disk, holdings, maxBytes, needsRoom.getAsBoolean()).orElse(null)
-              : null;
+          isOpen() ? holdings.claimMerge(maxBytes, needsRoom.getAsBoolean()).orElse(null) : null;
       if (merge != null) {
         runningBytes = merge.bytes();
         try {

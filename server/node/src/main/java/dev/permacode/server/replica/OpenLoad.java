@@ -152,14 +152,14 @@ final class OpenLoad implements AutoCloseable {
       if (segment == null) {
         continue;
       }
-      byte[] header = Codec.encode(StoredSlab.class, segment.header().stored());
-      if (segment.slab().isEmpty()) {
+      byte[] header = segment.encodeHeader();
+      if (segment.extents() == 0) {
         extents.add(new Reply.Extent(header, 0, new byte[0]));
       }
       for (int n = request.extents()[i];
-          n < segment.header().extents() && bytes < COPY_REPLY_BYTES;
+          n < segment.extents() && bytes < COPY_REPLY_BYTES;
           n++) {
-        if (bytes + segment.header().extentBytes(n) > request.maxBytes()) {
+        if (bytes + segment.extentBytes(n) > request.maxBytes()) {
           return new Reply.Extents(extents, true);
         }
         extents.add(new Reply.Extent(header, n, pagesOf(segment, n)));
@@ -171,8 +171,8 @@ final class OpenLoad implements AutoCloseable {
 
   private byte[] pagesOf(StagedSegment segment, int extent) {
     return built
-        .find(segment.header(), extent)
-        .orElseGet(() -> segment.slab().orElseThrow().readExtent(extent));
+        .find(segment, extent)
+        .orElseGet(() -> segment.readExtent(extent));
   }
 
   @Override

@@ -8,12 +8,9 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.storage.PackCheck;
-import dev.permacode.storage.PackFile;
-import dev.permacode.storage.PackWriter;
+import dev.permacode.storage.RepairFile;
 import dev.permacode.storage.RepairWriter;
 import dev.permacode.storage.ShardHolding;
-import dev.permacode.storage.SlabCheck;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +18,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -98,7 +94,7 @@ final class Repair {
       return true;
     }
     if (!repair.trouble.isEmpty()) {
-      PackCheck.reconsider(shards.holdings);
+      shards.holdings.checks().reconsiderDamage();
       throw PermacodeException.unavailable(repair.trouble);
     }
     return false;
@@ -107,8 +103,8 @@ final class Repair {
   /** The fault was in the shard's files, which are then marked for repair, or else in memory. */
   private static void settleDoubt(Shards shards, ShardHolding shard) {
     try {
-      shards.holdings.readers.over(
-          shard::chain, chain -> SlabCheck.verify(shards.spec, chain, chain.through().size()));
+      shards.holdings.readingChain(
+          shard::chain, chain -> shards.holdings.checks().verify(chain, chain.through().size()));
     } catch (PermacodeException e) {
       e.rethrowUnless(Kind.DAMAGED);
     }
@@ -141,7 +137,7 @@ final class Repair {
         behind.stream()
             .flatMap(s -> s.gap(window.from(), window.steps(s.shard())).stream())
             .toList();
-    try (PackWriter pack = new PackWriter(machine.scheduler(), machine.disk(), shards.spec)) {
+    try (RepairFile file = shards.holdings.newRepairFile()) {
       machine
           .scheduler()
           .parallel(
@@ -149,12 +145,10 @@ final class Repair {
               threadsFor(gaps),
               i -> {
                 if (fetched.get() < STRINGS_PER_PASS) {
-                  fetch(pack, gaps.get(i));
+                  fetch(file, gaps.get(i));
                 }
               });
-      Optional<PackFile> file = pack.sealChecked();
-      file.ifPresent(shards.holdings::addMerged);
-      return file.isPresent();
+      return file.publish();
     }
   }
 
@@ -170,8 +164,8 @@ final class Repair {
     return small ? Math.max(heavy, Math.min(machine.lookupThreads(), SMALL_GAPS_AT_ONCE)) : heavy;
   }
 
-  private void fetch(PackWriter pack, RepairWriter.Gap gap) {
-    RepairWriter writer = new RepairWriter(pack, gap);
+  private void fetch(RepairFile file, RepairWriter.Gap gap) {
+    RepairWriter writer = file.newWriter(gap);
     List<Integer> sources = sourcesOf(gap.shard());
     try {
       for (int source = 0, misses = 0; !writer.isComplete(); ) {
@@ -182,7 +176,7 @@ final class Repair {
         if (strings.count() > 0) {
           underWay.merge(
               gap.shard(), strings.totalBytes() + (long) INDEX_BYTES * strings.count(), Long::sum);
-          if (wouldReachReserve(pack)) {
+          if (wouldReachReserve(file)) {
             trouble =
                 "It has no room for shard %d of '%s'. Free some space, or add nodes."
                     .formatted(gap.shard(), shards.spec.name());
@@ -215,11 +209,11 @@ final class Repair {
   }
 
   /** The disk may have yet to see the file's last blocks, and loads write beside it. */
-  private boolean wouldReachReserve(PackWriter pack) {
+  private boolean wouldReachReserve(RepairFile file) {
     long buffered =
         underWay.values().stream().mapToLong(bytes -> Math.min(bytes, MOST_BUFFERED_BYTES)).sum();
     return reserve > 0
-        && Math.min(freeAtStart - pack.size(), machine.disk().freeBytes()) - buffered < reserve;
+        && Math.min(freeAtStart - file.size(), machine.disk().freeBytes()) - buffered < reserve;
   }
 
   /**
@@ -256,7 +250,7 @@ final class Repair {
         new NodeRequest.Salvage(
             shards.spec.id(), shard, writer.wantedFirstCodes(), writer.wantedCounts(), unconfirmed);
     if (node == machine.membership().id()) {
-      return shards.holdings.readers.during(() -> shards.salvage(request));
+      return shards.holdings.reading(() -> shards.salvage(request));
     }
     if (!unreachable.contains(node)) {
       Duration patience =

@@ -25,7 +25,7 @@ final class Room {
     this.progress = progress;
     this.layout = shards.layout();
     this.others = new OtherCopies(shards, progress.head());
-    this.ballast = new Ballast(shards.holdings, progress);
+    this.ballast = shards.holdings.ballast(progress);
   }
 
   /** For a repair that has no room beside the file that it is to replace. */

@@ -2,7 +2,6 @@ package dev.permacode.server.replica;
 
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.storage.Holdings;
-import dev.permacode.storage.PackCheck;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.RecordFile;
 import java.lang.System.Logger.Level;
@@ -149,6 +148,6 @@ final class Scrub {
   private static Stream<Item> itemsOf(Holdings holdings, Predicate<PackFile> chosen) {
     return holdings.files().stream()
         .filter(chosen)
-        .map(p -> new Item(p.name(), p.size(), pace -> PackCheck.findDamage(holdings, p, pace)));
+        .map(p -> new Item(p.name(), p.size(), pace -> holdings.checks().findDamage(p, pace)));
   }
 }

@@ -14,9 +14,7 @@ import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Chain;
 import dev.permacode.storage.Holdings;
-import dev.permacode.storage.Salvage;
 import dev.permacode.storage.ShardHolding;
-import dev.permacode.storage.SlabHeader;
 import dev.permacode.storage.StagedSegment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,7 +82,7 @@ final class Shards {
     this.advanced = new Signal(machine.scheduler());
     this.following = new Permits(machine.scheduler(), 1);
     int[] placed = placed(layout, machine.membership().id());
-    this.holdings = new Holdings(machine.scheduler(), machine.disk(), spec, placed);
+    this.holdings = Holdings.open(machine.scheduler(), machine.disk(), spec, placed);
     try {
       confirmWhatWasFound(placed);
     } catch (RuntimeException e) {
@@ -113,23 +111,20 @@ final class Shards {
 
   private void confirmWhatWasFound(int[] placed) {
     List<Head> seen = new ArrayList<>(machine.seenVersions().newest(spec.id()).stream().toList());
-    holdings.unconfirmed().forEach(header -> seen.add(merged(header).last()));
+    holdings.unconfirmed().forEach(claim -> seen.add(claim.last()));
     Map<Head, Change> changes = history.recall(seen, placed);
     changes.keySet().forEach(head -> noteConfirmed(head.version()));
     holdings.confirm(
-        header -> changes.containsKey(merged(header).last()),
-        header ->
-            Stream.ofNullable(changes.get(merged(header).last()))
+        claim -> changes.containsKey(claim.last()),
+        claim ->
+            Stream.ofNullable(changes.get(claim.last()))
                 .flatMap(change -> change.segments().stream())
-                .anyMatch(
-                    s ->
-                        s.shard() == header.shard() && s.shardDigest() == merged(header).digest()));
+                .anyMatch(s -> s.shard() == claim.shard() && s.shardDigest() == claim.digest()));
   }
 
   Strings salvage(NodeRequest.Salvage wanted) {
-    return wanted.unconfirmed()
-        ? Salvage.readUnconfirmed(holdings, wanted.shard(), wanted.firstCodes(), wanted.counts())
-        : Salvage.read(holdings, wanted.shard(), wanted.firstCodes(), wanted.counts());
+    return holdings.salvage(
+        wanted.shard(), wanted.firstCodes(), wanted.counts(), wanted.unconfirmed());
   }
 
   /** Whether this node has seen versions that the catalog seems to lack. */
@@ -140,16 +135,12 @@ final class Shards {
   /** Such a slab may also hold the only copy of earlier versions, until its shard is repaired. */
   void discard(List<Head> abandoned, Head head) {
     holdings.discard(
-        header ->
-            abandoned.contains(merged(header).last())
+        claim ->
+            abandoned.contains(claim.last())
                 && holdings
-                    .find(header.shard())
+                    .find(claim.shard())
                     .filter(shard -> shard.isBehind() || lacks(shard, head.version()))
                     .isEmpty());
-  }
-
-  private static SlabHeader.Merged merged(SlabHeader header) {
-    return (SlabHeader.Merged) header.origin();
   }
 
   /** The layout in the newest topology that this node has. */
@@ -220,16 +211,16 @@ final class Shards {
         holdings.shards().stream().mapToLong(s -> s.chain().through().size()).max().orElse(0);
     List<StagedSegment> large =
         segments.stream()
-            .filter(s -> s.header().count() > StagingPass.FEW_STRINGS && s.needsRebase(size))
+            .filter(s -> s.stagedCount() > StagingPass.FEW_STRINGS && s.needsRebase(size))
             .toList();
     machine.scheduler().parallel(large.size(), machine.workers(), i -> rebaseEarly(large.get(i)));
   }
 
   private void rebaseEarly(StagedSegment segment) {
     try {
-      holdings.readers.during(
+      holdings.reading(
           () -> {
-            Chain chain = holdings.shard(segment.header().shard()).chain();
+            Chain chain = holdings.shard(segment.shard()).chain();
             return segment.rebase(chain, chain.through().size());
           });
     } catch (PermacodeException theTurnTriesAgain) {
@@ -246,8 +237,8 @@ final class Shards {
     List<ShardHolding> behind = holdings.shards().stream().filter(ShardHolding::isBehind).toList();
     Map<StagingId, Long> checkedSizes = new HashMap<>();
     behind.stream()
-        .flatMap(shard -> shard.stagedAndClosed(progress).stream())
-        .forEach(staged -> checkedSizes.merge(staged.id(), staged.checkedSize(), Math::min));
+        .flatMap(shard -> shard.stagedAndClosed(progress).entrySet().stream())
+        .forEach(staged -> checkedSizes.merge(staged.getKey(), staged.getValue(), Math::min));
     Set<StagingId> closed = Set.copyOf(checkedSizes.keySet());
     committed.keySet().retainAll(closed);
     checkedSizes.keySet().removeAll(committed.keySet());
@@ -311,7 +302,7 @@ final class Shards {
               i -> {
                 ShardHolding shard = walking.get(i);
                 followed[i] =
-                    holdings.readers.during(
+                    holdings.reading(
                         () ->
                             shard.follow(window.from(), window.to(), window.steps(shard.shard())));
               });

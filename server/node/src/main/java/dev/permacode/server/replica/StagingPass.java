@@ -1,4 +1,6 @@
 package dev.permacode.server.replica;
+import dev.permacode.storage.SegmentCopies;
+import dev.permacode.storage.StagingFile;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
@@ -12,9 +14,7 @@ import dev.permacode.core.wire.Codec;
 import dev.permacode.records.StoredSlab;
 import dev.permacode.server.replica.Copying.Catch;
 import dev.permacode.storage.PackFile;
-import dev.permacode.storage.PackWriter;
 import dev.permacode.storage.SegmentWriter;
-import dev.permacode.storage.SlabHeader;
 import dev.permacode.storage.StagedSegment;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -123,15 +123,15 @@ final class StagingPass {
   }
 
   void run() {
-    try (PackWriter pack = new PackWriter(machine.scheduler(), machine.disk(), shards.spec)) {
+    try (StagingFile file = shards.holdings.newStagingFile(id)) {
       List<CompletableFuture<Boolean>> tasks = new ArrayList<>();
-      toCopy.forEach((server, wanted) -> startCopies(pack, server, wanted, tasks));
-      startBuilds(pack, tasks);
+      toCopy.forEach((server, wanted) -> startCopies(file, server, wanted, tasks));
+      startBuilds(file, tasks);
       tasks.forEach(machine.scheduler()::join);
-      Optional<PackFile> sealed = pack.seal();
+      boolean hasWritten = file.seal();
       shards.rebaseEarly(List.copyOf(written.values()));
-      shards.holdings.addStaged(sealed, written.values());
-      if (sealed.isPresent() && failed.isEmpty() && !cancelled.isDone()) {
+      file.publish(written.values());
+      if (hasWritten && failed.isEmpty() && !cancelled.isDone()) {
         machine.lastLoadLackedRoom().set(false);
       }
     } catch (RuntimeException | VirtualMachineError e) {
@@ -153,7 +153,7 @@ final class StagingPass {
     }
   }
 
-  private void startBuilds(PackWriter pack, List<CompletableFuture<Boolean>> tasks) {
+  private void startBuilds(StagingFile file, List<CompletableFuture<Boolean>> tasks) {
     WorkQueue builders = new WorkQueue(machine.scheduler(), machine.workers());
     List<Integer> waiting = new ArrayList<>(toServe);
     while (!waiting.isEmpty()) {
@@ -166,7 +166,7 @@ final class StagingPass {
       waiting.removeIf(
           shard -> {
             Optional<Candidates.Proven> proven = load.candidates.prove(runs, shard);
-            proven.ifPresent(all -> startBuild(pack, shard, all, builders, tasks));
+            proven.ifPresent(all -> startBuild(file, shard, all, builders, tasks));
             return proven.isPresent();
           });
       if (toBuild.get() < unbuilt) {
@@ -183,13 +183,13 @@ final class StagingPass {
 
   /** Small segments are built here and announced together, so one copy takes them all. */
   private void startBuild(
-      PackWriter pack,
+      StagingFile file,
       int shard,
       Candidates.Proven proven,
       WorkQueue builders,
       List<CompletableFuture<Boolean>> tasks) {
     if (proven.slices().stream().mapToLong(slice -> slice.count).sum() <= FEW_STRINGS) {
-      build(pack, shard, new CandidateMerge(load.candidates, proven, shards.spec));
+      build(file, shard, new CandidateMerge(load.candidates, proven, shards.spec));
       return;
     }
     tasks.add(
@@ -197,21 +197,19 @@ final class StagingPass {
             () -> {
               if (!cancelled.isDone()) {
                 CandidateMerge merge = new CandidateMerge(load.candidates, proven, shards.spec);
-                machine.merge(merge.peakBytes(), () -> build(pack, shard, merge));
+                machine.merge(merge.peakBytes(), () -> build(file, shard, merge));
               }
               load.news.raise();
               return true;
             }));
   }
 
-  private void build(PackWriter pack, int shard, CandidateMerge merge) {
+  private void build(StagingFile file, int shard, CandidateMerge merge) {
     try {
       if (!cancelled.isDone()) {
         BuiltExtents.Keeper keeper = load.built.newKeeper();
-        SegmentWriter writer = new SegmentWriter(pack, shard, keeper);
-        StagedSegment segment =
-            merge.stage(id, writer, shards.holdings.shard(shard), shards.holdings.readers);
-        keeper.finish(segment.header());
+        StagedSegment segment = merge.stage(file, file.newSegment(shard, keeper));
+        keeper.finish(segment);
         written.put(shard, segment);
         toBuild.decrementAndGet();
       }
@@ -224,33 +222,32 @@ final class StagingPass {
   }
 
   private void startCopies(
-      PackWriter pack, int server, List<Integer> wanted, List<CompletableFuture<Boolean>> tasks) {
+      StagingFile file, int server, List<Integer> wanted, List<CompletableFuture<Boolean>> tasks) {
     int lanes = Math.min(wanted.size(), Math.ceilDiv(machine.workers(), 8));
     for (int lane = 0; lane < lanes; lane++) {
-      Map<Integer, List<Long>> copied = new TreeMap<>();
+      List<Integer> own = new ArrayList<>();
       for (int i = lane; i < wanted.size(); i += lanes) {
-        copied.put(wanted.get(i), new ArrayList<>());
+        own.add(wanted.get(i));
       }
-      tasks.add(machine.scheduler().fork(() -> copy(pack, server, copied)));
+      tasks.add(machine.scheduler().fork(() -> copy(server, file.newCopies(own))));
     }
   }
 
-  /** {@code copied} has, for each shard that is still wanted, where its extents went so far. */
-  private boolean copy(PackWriter pack, int server, Map<Integer, List<Long>> copied) {
-    Map<Integer, SlabHeader> headers = new TreeMap<>();
-    Consumer<Reply.Extent> store = extent -> store(pack, extent, copied, headers);
+  private boolean copy(int server, SegmentCopies copies) {
+    Consumer<Reply.Extent> store =
+        extent -> copies.add(extent).ifPresent(segment -> written.put(segment.shard(), segment));
     machine.copying().openLane();
     try {
-      while (!copied.isEmpty() && !cancelled.isDone()) {
+      while (!copies.wantedShards().isEmpty() && !cancelled.isDone()) {
         boolean nothingMoreComing = load.isClosed();
         Catch brought =
-            machine.copying().fetch(most -> ask(server, copyRequest(copied, most), store));
+            machine.copying().fetch(most -> ask(server, copyRequest(copies, most), store));
         if (brought == Catch.NOTHING && nothingMoreComing) {
           return true;
         }
       }
     } catch (RuntimeException e) {
-      fail(List.copyOf(copied.keySet()), e);
+      fail(copies.wantedShards(), e);
     } finally {
       machine.copying().closeLane();
     }
@@ -273,42 +270,13 @@ final class StagingPass {
     return reply.withheld() ? Catch.TOO_LARGE : Catch.NOTHING;
   }
 
-  private NodeRequest.Copy copyRequest(Map<Integer, List<Long>> copied, int maxBytes) {
+  private NodeRequest.Copy copyRequest(SegmentCopies copies, int maxBytes) {
     return new NodeRequest.Copy(
         shards.spec.id(),
         id,
-        copied.keySet().stream().mapToInt(Integer::intValue).toArray(),
-        copied.values().stream().mapToInt(List::size).toArray(),
+        copies.wantedShards().stream().mapToInt(Integer::intValue).toArray(),
+        copies.wantedExtents(),
         maxBytes);
-  }
-
-  private void store(
-      PackWriter pack,
-      Reply.Extent extent,
-      Map<Integer, List<Long>> copied,
-      Map<Integer, SlabHeader> headers) {
-    SlabHeader header = SlabHeader.of(Codec.decode(StoredSlab.class, extent.header()));
-    if (!header.hasSealOf(shards.spec)) {
-      throw PermacodeException.damaged("A copy of shard " + header.shard() + " has a bad seal.");
-    }
-    List<Long> positions = copied.get(header.shard());
-    if (positions == null
-        || positions.size() != extent.number()
-        || !header.equals(headers.computeIfAbsent(header.shard(), shard -> header))
-        || !(header.origin() instanceof SlabHeader.Staged origin && origin.id().equals(id))) {
-      throw PermacodeException.unavailable("A segment changed while it was being copied.");
-    }
-    if (header.count() == 0) {
-      written.put(header.shard(), StagedSegment.empty(pack, header.shard(), origin));
-      copied.remove(header.shard());
-      return;
-    }
-    positions.add(pack.appendCopy(header, extent.number(), extent.pages()));
-    if (positions.size() == header.extents()) {
-      long[] extents = positions.stream().mapToLong(Long::longValue).toArray();
-      written.put(header.shard(), StagedSegment.of(shards.spec, pack.addCopy(header, extents)));
-      copied.remove(header.shard());
-    }
   }
 
   private void fail(List<Integer> given, Throwable cause) {

@@ -4,7 +4,6 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.storage.PackFile;
-import dev.permacode.storage.PackWriter;
 import java.time.Duration;
 import java.util.function.Function;
 
@@ -14,7 +13,7 @@ import java.util.function.Function;
  * show that the disk has healed.
  */
 final class WriteTrial {
-  private static final String NAME = "trial" + PackFile.SUFFIX + PackWriter.UNFINISHED;
+  private static final String NAME = "trial" + PackFile.SUFFIX + PackFile.UNFINISHED;
   private static final int BYTES = 4096;
 
   private final Disk disk;

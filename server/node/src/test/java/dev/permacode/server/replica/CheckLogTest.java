@@ -7,11 +7,9 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Holdings;
-import dev.permacode.storage.PackWriter;
-import dev.permacode.storage.SecondSearch;
 import dev.permacode.storage.SegmentWriter;
-import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.StagedSegment;
+import dev.permacode.storage.StagingFile;
 import dev.permacode.testkit.InlineScheduler;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -107,14 +105,13 @@ class CheckLogTest {
   void anIndexStaysCheckedThroughARestartUnlessItsFileIsWrittenTo() throws IOException {
     Path file;
     try (Holdings holdings = openHoldings();
-        PackWriter pack = new PackWriter(clock, new LocalDisk(folder), SPEC)) {
+        StagingFile staging = holdings.newStagingFile(new StagingId(1, 1))) {
       Strings apple = Strings.of(List.of("apple"));
-      ShardHolding shard = holdings.shard(0);
-      SegmentWriter writer = new SegmentWriter(pack, 0, _ -> false);
+      SegmentWriter writer = staging.newSegment(0, _ -> false);
       writer.addChosen(apple, SPEC.hash().ofAll(apple), new int[] {0}, 1);
-      StagedSegment segment =
-          writer.finish(new StagingId(1, 1), new SecondSearch(SPEC, shard, shard.chain(), 0));
-      holdings.addStaged(pack.seal(), List.of(segment));
+      StagedSegment segment = staging.finish(writer, 0);
+      staging.seal();
+      staging.publish(List.of(segment));
       log.noteIndexes(holdings);
       log.save(List.of());
       file = folder.resolve(holdings.files().getFirst().name());
@@ -126,7 +123,7 @@ class CheckLogTest {
   }
 
   private Holdings openHoldings() {
-    return new Holdings(clock, new LocalDisk(folder), SPEC, new int[] {0});
+    return Holdings.open(clock, new LocalDisk(folder), SPEC, new int[] {0});
   }
 
   private List<Integer> uncheckedAfterARestart() {

@@ -16,12 +16,10 @@ import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.World;
 import dev.permacode.storage.Chain;
 import dev.permacode.storage.Holdings;
-import dev.permacode.storage.PackWriter;
 import dev.permacode.storage.RecordFile;
+import dev.permacode.storage.RepairFile;
 import dev.permacode.storage.RepairWriter;
-import dev.permacode.storage.Salvage;
 import dev.permacode.storage.ShardHolding;
-import dev.permacode.storage.SlabCheck;
 import dev.permacode.storage.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,22 +31,20 @@ final class Autopsy {
   static final String IDENTITY = "identity";
 
   private final Truth truth;
-  private final SimProcess examiner;
-  private final Disk disk;
   private final Holdings holdings;
   private final int member;
   private final boolean hasMerged;
 
   Autopsy(Truth truth, Drive.Image image) {
     this.truth = truth;
-    examiner = new SimProcess(new World(0, null), "examiner");
-    disk = mount(examiner, image);
+    SimProcess examiner = new SimProcess(new World(0, null), "examiner");
+    Disk disk = mount(examiner, image);
     member = memberIn(image, IDENTITY);
     DictionarySpec spec = truth.layout().spec();
-    holdings = new Holdings(examiner, disk, spec, IntStream.range(0, spec.shards()).toArray());
+    holdings = Holdings.open(examiner, disk, spec, IntStream.range(0, spec.shards()).toArray());
     hasMerged = !holdings.unconfirmed().isEmpty();
     // A merged slab that the catalog would disown fails to link with the steps around it.
-    holdings.confirm(_ -> true, header -> true);
+    holdings.confirm(_ -> true, _ -> true);
   }
 
   private static Disk mount(SimProcess examiner, Drive.Image image) {
@@ -82,7 +78,7 @@ final class Autopsy {
         return false;
       }
       Chain chain = holdings.shard(shard).chain();
-      SlabCheck.verify(holdings.spec(), chain, chain.through().size());
+      holdings.checks().verify(chain, chain.through().size());
       return true;
     } catch (PermacodeException e) {
       e.rethrowUnless(Kind.DAMAGED);
@@ -120,19 +116,18 @@ final class Autopsy {
 
   /** Slabs that overlap can hold every string and still not link up as they are. */
   private boolean fillFromOwnSlabs(RepairWriter.Gap gap) {
-    try (PackWriter pack = new PackWriter(examiner, disk, holdings.spec())) {
-      RepairWriter writer = new RepairWriter(pack, gap);
+    try (RepairFile file = holdings.newRepairFile()) {
+      RepairWriter writer = file.newWriter(gap);
       while (!writer.isComplete()) {
         Strings found =
-            Salvage.read(holdings, gap.shard(), writer.wantedFirstCodes(), writer.wantedCounts());
+            holdings.salvage(gap.shard(), writer.wantedFirstCodes(), writer.wantedCounts(), false);
         if (found.count() == 0) {
           return false;
         }
         writer.add(found);
       }
       writer.finish();
-      holdings.addMerged(pack.seal().orElseThrow());
-      return true;
+      return file.publish();
     }
   }
 

@@ -8,7 +8,6 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
-import dev.permacode.storage.PackWriter;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeMap;
@@ -59,7 +58,7 @@ final class DeletesOnlyTheNeedless extends Check {
     deletions.add(new Deletion(process, file));
     // A writer that fails deletes both names. Its file may be whole, but nothing rests on it.
     if (!file.endsWith(PackFile.SUFFIX)
-        || deletions.contains(new Deletion(process, file + PackWriter.UNFINISHED))) {
+        || deletions.contains(new Deletion(process, file + PackFile.UNFINISHED))) {
       return;
     }
     Drive.Image with = cluster.host(process.name()).orElseThrow().drive().durableImage();

@@ -1,0 +1,468 @@
+package dev.permacode.storage;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Progress;
+import dev.permacode.core.protocol.StagingId;
+import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.strings.Strings;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One dictionary's pack files on this node, and the shards that they make up. */
+final class PackHoldings implements Holdings {
+  private static final System.Logger LOG = System.getLogger(PackHoldings.class.getName());
+
+  /** A deleted file stays open at least this long, for replicas that are still copying its load. */
+  private static final Duration LINGER = Duration.ofSeconds(5);
+
+  final Readers readers = new Readers();
+
+  /** The inputs of the merges that are running, and the lock for choosing more. */
+  final Set<PackFile> merging = ConcurrentHashMap.newKeySet();
+
+  private final Scheduler scheduler;
+  private final Disk disk;
+  private final DictionarySpec spec;
+  private final KeyedHash hash;
+  private final List<PackFile> files = new ArrayList<>();
+  private final Set<String> unreadable = new TreeSet<>();
+  private final List<Retired> retired = new ArrayList<>();
+
+  private final List<Slab> unconfirmed = new ArrayList<>();
+
+  /** By shard, the slabs of those that have left this node and are not yet released. */
+  private final Map<Integer, List<Slab>> departed = new TreeMap<>();
+
+  /** See {@link #retrace}. */
+  private final Map<Integer, ShardHolding> retraced = new TreeMap<>();
+
+  private volatile Map<Integer, ShardHolding> shards = Map.of();
+
+  private record Retired(PackFile file, long number, Deadline linger) {}
+
+  /** Slabs with the same start can stand in for each other. */
+  private record Start(int shard, Object stagingOrDigest) {
+    static Start of(Slab slab) {
+      return new Start(
+          slab.header().shard(),
+          switch (slab.header().origin()) {
+            case SlabHeader.Staged staged -> staged.id();
+            case SlabHeader.Merged merged -> merged.parentDigest();
+          });
+    }
+  }
+
+  PackHoldings(Scheduler scheduler, Disk disk, DictionarySpec spec, int[] placed) {
+    this.scheduler = scheduler;
+    this.disk = disk;
+    this.spec = spec;
+    this.hash = spec.hash();
+    place(placed);
+    try {
+      for (String name : disk.list()) {
+        if (name.startsWith(spec.identity()) && name.endsWith(PackFile.SUFFIX)) {
+          open(name).ifPresentOrElse(files::add, () -> noteUnreadable(name));
+        }
+      }
+      List<Slab> found = files.stream().flatMap(file -> file.slabs().stream()).toList();
+      checkAlternatives(found);
+      takeInSlabs(found);
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void retryUnreadable() {
+    for (String name : unreadable()) {
+      if (disk.list().contains(name)) {
+        open(name).ifPresent(this::takeInReadable);
+      }
+    }
+  }
+
+  private synchronized void takeInReadable(PackFile file) {
+    if (unreadable.remove(file.name())) {
+      files.add(file);
+      takeInSlabs(file.slabs());
+    } else {
+      // It was given up while it was being opened.
+      file.close();
+    }
+  }
+
+  private Optional<PackFile> open(String name) {
+    try {
+      return Optional.of(PackFile.open(scheduler, disk, name, spec));
+    } catch (PermacodeException e) {
+      if (e.kind() != Kind.DAMAGED && e.kind() != Kind.UNAVAILABLE) {
+        throw e;
+      }
+      if (!unreadable().contains(name)) {
+        LOG.log(Level.WARNING, "{0} Its strings will be copied from other nodes.", e.getMessage());
+      }
+      return Optional.empty();
+    }
+  }
+
+  private void noteUnreadable(String name) {
+    unreadable.add(name);
+    // It may hold any shard that was ever here.
+    IntStream.range(0, spec.shards()).forEach(this::noteIfDeparted);
+  }
+
+  @Override
+  public void takeBackDeparted() {
+    for (int shard : departed()) {
+      Optional<List<Slab>> left = leftByReturned(shard);
+      left.ifPresent(this::checkAlternatives);
+      synchronized (this) {
+        if (left.isPresent() && left.equals(leftByReturned(shard))) {
+          takeInSlabs(left.get());
+          release(shard);
+        }
+      }
+    }
+  }
+
+  private synchronized Optional<List<Slab>> leftByReturned(int shard) {
+    return find(shard).map(_ -> departed.get(shard)).map(List::copyOf);
+  }
+
+  private Collection<List<Slab>> placedByStart(List<Slab> found) {
+    return found.stream()
+        .filter(slab -> shards.containsKey(slab.header().shard()))
+        .collect(Collectors.groupingBy(Start::of, LinkedHashMap::new, Collectors.toList()))
+        .values();
+  }
+
+  /** Only one will be kept, and another may have been written because this one is damaged. */
+  private void checkAlternatives(List<Slab> found) {
+    placedByStart(found).stream()
+        .filter(alternatives -> alternatives.size() > 1)
+        .flatMap(List::stream)
+        .collect(Collectors.groupingBy(Slab::file, LinkedHashMap::new, Collectors.toList()))
+        .forEach(PackCheck::markDamaged);
+  }
+
+  private void takeInSlabs(List<Slab> found) {
+    found.forEach(this::keepIfDeparted);
+    for (List<Slab> alternatives : placedByStart(found)) {
+      for (Slab slab : alternatives) {
+        switch (slab.header().origin()) {
+          case SlabHeader.Staged _ ->
+              shard(slab.header().shard()).addStaged(StagedSegment.of(spec, slab));
+          case SlabHeader.Merged _ -> unconfirmed.add(slab);
+        }
+      }
+    }
+  }
+
+  @Override
+  public DictionarySpec spec() {
+    return spec;
+  }
+
+  @Override
+  public synchronized void place(int[] placed) {
+    Set<Integer> held = shards.keySet();
+    List<Slab> before =
+        Stream.concat(slabsInUse().stream(), unconfirmed.stream()).distinct().toList();
+    Map<Integer, ShardHolding> next = new TreeMap<>();
+    Arrays.stream(placed)
+        .forEach(
+            shard ->
+                next.put(
+                    shard, shards.getOrDefault(shard, new ShardHolding(shard, spec.emptyHead()))));
+    // Hashed, since every lookup asks, and still in order.
+    shards = new LinkedHashMap<>(next);
+    before.forEach(this::keepIfDeparted);
+    if (!unreadable.isEmpty()) {
+      held.forEach(this::noteIfDeparted);
+    }
+  }
+
+  private void noteIfDeparted(int shard) {
+    if (!shards.containsKey(shard)) {
+      departed.putIfAbsent(shard, new ArrayList<>());
+    }
+  }
+
+  private void keepIfDeparted(Slab slab) {
+    if (!shards.containsKey(slab.header().shard())) {
+      departed.computeIfAbsent(slab.header().shard(), _ -> new ArrayList<>()).add(slab);
+      retraced.remove(slab.header().shard());
+    }
+  }
+
+  @Override
+  public synchronized List<Integer> departed() {
+    return List.copyOf(departed.keySet());
+  }
+
+  @Override
+  public synchronized void release(int shard) {
+    departed.remove(shard);
+    retraced.remove(shard);
+  }
+
+  @Override
+  public synchronized ShardHolding retrace(int shard) {
+    return retraced.computeIfAbsent(shard, this::holdingOfDeparted);
+  }
+
+  private ShardHolding holdingOfDeparted(int shard) {
+    ShardHolding holding = new ShardHolding(shard, spec.emptyHead());
+    for (Slab slab : departed.getOrDefault(shard, List.of())) {
+      switch (slab.header().origin()) {
+        case SlabHeader.Staged _ -> holding.addStaged(StagedSegment.of(spec, slab));
+        case SlabHeader.Merged _ -> holding.add(Link.merged(slab));
+      }
+    }
+    return holding;
+  }
+
+  @Override
+  public Collection<ShardHolding> shards() {
+    return shards.values();
+  }
+
+  @Override
+  public ShardHolding shard(int shard) {
+    ShardHolding holding = shards.get(shard);
+    if (holding == null) {
+      throw PermacodeException.unavailable("Shard " + shard + " is not on this node.");
+    }
+    return holding;
+  }
+
+  @Override
+  public Optional<ShardHolding> find(int shard) {
+    return Optional.ofNullable(shards.get(shard));
+  }
+
+  @Override
+  public synchronized List<Claim> unconfirmed() {
+    return unconfirmed.stream().map(PackHoldings::claimOf).toList();
+  }
+
+  private static Claim claimOf(Slab merged) {
+    Link link = Link.merged(merged);
+    return new Claim(merged.header().shard(), link.last(), link.digest());
+  }
+
+  @Override
+  public synchronized void confirm(Predicate<Claim> isKnown, Predicate<Claim> matches) {
+    unconfirmed.stream().filter(slab -> matches.test(claimOf(slab))).forEach(this::link);
+    discard(isKnown);
+    shards().forEach(ShardHolding::linkSpares);
+  }
+
+  @Override
+  public synchronized void discard(Predicate<Claim> chosen) {
+    unconfirmed.removeIf(slab -> chosen.test(claimOf(slab)));
+  }
+
+  /** Slabs that the catalog has not vouched for, and those of a shard that has left. */
+  synchronized List<Link> unconfirmedOf(int shard) {
+    Stream<Link> staged =
+        Optional.ofNullable(retraced.get(shard)).stream()
+            .flatMap(holding -> holding.committed().stream())
+            .filter(link -> link.adopted() != null);
+    Stream<Link> merged =
+        Stream.concat(unconfirmed.stream(), departed.getOrDefault(shard, List.of()).stream())
+            .filter(slab -> slab.header().shard() == shard)
+            .filter(slab -> slab.header().origin() instanceof SlabHeader.Merged)
+            .map(Link::merged);
+    return Stream.concat(staged, merged).toList();
+  }
+
+  /** Takes in staged segments, once the file that holds them, if there is one, is durable. */
+  synchronized void addStaged(Optional<PackFile> file, Collection<StagedSegment> segments) {
+    file.ifPresent(files::add);
+    for (StagedSegment segment : segments) {
+      find(segment.header().shard()).ifPresent(holding -> holding.addStaged(segment));
+    }
+  }
+
+  /** Takes in a durable file from a repair or a compaction. */
+  synchronized void addMerged(PackFile file) {
+    files.add(file);
+    file.slabs().forEach(this::link);
+  }
+
+  private void link(Slab merged) {
+    find(merged.header().shard()).ifPresent(holding -> holding.add(Link.merged(merged)));
+  }
+
+  @Override
+  public void sweep(Progress progress, long lastAttemptFound) {
+    for (String name : retireUnused(progress, lastAttemptFound)) {
+      disk.delete(name);
+    }
+  }
+
+  private synchronized List<String> retireUnused(Progress progress, long lastAttemptFound) {
+    closeRetired();
+    List<String> unused = new ArrayList<>();
+    if (!unconfirmed.isEmpty()) {
+      return unused;
+    }
+    if (shards().stream().filter(shard -> shard.prune(progress)).count() == shards.size()
+        && !unreadable.isEmpty()
+        && departed.isEmpty()
+        && progress.isClosedThrough(lastAttemptFound)
+        && shards().stream().filter(ShardHolding::hasBeenRead).count() == shards.size()) {
+      unused.addAll(takeUnreadable(unreadable(), shards.keySet()));
+    }
+    Set<PackFile> used =
+        Stream.concat(slabsInUse().stream(), departed.values().stream().flatMap(List::stream))
+            .map(Slab::file)
+            .collect(Collectors.toSet());
+    for (PackFile file : files) {
+      if (!used.contains(file)) {
+        unused.add(file.name());
+        retired.add(new Retired(file, readers.retire(), new Deadline(scheduler, LINGER)));
+      }
+    }
+    files.retainAll(used);
+    return unused;
+  }
+
+  private void closeRetired() {
+    List<Retired> done =
+        retired.stream()
+            .filter(old -> old.linger().passed() && !readers.mayRead(old.file(), old.number()))
+            .filter(old -> !merging.contains(old.file()))
+            .toList();
+    retired.removeAll(new HashSet<>(done));
+    done.forEach(old -> old.file().close());
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  synchronized List<String> unreadable() {
+    return List.copyOf(unreadable);
+  }
+
+  /** Deletes files that can't be read, unless they may hold other shards than these. */
+  void dropUnreadable(List<String> names, Set<Integer> proved) {
+    takeUnreadable(names, proved).forEach(disk::delete);
+  }
+
+  private synchronized List<String> takeUnreadable(List<String> names, Set<Integer> proved) {
+    return departed.isEmpty() && proved.containsAll(shards.keySet())
+        ? names.stream().filter(unreadable::remove).toList()
+        : List.of();
+  }
+
+  List<Link> replacementsToRead() {
+    return shards().stream().flatMap(shard -> shard.toRead().stream()).toList();
+  }
+
+  @Override
+  public <T> T reading(Supplier<T> work) {
+    return readers.during(work);
+  }
+
+  @Override
+  public <T> T readingChain(Supplier<Chain> source, Function<Chain, T> work) {
+    return readers.over(source, work);
+  }
+
+  @Override
+  public Finder newFinder() {
+    return new Finder(this, hash);
+  }
+
+  @Override
+  public Strings salvage(int shard, long[] firstCodes, int[] counts, boolean unconfirmed) {
+    return unconfirmed
+        ? Salvage.readUnconfirmed(this, shard, firstCodes, counts)
+        : Salvage.read(this, shard, firstCodes, counts);
+  }
+
+  @Override
+  public StagingFile newStagingFile(StagingId id) {
+    return new StagingFile(this, new PackWriter(scheduler, disk, spec), id);
+  }
+
+  @Override
+  public RepairFile newRepairFile() {
+    return new RepairFile(this, new PackWriter(scheduler, disk, spec));
+  }
+
+  @Override
+  public Optional<Compaction> claimMerge(long maxBytes, boolean needsRoom) {
+    return Compaction.claim(disk, this, maxBytes, needsRoom);
+  }
+
+  @Override
+  public Checks checks() {
+    return new Checks(scheduler, this);
+  }
+
+  @Override
+  public Ballast ballast(Progress progress) {
+    return new Ballast(this, progress);
+  }
+
+  List<Slab> slabsInUse() {
+    return shards().stream().flatMap(ShardHolding::slabs).toList();
+  }
+
+  Stream<Slab> slabsInUse(PackFile file) {
+    return slabsInUse().stream().filter(slab -> slab.file() == file);
+  }
+
+  @Override
+  public synchronized List<PackFile> files() {
+    return List.copyOf(files);
+  }
+
+  @Override
+  public List<Integer> shardsInFiles() {
+    return headers().map(SlabHeader::shard).distinct().toList();
+  }
+
+  private Stream<SlabHeader> headers() {
+    return files().stream().flatMap(file -> file.slabs().stream()).map(Slab::header);
+  }
+
+  @Override
+  public long bytes() {
+    return files().stream().mapToLong(PackFile::size).sum();
+  }
+
+  @Override
+  public synchronized void close() {
+    files.forEach(PackFile::close);
+    retired.forEach(file -> file.file().close());
+  }
+}

@@ -1,0 +1,101 @@
+package dev.permacode.storage;
+
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.strings.Strings;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a chain by <em>rank</em>: the number of the shard's committed strings that have a lower
+ * code. A string has the same rank on every replica, whatever was merged, dropped or repaired. Not
+ * thread-safe.
+ */
+final class Ranks {
+  /** Takes the strings {@code from} to {@code to}, whose ranks count up from the one given. */
+  interface Visitor {
+    void visit(Strings strings, long[] hashes, int from, int to, long firstRank);
+  }
+
+  private final Chain chain;
+  private final List<Link> links;
+
+  /** The rank of each link's first string, and then the chain's count. */
+  private final long[] starts;
+
+  private @Nullable SlabReader reader;
+
+  Ranks(Chain chain) {
+    this.chain = chain;
+    this.links = chain.links();
+    this.starts = new long[links.size() + 1];
+    for (int i = 0; i < links.size(); i++) {
+      starts[i + 1] = starts[i] + links.get(i).countThrough(Long.MAX_VALUE);
+    }
+  }
+
+  /** How many strings have a code up to {@code size}. */
+  long countThrough(long size) {
+    return Link.countThrough(chain.between(0, size), size);
+  }
+
+  long codeOf(long rank) {
+    int link = linkOf(rank);
+    return links.get(link).codeAt((int) (rank - starts[link]));
+  }
+
+  /** Whether the string of this rank is the given one. */
+  boolean holds(long rank, Strings strings, int index) {
+    int link = linkOf(rank);
+    Slab slab = links.get(link).slab();
+    reader = reader == null ? new SlabReader(slab) : reader.moveTo(slab);
+    return reader.holds(ordinalOf(link, rank), strings, index);
+  }
+
+  /** Shows the strings of the ranks {@code from} to {@code to} in order, a block at a time. */
+  void scan(KeyedHash hash, long from, long to, Visitor visitor) {
+    for (long rank = from, end; rank < to; rank = end) {
+      int link = linkOf(rank);
+      end = Math.min(to, starts[link + 1]);
+      int last = ordinalOf(link, end - 1);
+      SlabScan.range(
+          links.get(link).slab(), hash, ordinalOf(link, rank), last + 1, ranking(link, visitor));
+    }
+  }
+
+  /** For a scan of the chain's link of this number: passes on the strings that were not dropped. */
+  SlabScan.Visitor ranking(int number, Visitor visitor) {
+    Link link = links.get(number);
+    if (link.count() == link.slab().header().count()) {
+      return (strings, hashes, from, to, first) ->
+          visitor.visit(strings, hashes, from, to, starts[number] + first + from);
+    }
+    return (strings, hashes, from, to, first) -> {
+      Strings kept = new Strings(0, 0);
+      long[] keptHashes = new long[to - from];
+      long lastCode = Codes.NONE;
+      for (int i = from; i < to; i++) {
+        long code = link.codeOf(first + i);
+        if (code != Codes.NONE) {
+          lastCode = code;
+          keptHashes[kept.count()] = hashes[i];
+          kept.add(strings, i);
+        }
+      }
+      if (kept.count() > 0) {
+        long lastRank = starts[number] + lastCode - link.codeAt(0);
+        visitor.visit(kept, keptHashes, 0, kept.count(), lastRank + 1 - kept.count());
+      }
+    };
+  }
+
+  /** No link is empty. */
+  private int linkOf(long rank) {
+    return Spans.floor(Arrays.binarySearch(starts, rank));
+  }
+
+  private int ordinalOf(int link, long rank) {
+    return links.get(link).ordinalAt((int) (rank - starts[link]));
+  }
+}

@@ -1,0 +1,59 @@
+package dev.permacode.storage;
+
+import dev.permacode.core.protocol.StagingId;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * The one file of a load's segments, which many threads build or copy into. Closing it before it is
+ * sealed removes it.
+ */
+public final class StagingFile implements AutoCloseable {
+  private final PackHoldings holdings;
+  private final PackWriter pack;
+  private final StagingId id;
+  private Optional<PackFile> sealed = Optional.empty();
+
+  StagingFile(PackHoldings holdings, PackWriter pack, StagingId id) {
+    this.holdings = holdings;
+    this.pack = pack;
+    this.id = id;
+  }
+
+  /** {@code keeper} is shown each extent in turn, and says whether it has kept the array. */
+  public SegmentWriter newSegment(int shard, Predicate<byte[]> keeper) {
+    return new SegmentWriter(pack, shard, keeper);
+  }
+
+  /**
+   * Reads the segment back, and looks again for its strings among the codes up to {@code
+   * checkedSize} (R4). Throws {@code DAMAGED} if it is not as it was meant to be, or one is there.
+   */
+  public StagedSegment finish(SegmentWriter segment, long checkedSize) {
+    ShardHolding holding = holdings.shard(segment.shard());
+    return holdings.readingChain(
+        holding::chain,
+        chain -> segment.finish(id, new SecondSearch(pack.spec(), holding, chain, checkedSize)));
+  }
+
+  public SegmentCopies newCopies(Collection<Integer> shards) {
+    return new SegmentCopies(pack, id, shards);
+  }
+
+  /** Makes the segments durable. Returns whether that took a file. */
+  public boolean seal() {
+    sealed = pack.seal();
+    return sealed.isPresent();
+  }
+
+  /** Gives sealed segments to their shards. */
+  public void publish(Collection<StagedSegment> segments) {
+    holdings.addStaged(sealed, segments);
+  }
+
+  @Override
+  public void close() {
+    pack.close();
+  }
+}

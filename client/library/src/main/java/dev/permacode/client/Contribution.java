@@ -8,9 +8,9 @@ import dev.permacode.client.values.Intake;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Spool;
-import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.LoadState;
+import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Version;
@@ -106,12 +106,11 @@ public final class Contribution implements AutoCloseable {
     Deadline deadline = shardMap.context.newDeadline();
     while (true) {
       long revision = shardMap.topology().revision();
-      Strikes strikes = router.choice.strikes();
-      Layout layout = shardMap.layout();
-      if (!run.resendAstray(attempt, strikes, layout)) {
+      Routing routing = router.choice.routing();
+      if (!run.resendAstray(attempt, routing)) {
         return Receipt.of(
             new Receipt.Facts(
-                run.id, attempt, strikes.routing(layout), strikes, revision, rule, tally));
+                run.id, attempt, routing.digest(), routing.strikes(), revision, rule, tally));
       } else if (deadline.passed()) {
         // Nodes keep failing in turn. The writer knows how long that may go on.
         return promise();

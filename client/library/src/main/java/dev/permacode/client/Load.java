@@ -13,9 +13,8 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
-import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.LoadState;
-import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.values.Fraction;
 import dev.permacode.core.values.RowTally;
@@ -253,8 +252,7 @@ public final class Load implements AutoCloseable {
   }
 
   private void awaitCommit(Crew crew, RowTally tally) {
-    deliverAstray(
-        crew, participation.attempt(), router.choice.strikes().routing(shardMap.layout()));
+    deliverAstray(crew, participation.attempt(), router.choice.routing().digest());
     endPhase("join");
     Deadline deadline = shardMap.context.newDeadline();
     long steps = 0;
@@ -273,12 +271,11 @@ public final class Load implements AutoCloseable {
         deadline.restart();
       }
       long attempt = participation.attempt();
-      Strikes strikes = router.choice.strikes();
-      Layout layout = shardMap.layout();
+      Routing routing = router.choice.routing();
       long startNanos = scheduler.nanoTime();
-      boolean resent = run.resendAstray(attempt, strikes, layout);
-      resent |= excess.resendAstray(attempt, strikes, layout);
-      if (deliverAstray(crew, attempt, strikes.routing(layout)) || resent) {
+      boolean resent = run.resendAstray(attempt, routing);
+      resent |= excess.resendAstray(attempt, routing);
+      if (deliverAstray(crew, attempt, routing.digest()) || resent) {
         // Sending again is no progress, but a large load must be given the time for it: all
         // of it for each replica that may fail, and then half, so that nodes that fail in turn end
         // it.
@@ -287,7 +284,7 @@ public final class Load implements AutoCloseable {
         continue;
       }
       Duration timeout = Collections.max(List.of(deadline.left(), LEAST_REPORT_TIMEOUT));
-      if (participation.reportDelivered(attempt, strikes.routing(layout), timeout)
+      if (participation.reportDelivered(attempt, routing.digest(), timeout)
           instanceof LoadState.Open open) {
         if (open.steps() > steps) {
           deadline.restart();

@@ -4,8 +4,7 @@ import dev.permacode.client.LoadOptions;
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.Digests;
-import dev.permacode.core.protocol.Layout;
-import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.protocol.Routing;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +44,8 @@ public final class Excess {
   }
 
   /** See {@link Run#resendAstray}. */
-  public boolean resendAstray(long attempt, Strikes strikes, Layout layout) {
-    return run != null && run.resendAstray(attempt, strikes, layout);
+  public boolean resendAstray(long attempt, Routing routing) {
+    return run != null && run.resendAstray(attempt, routing);
   }
 
   /** Whether the load is committed, and this part had these counts then. */

@@ -38,7 +38,7 @@ final class Frames {
       List<P> parcels, ToLongFunction<P> weight, Consumer<List<P>> send) {
     long total = parcels.stream().mapToLong(weight).sum();
     long target = Math.min(maxWeight, Math.max(MIN_WEIGHT, total / (4L * inFlight)));
-    Map<Integer, List<P>> byServer = router.choice.byServer(parcels, router.choice.strikes());
+    Map<Integer, List<P>> byServer = router.choice.byServer(parcels, router.choice.routing());
     Scheduler scheduler = context.scheduler();
     if (router.grid.takes(total)) {
       List<List<P>> columns = router.grid.byColumn(byServer);

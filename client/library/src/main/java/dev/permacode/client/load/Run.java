@@ -4,10 +4,9 @@ import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.Head;
-import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.NodeRequest;
-import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.protocol.Routing;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -100,22 +99,21 @@ public final class Run {
   }
 
   /** Sends the pieces that are not where this routing wants them. Returns whether any were. */
-  public boolean resendAstray(long attempt, Strikes strikes, Layout layout) {
-    return waves.visitPieces(pieces -> resendAstray(pieces, attempt, strikes, layout));
+  public boolean resendAstray(long attempt, Routing routing) {
+    return waves.visitPieces(pieces -> resendAstray(pieces, attempt, routing));
   }
 
-  private boolean resendAstray(List<Piece> pieces, long attempt, Strikes strikes, Layout layout) {
-    List<Piece> astray =
-        pieces.stream().filter(p -> !isDelivered(p, attempt, strikes, layout)).toList();
+  private boolean resendAstray(List<Piece> pieces, long attempt, Routing routing) {
+    List<Piece> astray = pieces.stream().filter(p -> !isDelivered(p, attempt, routing)).toList();
     if (!astray.isEmpty()) {
       waves.resend(astray, this::offer);
     }
     return !astray.isEmpty();
   }
 
-  private static boolean isDelivered(Piece piece, long attempt, Strikes strikes, Layout layout) {
-    int server = strikes.serverOf(layout, piece.shard());
-    return piece.isAt(new Piece.Delivery(attempt, new Router.Route(server, strikes.of(server))));
+  private static boolean isDelivered(Piece piece, long attempt, Routing routing) {
+    int server = routing.serverOf(piece.shard());
+    return piece.isAt(new Piece.Delivery(attempt, Router.Route.to(server, routing)));
   }
 
   /**

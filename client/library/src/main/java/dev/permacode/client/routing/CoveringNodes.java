@@ -1,7 +1,7 @@
 package dev.permacode.client.routing;
 
 import dev.permacode.core.protocol.Layout;
-import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.protocol.Routing;
 import java.util.BitSet;
 import java.util.List;
 
@@ -32,12 +32,12 @@ record CoveringNodes(Layout layout, BitSet nodes) {
     return new CoveringNodes(layout, nodes);
   }
 
-  int serverOf(int shard, Strikes strikes) {
+  int serverOf(int shard, Routing routing) {
     for (int holder : layout.holdersOf(shard)) {
-      if (nodes.get(holder) && strikes.of(holder) == 0) {
+      if (nodes.get(holder) && !routing.isAvoided(holder)) {
         return holder;
       }
     }
-    return strikes.serverOf(layout, shard);
+    return routing.serverOf(shard);
   }
 }

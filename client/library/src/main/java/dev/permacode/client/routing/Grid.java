@@ -6,7 +6,7 @@ import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
-import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.wire.Codec;
 import java.time.Duration;
@@ -76,9 +76,9 @@ public final class Grid {
    * Takes requests through the relay of the first one's column, and returns the answers that it
    * got, by node.
    */
-  Map<Integer, Reply.Blocks> carry(List<NodeRequest.Stop> stops, Strikes strikes) {
+  Map<Integer, Reply.Blocks> carry(List<NodeRequest.Stop> stops, Routing routing) {
     List<byte[]> replies =
-        relayFor(stops.get(0).node(), strikes).map(relay -> ask(relay, stops)).orElse(List.of());
+        relayFor(stops.get(0).node(), routing).map(relay -> ask(relay, stops)).orElse(List.of());
     Map<Integer, Reply.Blocks> answers = new TreeMap<>();
     for (int i = 0; i < replies.size(); i++) {
       if (replies.get(i).length > 0
@@ -90,13 +90,13 @@ public final class Grid {
   }
 
   /** The column's node in this row or, if that is in trouble, in the next. */
-  private Optional<Integer> relayFor(int node, Strikes strikes) {
+  private Optional<Integer> relayFor(int node, Routing routing) {
     List<Member> members = shardMap.topology().members();
     int first = node - node % width;
     int height = Math.min(width, members.size() - first);
     return IntStream.range(row, row + height)
         .mapToObj(place -> first + place % height)
-        .filter(id -> strikes.of(id) == 0 && !failedRelays.contains(id))
+        .filter(id -> !routing.isAvoided(id) && !failedRelays.contains(id))
         .filter(id -> !members.get(id).draining())
         .findFirst();
   }

@@ -7,6 +7,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Strikes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +56,11 @@ public final class Router {
   }
 
   /** Where a request went, and the strikes that the node had then. */
-  public record Route(int node, int strikes) {}
+  public record Route(int node, int strikes) {
+    public static Route to(int node, Routing routing) {
+      return new Route(node, routing.strikes().of(node));
+    }
+  }
 
   /** A request, with what to do about its answer. That returns the parcels to be sent again. */
   public record Errand<P>(NodeRequest<Reply.Blocks> request, Receiver<P> receiver) {}
@@ -129,7 +134,7 @@ public final class Router {
         () -> deadline.passed() && runsDeadline.map(Deadline::passed).orElse(true);
     Map<Integer, String> trouble = new TreeMap<>();
     for (int failedRounds = 0; !left.isEmpty(); ) {
-      Strikes routing = choice.strikes();
+      Routing routing = choice.routing();
       boolean mayDivert = mayDivert(left, routing);
       List<Trip<P>> trips = send(left, errands, routing);
       left = new ArrayList<>();
@@ -170,7 +175,7 @@ public final class Router {
 
   /** Returns the parcels that are still to be sent. */
   private <P extends Parcel> List<P> tryGrid(List<P> parcels, Errands<P> errands) {
-    Strikes routing = choice.strikes();
+    Routing routing = choice.routing();
     Map<Integer, List<P>> byNode = choice.byServer(parcels, routing);
     Map<Integer, Receiver<P>> receivers = new TreeMap<>();
     List<NodeRequest.Stop> stops = new ArrayList<>();
@@ -187,17 +192,17 @@ public final class Router {
         (node, receiver) -> {
           Reply.Blocks answer = answers.get(node);
           if (answer != null) {
-            byNode.put(node, receiver.receive(answer.blocks(), new Route(node, routing.of(node))));
+            byNode.put(node, receiver.receive(answer.blocks(), Route.to(node, routing)));
           }
         });
     return byNode.values().stream().flatMap(List::stream).toList();
   }
 
   /** In a large cluster some node is always late, and asking twice made the others late too. */
-  private boolean mayDivert(List<? extends Parcel> parcels, Strikes routing) {
+  private boolean mayDivert(List<? extends Parcel> parcels, Routing routing) {
     return choice.anyHolder
         && shardMap.spec.replicas() > 1
-        && routing.nodes().length == 0
+        && routing.strikes().nodes().length == 0
         && !CoveringNodes.pays(shardMap.layout(), parcels)
         && parcels.stream().mapToLong(Parcel::count).sum() <= MOST_KEYS_TO_DIVERT;
   }
@@ -210,13 +215,14 @@ public final class Router {
       if (trip.route().node() == paused) {
         end(trip);
         trips.remove(trip);
-        trips.addAll(send(trip.parcels(), errands, Strikes.NONE.with(paused, 1)));
+        Routing elsewhere = new Routing(shardMap.layout(), Strikes.NONE.with(paused, 1));
+        trips.addAll(send(trip.parcels(), errands, elsewhere));
       }
     }
   }
 
   private <P extends Parcel> List<Trip<P>> send(
-      List<P> parcels, Errands<P> errands, Strikes routing) {
+      List<P> parcels, Errands<P> errands, Routing routing) {
     List<Trip<P>> trips = new ArrayList<>();
     choice
         .byServer(parcels, routing)
@@ -228,8 +234,7 @@ public final class Router {
               if (choice.anyHolder) {
                 var unused = call.future().thenRun(() -> patience.latencies.arrived(node, call));
               }
-              trips.add(
-                  new Trip<>(load, new Route(node, routing.of(node)), call, errand.receiver()));
+              trips.add(new Trip<>(load, Route.to(node, routing), call, errand.receiver()));
             });
     return trips;
   }

@@ -4,6 +4,7 @@ import dev.permacode.client.routing.Router.Parcel;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Strikes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,12 +40,17 @@ public final class ServerChoice {
     return strikes;
   }
 
+  public Routing routing() {
+    Strikes now = strikes();
+    return new Routing(shardMap.layout(), now);
+  }
+
   public synchronized void merge(Strikes others) {
     strikes = strikes.merge(others);
     grudge.restart();
   }
 
-  public <P extends Parcel> Map<Integer, List<P>> byServer(List<P> parcels, Strikes routing) {
+  public <P extends Parcel> Map<Integer, List<P>> byServer(List<P> parcels, Routing routing) {
     IntUnaryOperator serverOf = servers(parcels, routing);
     Map<Integer, List<P>> byNode = new TreeMap<>();
     for (P parcel : parcels) {
@@ -55,10 +61,10 @@ public final class ServerChoice {
     return byNode;
   }
 
-  private IntUnaryOperator servers(List<? extends Parcel> parcels, Strikes routing) {
-    Layout layout = shardMap.layout();
+  private IntUnaryOperator servers(List<? extends Parcel> parcels, Routing routing) {
+    Layout layout = routing.layout();
     if (!anyHolder || !CoveringNodes.pays(layout, parcels)) {
-      return shard -> routing.serverOf(layout, shard);
+      return routing::serverOf;
     }
     CoveringNodes few = coverOf(layout);
     return shard -> few.serverOf(shard, routing);

@@ -1,6 +1,5 @@
 package dev.permacode.core.protocol;
 
-import dev.permacode.core.Digests;
 import dev.permacode.core.wire.Tag;
 import java.time.Duration;
 import java.util.Arrays;
@@ -8,9 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * How often each node has let a load down. This is the whole state of routing: a shard is served by
- * its holder with the fewest strikes. Writers and the coordinator each add strikes when they see
- * fit, and agree again by merging. Safety never depends on their agreeing.
+ * How often each node has let a load down. This is the whole state of a {@link Routing}. Writers
+ * and the coordinator each add strikes when they see fit, and agree again by merging.
  */
 public record Strikes(@Tag(1) int[] nodes, @Tag(2) int[] counts) {
   public static final Strikes NONE = new Strikes(new int[0], new int[0]);
@@ -52,24 +50,5 @@ public record Strikes(@Tag(1) int[] nodes, @Tag(2) int[] counts) {
     return new Strikes(
         merged.keySet().stream().mapToInt(Integer::intValue).toArray(),
         merged.values().stream().mapToInt(Integer::intValue).toArray());
-  }
-
-  public int serverOf(Layout layout, int shard) {
-    int replicas = layout.spec().replicas();
-    int best = layout.holders()[shard * replicas];
-    for (int replica = 1; replica < replicas && of(best) > 0; replica++) {
-      int holder = layout.holders()[shard * replicas + replica];
-      best = of(holder) < of(best) ? holder : best;
-    }
-    return best;
-  }
-
-  /** Equal for two parties when they route every shard alike, and have for as long. */
-  public long routing(Layout layout) {
-    long digest = layout.epoch();
-    for (int i = 0; i < nodes.length; i++) {
-      digest = Digests.fold(digest, nodes[i], counts[i]);
-    }
-    return digest;
   }
 }

@@ -5,6 +5,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.CatalogRequest.Phase;
 import dev.permacode.core.protocol.CatalogRequest.Report;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.values.RowTally;
 import java.time.Duration;
@@ -100,7 +101,7 @@ final class Roster {
     boolean overtaken =
         current.report().phase() == Phase.READING && report.phase() != Phase.READING;
     return overtaken
-        || (isSilent(current) && !isDelivered(current.report(), strikes.routing(layout)));
+        || (isSilent(current) && !isDelivered(current.report(), routing(layout).digest()));
   }
 
   private boolean isSilent(Heard heard) {
@@ -157,6 +158,10 @@ final class Roster {
 
   synchronized Strikes strikes() {
     return strikes;
+  }
+
+  Routing routing(Layout layout) {
+    return new Routing(layout, strikes());
   }
 
   synchronized void strike(int node, Strikes seen) {

@@ -6,9 +6,8 @@ import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.StagingId;
-import dev.permacode.core.wire.Codec;
-import dev.permacode.records.StoredSlab;
 import dev.permacode.storage.StagedSegment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,12 +87,12 @@ final class OpenLoad implements AutoCloseable {
     StagingId id = StagingId.of(request.attempt(), request.runs());
     Layout layout = shards.layout();
     int[] held = layout.shardsOf(shards.machine.membership().id());
-    long routing = request.strikes().routing(layout);
-    StagingPass current = passFor(request, layout, held);
+    Routing routing = new Routing(layout, request.strikes());
+    StagingPass current = passFor(request, routing, held);
     if (!current.isFor(id, routing)) {
       current.cancel();
       awaitStaging(hold);
-      current = passFor(request, layout, held);
+      current = passFor(request, routing, held);
     }
     if (current.isFor(id, routing) && request.delivered()) {
       current.noteDelivered();
@@ -109,19 +108,18 @@ final class OpenLoad implements AutoCloseable {
     int toBuild =
         (int)
             Arrays.stream(held)
-                .filter(
-                    s -> request.strikes().serverOf(layout, s) == self && durable(id, s).isEmpty())
+                .filter(s -> routing.serverOf(s) == self && durable(id, s).isEmpty())
                 .count();
     return new Reply.Staged(complete, durable, new int[0], toBuild, toBuild, false, "", 0);
   }
 
   /** The pass that is running, or else a new one for what is still lacking. */
-  private synchronized StagingPass passFor(NodeRequest.Stage request, Layout layout, int[] held) {
+  private synchronized StagingPass passFor(NodeRequest.Stage request, Routing routing, int[] held) {
     StagingPass current = pass;
     if (current == null || current.isDone()) {
       StagingId id = StagingId.of(request.attempt(), request.runs());
       int[] lacking = Arrays.stream(held).filter(shard -> durable(id, shard).isEmpty()).toArray();
-      current = new StagingPass(shards, this, request, layout, lacking);
+      current = new StagingPass(shards, this, request, routing, lacking);
       pass = current;
       shards.machine.scheduler().execute(current::run);
     }
@@ -156,9 +154,7 @@ final class OpenLoad implements AutoCloseable {
       if (segment.extents() == 0) {
         extents.add(new Reply.Extent(header, 0, new byte[0]));
       }
-      for (int n = request.extents()[i];
-          n < segment.extents() && bytes < COPY_REPLY_BYTES;
-          n++) {
+      for (int n = request.extents()[i]; n < segment.extents() && bytes < COPY_REPLY_BYTES; n++) {
         if (bytes + segment.extentBytes(n) > request.maxBytes()) {
           return new Reply.Extents(extents, true);
         }
@@ -170,9 +166,7 @@ final class OpenLoad implements AutoCloseable {
   }
 
   private byte[] pagesOf(StagedSegment segment, int extent) {
-    return built
-        .find(segment, extent)
-        .orElseGet(() -> segment.readExtent(extent));
+    return built.find(segment, extent).orElseGet(() -> segment.readExtent(extent));
   }
 
   @Override

@@ -1,21 +1,17 @@
 package dev.permacode.server.replica;
-import dev.permacode.storage.SegmentCopies;
-import dev.permacode.storage.StagingFile;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.core.protocol.Call;
-import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.StagingId;
-import dev.permacode.core.wire.Codec;
-import dev.permacode.records.StoredSlab;
 import dev.permacode.server.replica.Copying.Catch;
-import dev.permacode.storage.PackFile;
-import dev.permacode.storage.SegmentWriter;
+import dev.permacode.storage.SegmentCopies;
 import dev.permacode.storage.StagedSegment;
+import dev.permacode.storage.StagingFile;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,7 +43,7 @@ final class StagingPass {
   private final OpenLoad load;
   private final StagingId id;
   private final long[] runs;
-  private final long routing;
+  private final long routingDigest;
   private final List<Integer> toServe = new ArrayList<>();
   private final Map<Integer, List<Integer>> toCopy = new TreeMap<>();
   private final Map<Integer, StagedSegment> written = new ConcurrentSkipListMap<>();
@@ -61,15 +57,15 @@ final class StagingPass {
   private volatile String trouble = "";
 
   StagingPass(
-      Shards shards, OpenLoad load, NodeRequest.Stage request, Layout layout, int[] lacking) {
+      Shards shards, OpenLoad load, NodeRequest.Stage request, Routing routing, int[] lacking) {
     this.shards = shards;
     this.machine = shards.machine;
     this.load = load;
     this.id = StagingId.of(request.attempt(), request.runs());
     this.runs = request.runs();
-    this.routing = request.strikes().routing(layout);
+    this.routingDigest = routing.digest();
     for (int shard : lacking) {
-      int server = request.strikes().serverOf(layout, shard);
+      int server = routing.serverOf(shard);
       if (server == machine.membership().id()) {
         toServe.add(shard);
       } else if (shards.isFarBehind(shard)) {
@@ -81,8 +77,8 @@ final class StagingPass {
     toBuild.set(toServe.size());
   }
 
-  boolean isFor(StagingId staging, long requestedRouting) {
-    return id.equals(staging) && routing == requestedRouting;
+  boolean isFor(StagingId staging, Routing requested) {
+    return id.equals(staging) && routingDigest == requested.digest();
   }
 
   /** From now on, a piece that has not arrived never will. */

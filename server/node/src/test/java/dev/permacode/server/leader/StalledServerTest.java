@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.Command;
@@ -48,7 +49,7 @@ class StalledServerTest {
     office = FakeNodes.office(clock, folder, (_, request) -> answers.apply(request.node()));
     Layout layout = FakeNodes.createOnThree(office, 300, replicas);
     CatalogRequest.Writer writer = new CatalogRequest.Writer(1, "id", 1, 0, 7);
-    long routing = Strikes.NONE.routing(layout);
+    long routing = new Routing(layout, Strikes.NONE).digest();
     roster.hear(
         new CatalogRequest.Report(
             writer,

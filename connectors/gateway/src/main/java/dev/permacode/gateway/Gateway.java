@@ -11,7 +11,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.gateway.flight.BulkCalls;
 import dev.permacode.gateway.flight.FlightPort;
 import dev.permacode.gateway.json.JsonCalls;
-import dev.permacode.gateway.service.Budget;
+import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Turns;
 import dev.permacode.web.Route;
@@ -41,7 +41,8 @@ public final class Gateway {
   public static void run(Settings settings, Consumer<String> announce, Runnable awaitStop)
       throws InterruptedException {
     long heap = Runtime.getRuntime().maxMemory();
-    Budget budget = Budget.of(heap, requireNonNullElse(settings.calls(), Budget.usualCalls(heap)));
+    CallBudget budget =
+        CallBudget.of(heap, requireNonNullElse(settings.calls(), CallBudget.usualCalls(heap)));
     ClientOptions options =
         settings
             .client()

@@ -5,7 +5,6 @@ import dev.permacode.core.PermacodeException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -30,26 +29,23 @@ public final class Spool implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final Disk disk;
-  private final AtomicLong freeMemory;
+  private final Budget.Lease memory;
   private final List<Stripe> stripes = new ArrayList<>();
-  private long heldBytes;
   private long spilledBytes;
   private long spills;
-  private boolean closed;
 
-  /** Several spools may share {@code freeMemory}, the bytes that are left of their budget. */
-  public Spool(Scheduler scheduler, Disk disk, AtomicLong freeMemory) {
+  public Spool(Scheduler scheduler, Disk disk, Budget budget) {
     this.scheduler = scheduler;
     this.disk = disk;
-    this.freeMemory = freeMemory;
+    this.memory = budget.lease();
   }
 
   public Supplier<byte[]> keep(byte[] bytes) {
-    return reserve(bytes.length) ? () -> bytes : spill(bytes, Function.identity());
+    return memory.grow(bytes.length) ? () -> bytes : spill(bytes, Function.identity());
   }
 
   public Supplier<int[]> keep(int[] values) {
-    if (reserve(4L * values.length)) {
+    if (memory.grow(4L * values.length)) {
       return () -> values;
     }
     byte[] bytes = new byte[4 * values.length];
@@ -64,7 +60,7 @@ public final class Spool implements AutoCloseable {
   }
 
   public Supplier<long[]> keep(long[] values) {
-    if (reserve(8L * values.length)) {
+    if (memory.grow(8L * values.length)) {
       return () -> values;
     }
     byte[] bytes = new byte[8 * values.length];
@@ -76,15 +72,6 @@ public final class Spool implements AutoCloseable {
           ByteBuffer.wrap(stored).asLongBuffer().get(read);
           return read;
         });
-  }
-
-  private synchronized boolean reserve(long bytes) {
-    if (closed || freeMemory.get() < bytes) {
-      return false;
-    }
-    freeMemory.addAndGet(-bytes);
-    heldBytes += bytes;
-    return true;
   }
 
   private <T> Supplier<T> spill(byte[] bytes, Function<byte[], T> parse) {
@@ -111,7 +98,7 @@ public final class Spool implements AutoCloseable {
   }
 
   private Stripe nextStripe() {
-    if (closed) {
+    if (memory.isClosed()) {
       throw PermacodeException.unavailable("The load has ended.");
     }
     if (stripes.size() < MAX_FILES && spilledBytes >= stripes.size() * BYTES_PER_NEW_FILE) {
@@ -124,9 +111,7 @@ public final class Spool implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    closed = true;
-    freeMemory.addAndGet(heldBytes);
-    heldBytes = 0;
+    memory.close();
     stripes.forEach(stripe -> stripe.file.close());
     stripes.clear();
   }

@@ -7,7 +7,6 @@ import dev.permacode.core.PermacodeException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,17 +23,17 @@ class SpoolTest {
 
   @Test
   void arraysPastTheBudgetComeBackFromAFileThatLeavesNoTrace() {
-    AtomicLong free = new AtomicLong(BUDGET);
+    Budget free = new Budget(BUDGET);
     Spool spool = new Spool(new SystemScheduler(), new LocalDisk(folder), free);
     List<Supplier<int[]>> kept =
         IntStream.range(0, 1000).parallel().mapToObj(seed -> spool.keep(array(seed))).toList();
 
-    assertThat(free.get()).isBetween(0L, BUDGET / 2);
+    assertThat(free.freeBytes()).isBetween(0L, BUDGET / 2);
     assertThat(folder).isEmptyDirectory();
     IntStream.range(0, 1000).forEach(i -> assertThat(kept.get(i).get()).isEqualTo(array(i)));
 
     spool.close();
-    assertThat(free).hasValue(BUDGET);
+    assertThat(free.freeBytes()).isEqualTo(BUDGET);
     assertThatThrownBy(() -> spool.keep(new byte[1])).isInstanceOf(PermacodeException.class);
   }
 }

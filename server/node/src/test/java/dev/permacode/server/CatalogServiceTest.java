@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.permacode.consensus.Consensus;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
@@ -21,7 +22,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,7 +105,7 @@ class CatalogServiceTest {
             NodeOptions.defaults(SELF, List.of(SELF)),
             scheduler,
             (_, _) -> new CompletableFuture<>(),
-            new Catalog(() -> new Spool(scheduler, new LocalDisk(root), new AtomicLong())),
+            new Catalog(() -> new Spool(scheduler, new LocalDisk(root), new Budget(0))),
             log,
             Witness.NONE)) {
       long stale = ((Reply.Resumed) resume(service, 0)).token();
@@ -120,8 +120,7 @@ class CatalogServiceTest {
   @Test
   void aCopyLetsInOnlyTheNodesThatHaveItsSeeds(@TempDir Path root) {
     Scheduler scheduler = new SystemScheduler();
-    Catalog catalog =
-        new Catalog(() -> new Spool(scheduler, new LocalDisk(root), new AtomicLong()));
+    Catalog catalog = new Catalog(() -> new Spool(scheduler, new LocalDisk(root), new Budget(0)));
     catalog.apply(Catalog.encode(new Command.Found(1, FormatLevel.newest())));
     catalog.moved(3);
     try (CatalogService service =

@@ -1,6 +1,7 @@
 package dev.permacode.client.load;
 
 import dev.permacode.core.Digests;
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
@@ -11,7 +12,6 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.SpellingScan;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /**
@@ -36,7 +36,7 @@ public final class Rehearsal {
     KeyedHash hash = new KeyedHash(0, Long.SIZE);
     Shapes shapes = Shapes.learn(rows, Strings.STRIDE);
     ChunkBuilder builder = new ChunkBuilder(hash, shapes, 1, PARTITIONS, ROWS, Integer.MAX_VALUE);
-    Spool spool = new Spool(scheduler, disk, new AtomicLong(Long.MAX_VALUE));
+    Spool spool = new Spool(scheduler, disk, new Budget(Long.MAX_VALUE));
     for (int round = 0; round < ROUNDS; round++) {
       new SpellingScan().scan(rows, (spelling, row) -> {});
       for (int row = 0; row < ROWS; ) {

@@ -1,6 +1,7 @@
 package dev.permacode.client.read;
 
 import dev.permacode.client.routing.ClientContext;
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.Spool;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,7 +32,7 @@ public final class PageCache {
 
   private static Contents empty(ClientContext context) {
     long share = context.options().memoryBytes() / 8;
-    Spool spool = new Spool(context.scheduler(), context.spill(), new AtomicLong(share));
+    Spool spool = new Spool(context.scheduler(), context.spill(), new Budget(share));
     return new Contents(new ConcurrentHashMap<>(), spool, new AtomicLong(share));
   }
 

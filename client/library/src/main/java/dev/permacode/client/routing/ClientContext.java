@@ -3,6 +3,7 @@ package dev.permacode.client.routing;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
@@ -13,7 +14,6 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Reply;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** What all of a client's dictionaries share. */
 public record ClientContext(
@@ -47,8 +47,8 @@ public record ClientContext(
   }
 
   /** The memory that a run may fill with what it keeps for later. */
-  public AtomicLong newSpoolBudget() {
-    return new AtomicLong(options.memoryBytes() / 4);
+  public Budget newSpoolBudget() {
+    return new Budget(options.memoryBytes() / 4);
   }
 
   public Spool newSpool() {

@@ -7,6 +7,7 @@ import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Meter;
@@ -16,11 +17,10 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.security.Role;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
-import dev.permacode.gateway.service.Budget;
+import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Fields;
 import dev.permacode.gateway.service.Request;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -30,12 +30,13 @@ import java.util.function.Consumer;
 public final class BulkCalls {
   private final Scheduler scheduler = new SystemScheduler();
   private final Dictionaries dictionaries;
-  private final Budget budget;
+  private final CallBudget budget;
   private final Disk spill;
   private final int lanes;
   private final Meter meter;
 
-  public BulkCalls(Dictionaries dictionaries, Budget budget, ClientOptions options, Meter meter) {
+  public BulkCalls(
+      Dictionaries dictionaries, CallBudget budget, ClientOptions options, Meter meter) {
     this.meter = meter;
     this.dictionaries = dictionaries;
     this.budget = budget;
@@ -110,7 +111,7 @@ public final class BulkCalls {
 
   private void decode(Request.Decode request, Exchange exchange) {
     Snapshot snapshot = dictionaries.at(request.pin());
-    try (Spool spool = new Spool(scheduler, spill, new AtomicLong(budget.keptBytes()))) {
+    try (Spool spool = new Spool(scheduler, spill, new Budget(budget.keptBytes()))) {
       CodeRows rows = new CodeRows(snapshot, request.binary(), scheduler, lanes, exchange::send);
       ColumnReader codes = column(exchange, mark -> snapshot.checkMark(mark, "the column"));
       request.pin().mark().ifPresent(codes::addMark);

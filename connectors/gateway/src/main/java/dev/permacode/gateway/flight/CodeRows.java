@@ -9,7 +9,7 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
 import dev.permacode.gateway.arrow.IpcMessage;
-import dev.permacode.gateway.service.Budget;
+import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Rules;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -80,7 +80,7 @@ final class CodeRows {
   private Runnable decode(long firstIndex, LongBuffer kept) {
     long[] codes = new long[kept.limit()];
     kept.get(0, codes);
-    Optional<Strings> values = snapshot.decodeWithin(new Codes(codes), Budget.DECODED_BYTES);
+    Optional<Strings> values = snapshot.decodeWithin(new Codes(codes), CallBudget.DECODED_BYTES);
     if (values.isEmpty()) {
       int half = codes.length / 2;
       return () -> {

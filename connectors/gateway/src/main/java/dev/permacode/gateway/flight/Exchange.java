@@ -5,7 +5,7 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import com.google.protobuf.ByteString;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.gateway.arrow.IpcMessage;
-import dev.permacode.gateway.service.Budget;
+import dev.permacode.gateway.service.CallBudget;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -59,11 +59,11 @@ final class Exchange extends ServerCall.Listener<FlightData> {
       throw PermacodeException.invalid(
           "The descriptor must be a command, such as {\"op\": \"encode\", \"dictionary\": \"d\"}.");
     }
-    if (first.getFlightDescriptor().getCmd().size() > Budget.JSON_BYTES) {
+    if (first.getFlightDescriptor().getCmd().size() > CallBudget.JSON_BYTES) {
       throw failure(
           Status.RESOURCE_EXHAUSTED,
           "The command is over %d MiB. Send the rows as the table."
-              .formatted(Budget.JSON_BYTES >> 20));
+              .formatted(CallBudget.JSON_BYTES >> 20));
     }
     return first.getFlightDescriptor().getCmd().toByteArray();
   }

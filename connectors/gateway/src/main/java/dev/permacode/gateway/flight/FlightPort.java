@@ -8,7 +8,7 @@ import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.gateway.Settings;
-import dev.permacode.gateway.service.Budget;
+import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Turns;
 import dev.permacode.web.Gate;
 import io.grpc.Codec;
@@ -45,7 +45,7 @@ public final class FlightPort implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("flight-", 0).daemon().factory());
   private final Server server;
 
-  public FlightPort(Settings settings, Budget budget, BulkCalls calls, Turns turns) {
+  public FlightPort(Settings settings, CallBudget budget, BulkCalls calls, Turns turns) {
     this.settings = settings;
     this.calls = calls;
     this.turns = turns;

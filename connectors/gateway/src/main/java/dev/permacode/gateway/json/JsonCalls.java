@@ -7,7 +7,7 @@ import dev.permacode.core.env.Meter;
 import dev.permacode.core.security.Role;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.gateway.service.Budget;
+import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Fields;
 import dev.permacode.gateway.service.Request;
@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Load, encode and decode of a few rows, each in one request and one answer. */
 public final class JsonCalls {
   /** JSON may spell one byte with six. */
-  private static final int MOST_DECODED_BYTES = Budget.DECODED_BYTES / 4;
+  private static final int MOST_DECODED_BYTES = CallBudget.DECODED_BYTES / 4;
 
   private static final String TO_VOUCH =
       "If they are from this one, send the mark of the newest codes, or none.";
@@ -49,7 +49,7 @@ public final class JsonCalls {
     return Route.post(
         "/v1/" + op,
         role,
-        Budget.JSON_BYTES,
+        CallBudget.JSON_BYTES,
         body -> meter.measure("json_" + op, () -> line(call.apply(new Fields(body)))));
   }
 

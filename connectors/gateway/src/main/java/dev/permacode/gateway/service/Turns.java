@@ -23,7 +23,7 @@ public final class Turns implements Gate {
   private final Semaphore roomForAnswers;
   private final LongAdder refused = new LongAdder();
 
-  public Turns(Budget budget, int mostWaiting, Duration patience) {
+  public Turns(CallBudget budget, int mostWaiting, Duration patience) {
     this.atOnce = budget.calls();
     this.mostWaiting = mostWaiting;
     this.patience = patience;

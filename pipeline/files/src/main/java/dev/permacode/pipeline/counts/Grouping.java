@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.counts;
 
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.SystemScheduler;
@@ -19,7 +20,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -49,8 +49,7 @@ public final class Grouping implements AutoCloseable {
     long batchBytes = Math.min(8 << 20, memoryBytes / CORES / 32);
     partitions = Stream.generate(() -> new Partition(batchBytes)).limit(Dealer.PARTITIONS).toList();
     spool =
-        new Spool(
-            new SystemScheduler(), new LocalDisk(spillFolder), new AtomicLong(memoryBytes / 4));
+        new Spool(new SystemScheduler(), new LocalDisk(spillFolder), new Budget(memoryBytes / 4));
   }
 
   /** Reads two columns of the same files. Without {@code names}, all rows are one group. */

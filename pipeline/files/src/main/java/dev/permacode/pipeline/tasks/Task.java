@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.tasks;
 
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.SystemScheduler;
@@ -8,7 +9,6 @@ import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.support.Progress;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Something to do with files, which a {@link Pipeline} runs. */
@@ -19,7 +19,7 @@ public interface Task<R> {
 
     /** Where invalid rows wait to be listed, unless the outlet has no room for the list. */
     @Nullable Spool spoolFor(@Nullable Outlet outlet) {
-      AtomicLong memory = new AtomicLong(memoryBytes / SHARE_FOR_INVALID_ROWS);
+      Budget memory = new Budget(memoryBytes / SHARE_FOR_INVALID_ROWS);
       return outlet == null || outlet.isStream()
           ? null
           : new Spool(new SystemScheduler(), new LocalDisk(spillFolder), memory);

@@ -1,12 +1,12 @@
 package dev.permacode.server.replica;
-import dev.permacode.storage.StagedSegment;
 
+import dev.permacode.core.env.Budget;
+import dev.permacode.storage.StagedSegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /**
@@ -14,10 +14,8 @@ import java.util.function.Predicate;
  * written around the page cache, so the other replicas' copies would each cost a read of the disk.
  */
 final class BuiltExtents implements AutoCloseable {
-  private final AtomicLong freeMemory;
+  private final Budget.Lease memory;
   private final Map<StagedSegment, List<byte[]>> bySegment = new HashMap<>();
-  private long heldBytes;
-  private boolean closed;
 
   /** Keeps as many of one segment's first extents as fit. */
   final class Keeper implements Predicate<byte[]> {
@@ -26,7 +24,7 @@ final class BuiltExtents implements AutoCloseable {
 
     @Override
     public boolean test(byte[] extent) {
-      full = full || !reserve(extent.length);
+      full = full || !memory.grow(extent.length);
       return !full && kept.add(extent);
     }
 
@@ -37,21 +35,12 @@ final class BuiltExtents implements AutoCloseable {
     }
   }
 
-  BuiltExtents(AtomicLong freeMemory) {
-    this.freeMemory = freeMemory;
+  BuiltExtents(Budget budget) {
+    this.memory = budget.lease();
   }
 
   Keeper newKeeper() {
     return new Keeper();
-  }
-
-  private synchronized boolean reserve(int bytes) {
-    if (closed || freeMemory.get() < bytes) {
-      return false;
-    }
-    freeMemory.addAndGet(-bytes);
-    heldBytes += bytes;
-    return true;
   }
 
   synchronized Optional<byte[]> find(StagedSegment segment, int extent) {
@@ -61,9 +50,7 @@ final class BuiltExtents implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    closed = true;
     bySegment.clear();
-    freeMemory.addAndGet(heldBytes);
-    heldBytes = 0;
+    memory.close();
   }
 }

@@ -1,18 +1,18 @@
 package dev.permacode.server.replica;
 
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What every dictionary on a node shares.
  *
- * @param candidateMemory the bytes left for loads' candidates, past which they go to disk (R12)
- * @param extentMemory the bytes left for {@link BuiltExtents}
- * @param pieceMemory the bytes left for loads' {@link Allowance}s
+ * @param candidateMemory for loads' candidates, past which they go to disk (R12)
+ * @param extentMemory for {@link BuiltExtents}
+ * @param pieceMemory for loads' {@link Allowance}s
  * @param merges a permit for each merge that may run, whichever load it belongs to
  * @param largeMerges a permit for each MiB that merges too large for one worker may take together
  * @param lastLoadLackedRoom whether the last load that had to write here found no room
@@ -24,9 +24,9 @@ record Machine(
     SeenVersions seenVersions,
     Throttle throttle,
     long memoryBytes,
-    AtomicLong candidateMemory,
-    AtomicLong extentMemory,
-    AtomicLong pieceMemory,
+    Budget candidateMemory,
+    Budget extentMemory,
+    Budget pieceMemory,
     Permits merges,
     Permits largeMerges,
     Copying copying,
@@ -56,9 +56,9 @@ record Machine(
         seenVersions,
         new Throttle(scheduler),
         memoryBytes,
-        new AtomicLong(memoryBytes / 5),
-        new AtomicLong(memoryBytes / 16),
-        new AtomicLong(Math.max(LEAST_PIECE_MEMORY, memoryBytes / 2)),
+        new Budget(memoryBytes / 5),
+        new Budget(memoryBytes / 16),
+        new Budget(Math.max(LEAST_PIECE_MEMORY, memoryBytes / 2)),
         new Permits(scheduler, turns),
         new Permits(scheduler, Math.clamp((memoryBytes / 4) >> 20, 1, Integer.MAX_VALUE)),
         new Copying(scheduler, memoryBytes / 16, turns),

@@ -2,6 +2,7 @@ package dev.permacode.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.SystemScheduler;
@@ -10,7 +11,6 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.records.Command;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,8 +20,7 @@ class PlacementTest {
   @Test
   void aMoveThatWasCalledOffCannotBeFinishedByALateCommand(@TempDir Path folder) {
     try (Catalog catalog =
-        new Catalog(
-            () -> new Spool(new SystemScheduler(), new LocalDisk(folder), new AtomicLong()))) {
+        new Catalog(() -> new Spool(new SystemScheduler(), new LocalDisk(folder), new Budget(0)))) {
       List<Layout.Move> move = List.of(new Layout.Move(0, 0, 1));
       catalog.apply(Catalog.encode(new Command.Create(new Layout(SPEC, 1, new int[] {0}, move))));
       byte[] late = place(catalog, 2, 1);

@@ -1,6 +1,7 @@
 package dev.permacode.server.leader;
 
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
@@ -19,7 +20,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 
 /** A leader's office over a real catalog, whose calls to nodes a test answers. */
@@ -32,7 +32,7 @@ final class FakeNodes {
 
   /** The answers may throw, for a node that can't be reached. */
   static Office office(Scheduler clock, Path folder, BiFunction<Address, Envelope, Reply> answers) {
-    Catalog catalog = new Catalog(() -> new Spool(clock, new LocalDisk(folder), new AtomicLong()));
+    Catalog catalog = new Catalog(() -> new Spool(clock, new LocalDisk(folder), new Budget(0)));
     Transport transport =
         (to, request) ->
             CompletableFuture.supplyAsync(

@@ -3,6 +3,7 @@ package dev.permacode.server.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
@@ -20,7 +21,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,8 +40,7 @@ class StatusReportTest {
   @BeforeEach
   void takeOffice(@TempDir Path folder) {
     Scheduler scheduler = new ManualClock();
-    Catalog catalog =
-        new Catalog(() -> new Spool(scheduler, new LocalDisk(folder), new AtomicLong()));
+    Catalog catalog = new Catalog(() -> new Spool(scheduler, new LocalDisk(folder), new Budget(0)));
     SoloConsensus log = new SoloConsensus(FIRST, catalog);
     office =
         new Office(

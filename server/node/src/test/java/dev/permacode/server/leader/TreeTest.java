@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
@@ -28,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,8 +74,7 @@ class TreeTest implements Poll.Listener<Reply.Rebased> {
   }
 
   private void pollOnce(int nodes) {
-    Catalog catalog =
-        new Catalog(() -> new Spool(scheduler, new LocalDisk(folder), new AtomicLong()));
+    Catalog catalog = new Catalog(() -> new Spool(scheduler, new LocalDisk(folder), new Budget(0)));
     SoloConsensus log = new SoloConsensus(new Address("leader", 1), catalog);
     Office office =
         new Office(scheduler, (_, m) -> call(LEADER, m), catalog, log, 1, 32, new Displacements());

@@ -1,5 +1,6 @@
 package dev.permacode.simulator.cluster;
 
+import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Change;
@@ -22,7 +23,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** A catalog that applies each command the instant it is logged, and so is never behind. */
@@ -48,8 +48,7 @@ public final class Truth implements Observer {
     SimProcess nobody = new SimProcess(world, "truth");
     catalog =
         new Catalog(
-            () ->
-                new Spool(nobody, new Drive(world).mount(nobody), new AtomicLong(Long.MAX_VALUE)));
+            () -> new Spool(nobody, new Drive(world).mount(nobody), new Budget(Long.MAX_VALUE)));
   }
 
   public Catalog catalog() {

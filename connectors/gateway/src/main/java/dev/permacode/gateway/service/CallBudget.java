@@ -3,7 +3,7 @@ package dev.permacode.gateway.service;
 import dev.permacode.core.PermacodeException;
 
 /** How the heap is shared among the calls that run at once. */
-public record Budget(int calls, long bytesPerCall) {
+public record CallBudget(int calls, long bytesPerCall) {
   /** The most that is decoded in one piece. A few copies of it exist for a moment. */
   public static final int DECODED_BYTES = 16 << 20;
 
@@ -20,12 +20,12 @@ public record Budget(int calls, long bytesPerCall) {
     return Math.clamp(heapBytes / (2 * LEAST_BYTES_PER_CALL), 1, MOST_USUAL_CALLS);
   }
 
-  public static Budget of(long heapBytes, int calls) {
+  public static CallBudget of(long heapBytes, int calls) {
     if (calls < 1 || heapBytes / calls < LEAST_BYTES_PER_CALL) {
       throw PermacodeException.invalid(
           "There must be 1 call or more, and each needs 200m of --memory. Change that or --calls.");
     }
-    return new Budget(calls, heapBytes / calls);
+    return new CallBudget(calls, heapBytes / calls);
   }
 
   /** What a call keeps in memory until its answer. The rest goes to a temporary file. */

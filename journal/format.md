@@ -97,3 +97,41 @@ and their files were deleted. Now each has strings of its own, and the maker rea
 
 The test holds the stored ports itself, without answering, so that it always shows that the nodes do without them. There is no credential
 in the stored cluster: it would expire, and put a private key in the repository.
+
+# Format 4
+
+## One full stop
+
+The next index lives outside the slabs, and `Copy` sends slabs byte for byte. A rolling upgrade would so have kept the old index's writer, merger and
+check alive beside the new, and the old routing too, since 0.4.0's writers strike by their own timers.
+
+| Option | Verdict |
+|---|---|
+| Roll, holding each new tag back with `since = 4` | Every new field would need a path for level 3, and tests of the mix. |
+| Make 4 the oldest level as well as the newest, and raise the protocol's version | Chosen. New fields are plain tags. `FormatLevel` and `UpgradeTest` stay, for the release after. |
+
+Nothing is converted. The first write of a first start is the label in `catalog/voters`, which every node has, and which every earlier release
+checks before it opens the log. `identity` alone would not do: it is rewritten at the join, which needs a leader, so the log has frames of version 4 before that.
+
+Operators have been taught to roll. The first node that they restarted would have relabelled its folder, and sat alone with no way back. So a folder of an earlier format
+first calls its seeds, and the node exits if one has the old protocol. It is not asked at later starts, or one forgotten node could keep all others down.
+
+A wrong guess: that 0.4.0's stored cluster would open like the others. Its logs know when their files were made, so a checkout shows as a copy. The test
+runs `resume --nothing-lost` as a user would, and that adds an empty version.
+
+## What is planned, and whether there is room
+
+None of this is built, since nothing would read it yet. Each was checked against the code on paper. Format 4 may gain them until it is released.
+
+| Part | Where it goes | What must change with it |
+|---|---|---|
+| Slabs with no index | `Contents` already has a count of index blocks, which would be 0. | `SlabCheck` takes that for a wrong index, and `SecondSearch` reads the first block. |
+| The offset of every 256th key | A list after the spans in `Contents`. Its end is known, so a slab that stops at the spans has none. | `Contents.read` refuses more bytes. Old slabs get theirs from the scan that builds their runs. It only saves a read once fences lead to 256 ranks. |
+| Runs | Files of their own, whose frame states the shift, the fingerprint's width, the ranks and the shard's digest at each end. | They must not end in `.pack`: such a file that can't be read counts as an only copy. `Ranks` gives their strings. |
+| Tombstones | A further list: ordinal, hash, keyed digest. The last erasure applied is a tag of `StoredSlab`. | Keep the whole hash, which digests sum even where `hashBits` cuts it. The empty string is a value, so readers go by the list and not by a blank key. Merges copy blocks whole, and must not for those. |
+| Labels | A further list, or blocks beside the strings. `VersionRecord.Kind` has free tags. | A string's digest term must cover its label, and be today's where there is none. |
+| An incarnation | A tag of `StoredSpec`, `PackDirectory` and the seen versions; zero is today's. In a file's name it follows the dictionary's id. | Files are chosen by the start of their names, and one whose directory names another dictionary counts as damaged, and is deleted once the shards are whole. Choose by incarnation first. |
+| Paged spans | Spans are last in `Contents` today. Write none there, and a further list of their pages. | `Numbering` checks each answer against its own words, and the paged form must too. |
+| Sealed version records | Files in `catalog/` that a snapshot names. | A snapshot is sent to other voters as one stream. This would also end the catalog's reads of its spool inside its monitor. |
+
+A new tag of `StoredSlab` must enter the seal only when it is not zero, or copies of earlier slabs would fail theirs.

@@ -9,7 +9,7 @@ import java.util.Map;
  * monitor guards it.
  */
 final class Runs {
-  /** Well above any election's step, and below the leap of any release that may be a voter. */
+  /** Well above any election's step, and below any leap that a stored log may have. */
   private static final long SHORTEST_LEAP = 1L << 31;
 
   private record Run(long boot, boolean isBeforeALeap) {}
@@ -27,10 +27,7 @@ final class Runs {
    */
   long hear(Letter letter, Request.Ask ask) {
     Peer asker = letter.from();
-    if (letter.boot() == 0) {
-      // It runs a release that doesn't tell its runs.
-      latest.remove(asker);
-    } else if (ask.replaces() == runOf(asker)) {
+    if (ask.replaces() == runOf(asker)) {
       latest.put(asker, new Run(letter.boot(), false));
     }
     return runOf(asker);
@@ -44,7 +41,7 @@ final class Runs {
   /** After a leap of the term, a run may have passed its gate without this voter. */
   boolean isSuperseded(Peer peer, long boot, long term) {
     Run run = latest.get(peer);
-    return run != null && boot != 0 && boot != run.boot() && !run.isBeforeALeap() && !isLeap(term);
+    return run != null && boot != run.boot() && !run.isBeforeALeap() && !isLeap(term);
   }
 
   /** Before the voter enters it. */

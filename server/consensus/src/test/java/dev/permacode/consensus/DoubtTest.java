@@ -1,7 +1,6 @@
 package dev.permacode.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.LocalDisk;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -42,27 +42,22 @@ class DoubtTest {
         scheduler, Setup.of(peer.address(), SEEDS, false, 1 << 28), new Folder(scheduler, disk));
   }
 
-  private static Reply.Status status(Voter voter) {
+  private static Reply.Status status(Voter voter, Voter asker) {
     return new Surveyor(voter, new Post(voter, (_, _) -> new CompletableFuture<>()))
-        .status(CLUSTER);
+        .status(CLUSTER, asker.boot(), Optional.empty());
   }
 
   @Test
-  void theyElectNoLeaderOfAReleaseThatWouldNotStopLoads() throws IOException {
+  void votersOnCopiesDoubtTheirHistory() throws IOException {
     Voter voter = startOnACopy(PEERS.getFirst());
-    Reply.Status own = status(voter);
+    Reply.Status own = status(voter, voter);
     Map<Address, Reply.Status> answers = new HashMap<>(Map.of(own.address(), own));
     for (Peer other : PEERS.subList(1, 3)) {
-      answers.put(other.address(), status(startOnACopy(other)));
+      answers.put(other.address(), status(startOnACopy(other), voter));
     }
     Survey survey = new Survey(own, answers, Map.of(), Absences.Word.NONE, List.of());
     voter.heard(survey);
     voter.heard(survey);
     assertThat(voter.doubts()).isTrue();
-
-    Request vote = new Request.Vote(9, own.last(), false);
-    voter.admit(new Letter(CLUSTER, PEERS.getLast(), own.id(), vote, 11));
-    assertThatThrownBy(() -> voter.admit(new Letter(CLUSTER, PEERS.getLast(), own.id(), vote, 0)))
-        .hasMessageContaining("earlier release");
   }
 }

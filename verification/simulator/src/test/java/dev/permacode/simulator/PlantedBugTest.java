@@ -39,7 +39,15 @@ class PlantedBugTest {
 
   /** The most elusive first, or the run would end by waiting for them. */
   static Stream<Plant> plants() {
-    return Stream.of(Plant.ALL, LogPlants.ALL, HealingPlants.ALL, WitnessPlants.ALL)
+    return Stream.of(
+            CachePlants.ALL,
+            IndexPlants.ALL,
+            StoragePlants.ALL,
+            LoadPlants.ALL,
+            CatalogPlants.ALL,
+            LogPlants.ALL,
+            HealingPlants.ALL,
+            WitnessPlants.ALL)
         .flatMap(List::stream)
         .filter(plant -> CHANGED.map(names -> concerns(plant, names)).orElse(true))
         .sorted(Comparator.comparingInt(plant -> -SEEDS.last(plant).orElse(0)));

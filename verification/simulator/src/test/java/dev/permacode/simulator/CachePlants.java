@@ -1,0 +1,39 @@
+package dev.permacode.simulator;
+
+import dev.permacode.simulator.Plant.Edit;
+import java.util.List;
+
+/** Bugs in how pages are read, from a cache or around it. */
+final class CachePlants {
+  private static final String BYTES = "bytes 1";
+
+  static final List<Plant> ALL =
+      List.of(
+          new Plant(
+              "R4 pages are read unchecked",
+              "test RottenStringTest itIsReadRightWhicheverCopyIsTheSoundOne",
+              new Edit(
+                  "storage.Slab", "!Pages.isSound(into, start, header.salt(), page)", "false")),
+          new Plant(
+              "verify reads the cache",
+              BYTES,
+              new Edit(
+                  "storage.PackCheck", "pack.disk().openUncached(name)", "pack.disk().open(name)")),
+          new Plant(
+              "verify skips what a node has in memory",
+              BYTES,
+              new Edit(
+                  "storage.PackCheck",
+                  "inFileOrder(slabs).forEach(extent -> read(stored, extent, pace));",
+                  "")),
+          new Plant(
+              "verify reads a replaced file through its old handle",
+              BYTES,
+              new Edit("storage.PackFile", "Disk disk() {", "Disk.File kept; Disk disk() {"),
+              new Edit(
+                  "storage.PackCheck",
+                  "try (Disk.File stored = pack.disk().openUncached(name)) {",
+                  "try { if (pack.kept == null) pack.kept = pack.disk().openUncached(name); Disk.File stored = pack.kept;")));
+
+  private CachePlants() {}
+}

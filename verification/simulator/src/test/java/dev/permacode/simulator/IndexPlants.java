@@ -1,0 +1,35 @@
+package dev.permacode.simulator;
+
+import dev.permacode.simulator.Plant.Edit;
+import java.util.List;
+
+/** Bugs in indexes, their checks and the searches. */
+final class IndexPlants {
+
+  static final List<Plant> ALL =
+      List.of(
+          new Plant(
+              "R3 a lookup trusts the hash",
+              new Edit("storage.SlabReader", "stored.equal(0, strings, index)", "true")),
+          new Plant(
+              "R4 a miss is worked out once",
+              new Edit("storage.SecondSearch", "if (found) {", "if (false) {")),
+          new Plant(
+              "R4 a new index is let out whatever its check says",
+              new Edit(
+                  "storage.SlabCheck",
+                  "if (!indexIsSound || balance != 0) {",
+                  "if ((!indexIsSound || balance != 0) && link.last().version() > 0) {")),
+          new Plant(
+              "R4 an index that was found on disk proves a miss unchecked",
+              new Edit("storage.Slab", "return checked;", "return true;")),
+          new Plant(
+              "a restart puts the scrub off",
+              new Edit(
+                  "server.replica.CheckLog",
+                  "this.whole = saved.whole();",
+                  "this.whole = scheduler.now().toEpochMilli();"),
+              new Edit("server.replica.CheckLog", "checked.put(each.name(), each.at())", "{}")));
+
+  private IndexPlants() {}
+}

@@ -1,0 +1,60 @@
+package dev.permacode.simulator;
+
+import dev.permacode.simulator.Plant.Edit;
+import java.util.List;
+
+/** Bugs in a load's way from its writers to the commit, and in reads. */
+final class LoadPlants {
+
+  static final List<Plant> ALL =
+      List.of(
+          new Plant(
+              "R2 a new string gets a code when it is offered",
+              new Edit(
+                  "server.replica.Replica",
+                  "load.candidates.add(",
+                  "for (int i = 0; i < found.missCount; i++)"
+                      + " found.codes[found.misses[i]] = size + 1 + i;"
+                      + " load.candidates.add(")),
+          new Plant(
+              "R4 a stale replica answers",
+              new Edit(
+                  "server.replica.Replica", "holding.provenThrough(version)", "holding.chain()")),
+          new Plant(
+              "R5 a lost piece reads as empty",
+              new Edit(
+                  "server.replica.Candidates",
+                  "held.byNumber.size() != held.total",
+                  "held.total < 0")),
+          new Plant(
+              "R5 a run that lost doesn't look for its strings",
+              new Edit("client.load.Run", "!withMisses(pieces).isEmpty()", "false")),
+          new Plant(
+              "R6 the rebase starts from the highest base",
+              // Few, since the second edit alone is caught too, but only after hundreds.
+              "run 1 20 1",
+              new Edit(
+                  "server.replica.Candidates",
+                  "held.checkedSize).min()",
+                  "held.checkedSize).max()"),
+              // The second search would refuse such a load for ever, which takes minutes to play.
+              new Edit("storage.SecondSearch", "if (found) {", "if (false) {")),
+          new Plant(
+              "R7 one acknowledgement is enough",
+              new Edit("server.leader.Quorums", ">= layout.spec().majority()", ">= 1")),
+          new Plant(
+              "a load commits under a rule that it did not read by",
+              new Edit("server.leader.Loads", "report.rule() != rule", "false"),
+              new Edit("client.Load", "id != participation.values.rule().id()", "false")),
+          new Plant(
+              "R4 a read of a lost version is answered from another history",
+              new Edit("server.replica.Replica", "!shards.history.contains(version)", "false")),
+          new Plant(
+              "R7 the first acknowledgement is taken for the truth",
+              new Edit(
+                  "server.leader.Quorums",
+                  "int alike = 0;",
+                  "int alike = 0; if (answers(shard).anyMatch(slot -> !answer.equals(said.get(slot)))) return;")));
+
+  private LoadPlants() {}
+}

@@ -1,0 +1,76 @@
+package dev.permacode.simulator;
+
+import dev.permacode.simulator.Plant.Edit;
+import java.util.List;
+
+/** Bugs in writing, rebasing and deleting pack files. */
+final class StoragePlants {
+  private static final String OPERATIONS = "operations 1";
+  private static final String ONE_HAS_ROTTED =
+      "test FullNodesTest noCopyGoesWhileAnotherHasRottedUnseen";
+
+  static final List<Plant> ALL =
+      List.of(
+          new Plant(
+              "R7 a replica keeps the result of a rebase that lost",
+              new Edit(
+                  "storage.StagedSegment",
+                  "dropRivals(slab, chain, size);",
+                  "if (checkedSize == origin().checkedSize())"
+                      + " dropRivals(slab, chain, size);")),
+          new Plant(
+              "R8 staged files go before their outcome is recorded",
+              new Edit("storage.ShardHolding", "progress.isClosed(id.attempt())", "true")),
+          new Plant(
+              "R8 a full node gives up its copy on the others' word",
+              ONE_HAS_ROTTED,
+              new Edit("server.replica.Room", "&& othersPass(wanted, others::verifies)", "")),
+          new Plant(
+              "R8 a full node gives up its copy for one other",
+              ONE_HAS_ROTTED,
+              new Edit("server.replica.Room", "shards.spec.replicas() - 1", "1")),
+          new Plant(
+              "R8 full nodes count on each other's copies",
+              "test FullNodesTest holdersThatAreAllFullTakeTurns",
+              new Edit(
+                  "storage.Ballast", "slabs.forEach(slab -> slab.markDamaged(\"makes way\"));", ""),
+              new Edit(
+                  "storage.Ballast",
+                  "holdings.shards().forEach(shard -> shard.forget(wasteful.file()));",
+                  "slabs.forEach(slab -> slab.markDamaged(\"too late\"));"
+                      + " holdings.shards().forEach(shard -> shard.forget(wasteful.file()));")),
+          new Plant(
+              "R8 a node with room to spare gives up a copy that others have",
+              new Edit("server.replica.Upkeep", "replicas.needsRoom() &&", ""),
+              new Edit("storage.Compaction", ".and(MergePolicy::hasRoomToGive)", ""),
+              new Edit(
+                  "storage.Compaction", "file.liveBytes() <= roomToShrink(freeBytes)", "false")),
+          new Plant(
+              "a pack file is not synced",
+              new Edit("storage.PackWriter", "writing.file().sync();", "")),
+          new Plant(
+              "a pack file's name is not synced",
+              new Edit("storage.PackWriter", "disk.syncDirectory();", "")),
+          new Plant(
+              "a sync that failed is tried again",
+              OPERATIONS,
+              new Edit(
+                  "storage.PackWriter",
+                  "writing.file().sync();",
+                  "try { writing.file().sync(); } catch (PermacodeException e) { writing.file().sync(); }")),
+          new Plant(
+              "a merged file that spans the fork is let go",
+              new Edit("storage.PackHoldings", "discard(isKnown);", "discard(header -> true);")),
+          new Plant(
+              "R8 an old pulse lets an unreadable file go",
+              new Edit(
+                  "storage.PackHoldings", "progress.isClosedThrough(lastAttemptFound)", "true")),
+          new Plant(
+              "an aborted load's file is kept while its shard is behind",
+              new Edit(
+                  "server.replica.Shards",
+                  "!committed.containsKey(id) || !lacks(shard,",
+                  "committed.containsKey(id) && !lacks(shard,")));
+
+  private StoragePlants() {}
+}

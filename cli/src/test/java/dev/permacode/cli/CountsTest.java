@@ -190,8 +190,9 @@ final class CountsTest extends Workbench {
   void aRerunReplacesAllOfItsBitmapsAndNobodyElses() throws Exception {
     write("in/t.csv", "g,code\na,1\nb,2\n");
     cli.run("bitmap", "in", BY_GROUP, "--out", "out").succeeded();
-    cli.run("bitmap", write("other.csv", "g,code\nb,9\n"), BY_GROUP, "--out", "out")
-        .failed(1, "b.roaring", "another bitmap");
+    cli.run("bitmap", write("other.csv", "g,code\nc,9\n"), BY_GROUP, "--out", "out")
+        .failed(1, "b.roaring", "other PATHs", "--overwrite");
+    cli.run("bitmap", "in", "--column", "code", "--out", "out").failed(1, "other options");
     write("in/t.csv", "g,code\na,1\n\n,\na,3\n");
     cli.run("bitmap", "in", BY_GROUP, "--out", "out").succeeded();
     assertThat(countByName("out")).isEqualTo(Map.of("a", 2L));

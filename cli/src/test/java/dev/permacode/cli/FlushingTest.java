@@ -24,10 +24,16 @@ final class FlushingTest extends Workbench {
     assumeTrue(cli.inShell("strace true").run().status() == 0, "It needs strace.");
   }
 
-  /** Each call with its last path, such as "rename new/out/.permacode.claim". */
+  /** Each call with its last path, such as "rename new/out/day/a.txt". */
   private List<String> callsOfALoad(Object... options) throws Exception {
     cli.inShell("strace -f -y -o calls -e trace=/fsync,/rename,/link \"$@\"")
-        .run("load", dictionary, "in", "--out", "new/out", List.of(options))
+        .run(
+            "load",
+            dictionary,
+            "in",
+            "--out",
+            folder.toRealPath().resolve("new/out"),
+            List.of(options))
         .succeeded();
     String root = folder.toRealPath().toString();
     return lines("calls").stream()
@@ -40,17 +46,20 @@ final class FlushingTest extends Workbench {
                     + " "
                     + call.group()
                         .substring(call.group().lastIndexOf(root) + root.length())
-                        .replaceAll("^/|[\">].*|-[0-9a-f-]{16,}(?=[-.])", ""))
+                        .replaceAll(
+                            "^/|[\">].*|-[0-9a-f-]{16,}(?=[-\">])|(?<=/)_[^/\">]*_[^/\">]*", ""))
         .toList();
   }
 
   @Test
-  void aClaimOrManifestIsOnDiskBeforeItHasItsName() throws Exception {
+  void anEntryOrManifestIsOnDiskBeforeItHasItsName() throws Exception {
     assertThat(callsOfALoad("--no-sync"))
-        .containsSequence("fsync new/out/.permacode.tmp", "rename new/out/.permacode.claim")
         .containsSubsequence(
-            "fsync new/out/.permacode-manifest.tmp", "rename new/out/_permacode-of-1.json")
-        .noneMatch(call -> call.startsWith("fsync new/out/day"));
+            "fsync new/out/_permacode/drafts/",
+            "fsync new/out/_permacode/log/.permacode",
+            "link new/out/_permacode/log/_1",
+            "rename new/out/_permacode-r1-0-of-1.json")
+        .doesNotContain("fsync new/out", "fsync new/out/day");
   }
 
   @Test
@@ -59,15 +68,23 @@ final class FlushingTest extends Workbench {
     Files.createDirectories(folder.resolve("new/out"));
     assertThat(callsOfALoad())
         .containsSubsequence(
-            "fsync new/out/day/.permacode.tmp",
-            "link new/out/day/a.txt",
+            "fsync new/out/day/_permacode/open",
+            "fsync new/out/day/_permacode/drafts/",
+            "link new/out/_permacode/log/_1",
+            "rename new/out/_permacode-r1-0-of-1.json",
+            "fsync new/out/day/_permacode/drafts/",
+            "fsync new/out/day/_permacode/drafts",
+            "link new/out/day/_permacode/log/_1",
+            "fsync new/out/day/_permacode/log",
+            "rename new/out/day/a.txt",
+            "fsync new/out/day",
+            "rename new/out/day/_permacode-r1-0-of-1.json",
             "fsync new/out/day",
             "fsync new/out",
-            "rename new/out/_permacode-of-1.json",
-            "fsync new/out",
-            "unlink new/out/.permacode.claim",
-            "fsync new/out",
-            "fsync new",
-            "fsync ");
+            "unlink new/out/day/_permacode/open/",
+            "unlink new/out/_permacode/open/",
+            "fsync new/out/_permacode/open")
+        .containsSubsequence("fsync new", "unlink new/out/day/_permacode/open/")
+        .containsSubsequence("fsync ", "unlink new/out/day/_permacode/open/");
   }
 }

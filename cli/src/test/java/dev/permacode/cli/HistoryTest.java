@@ -73,7 +73,7 @@ final class HistoryTest extends Workbench {
       cli.run("bitmap", "coded", "--out", "mixed").failed(1, "different histories");
       run("decode", "coded/lost", "--out", "wrong").failed(1, "different histories");
 
-      run("load", "lost.txt", "--id", "lost", "--out", "coded/lost", "--overwrite").succeeded();
+      run("load", "lost.txt", "--id", "lost", "--out", "coded/lost", "--revision", 2).succeeded();
       cli.run("bitmap", "coded", "--out", "all").succeeded();
       assertThat(cli.run("count", "all").succeeded().out().strip()).isEqualTo("7");
       assertThat(run("export", "--format", "csv", "--out", "-").succeeded().out().lines().skip(1))
@@ -99,7 +99,12 @@ final class HistoryTest extends Workbench {
       assertThat(cli.run("resume", "--help").succeeded().out().replaceAll("\\s+", " "))
           .contains("permacode status")
           .doesNotContain("permacode versions");
-      run("load", "next.txt", "--out", "coded/lost").failed(1, "permacode resume");
+      List<String> late = List.of("next.txt", "--append", "--id", "late", "--out", "coded/lost");
+      run("load", late).failed(1, "permacode resume");
+      // The output tells a writer that remembers nothing.
+      cli.with("XDG_STATE_HOME", folder.resolve("fresh"))
+          .run("load", dictionary, late)
+          .failed(1, "coded/lost holds codes up to 2", "permacode resume");
       cli.run("bitmap", "coded", "--out", "b").failed(1, "incomplete", "failed");
       run("resume", "--after", 1).failed(1, "seen codes of", "up to 2");
       cli.run("resume", "--nothing-lost").failed(1, "up to 2");

@@ -9,7 +9,6 @@ import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,12 +95,12 @@ final class OutputTest extends Workbench {
     run("load", "in", "--out", "days/1").succeeded();
     run("load", write("b.csv", "id\nc\nd,e\n"), "--out", "days/2").failed(1, "line 3");
     run("decode", "days", "--out", "values").failed(1, "days/2", "failed");
-
-    run("load", "other", "--out", "days/2").succeeded();
+    run("load", "other", "--append", "--id", "late", "--out", "days/2").succeeded();
     run("decode", "days", "--out", "values").failed(1, "days/2", "failed");
-    run("load", write("b.csv", "id\nc\n"), "--out", "days/2").succeeded();
-    run("decode", "days/2/b.csv", "--column", "id_code", "--out", "values").succeeded();
-    assertThat(filesIn("days/2")).noneMatch(name -> name.endsWith(".claim"));
+    run("load", write("b.csv", "id\nc\n"), "--out", "days/2", "--revision", 2, "--overwrite")
+        .succeeded();
+    run("decode", "days/2/b.r2.csv", "--column", "id_code", "--out", "values").succeeded();
+    assertThat(recordsIn("days/2", "open")).isEmpty();
   }
 
   @Test
@@ -113,26 +112,14 @@ final class OutputTest extends Workbench {
             List.of("export", "no-such-dictionary"),
             List.of("bitmap", "in"),
             List.of("load", dictionary, "in", "--credential", "missing.pem"),
-            // The folder now has the last one's tombstone.
             List.of("decode", dictionary, "missing.txt"));
     for (List<String> command : failing) {
       cli.run(command, "--out", "days/2").failed(1);
-      String claim = "days/2/" + filesIn("days/2").getFirst();
-      assertThat(claim).endsWith(".claim");
-      cli.run("bitmap", "days", "--out", "b").failed(1, "failed", "permacode forget", claim);
-      cli.run("forget", claim).succeeded();
+      String note = recordsIn("days/2", "open").getLast();
+      cli.run("bitmap", "days", "--out", "b").failed(1, "failed", "permacode forget", note);
+      cli.run("forget", note).succeeded();
     }
     cli.run("bitmap", "days", "--out", "b").succeeded();
-  }
-
-  @Test
-  void soDoesOneInAFolderWhoseFailedLoadWasForgotten() throws Exception {
-    run("load", "in", "--out", "days/1").succeeded();
-    run("load", "in", "--credential", "missing.pem", "--out", "days/2").failed(1);
-    cli.run("forget", "days/2/" + filesIn("days/2").getFirst()).succeeded();
-    cli.run("bitmap", "in", "--out", "days/2").failed(1);
-
-    cli.run("bitmap", "days", "--out", "b").failed(1, "bitmap command failed");
   }
 
   @Test
@@ -141,7 +128,7 @@ final class OutputTest extends Workbench {
     run("load", "in", "--out", "days/2").succeeded();
     Files.delete(folder.resolve("days/2/a.txt"));
     cli.run("forget", "days/2").succeeded();
-    run("load", "in", "--out", "days/2").failed(1, "has removed");
+    run("load", "in", "--out", "days/2").failed(1, "forgotten", "--revision 2");
     cli.run("bitmap", "days", "--out", "b").succeeded();
   }
 
@@ -149,44 +136,42 @@ final class OutputTest extends Workbench {
   void anInputMayLieBelowItsOutput() throws Exception {
     run("load", "in", "--out", "day/coded").succeeded();
     cli.run("bitmap", "day/coded", "--out", "day").succeeded();
-    run("load", "other", "--out", ".").succeeded();
+    run("load", "other", "--out", ".", "--append", "--id", "top").succeeded();
     run("load", write("raw.txt", "d\n")).succeeded();
   }
 
   @Test
   void aGlobOrOneFileAnswersForEveryJobOfItsFolder() throws Exception {
     run("load", "in", "--id", "first", "--out", "out").succeeded();
-    run("load", write("b.txt", "c\n"), "--id", "second", "--out", "out").succeeded();
-    run("load", write("more/day/c.txt", "d\n").replace("/day/c.txt", ""), "--out", "out")
-        .succeeded();
+    run("load", write("b.txt", "c\n"), "--append", "--id", "second", "--out", "out").succeeded();
+    write("more/day/c.txt", "d\n");
+    run("load", "more", "--append", "--id", "third", "--out", "out").succeeded();
     Cli glob = cli.inShell("exec \"$@\" out/*");
+    glob.run("bitmap", "--out", "b").succeeded();
+    cli.inShell("exec \"$@\" out/*/*").run("bitmap", "--out", "b").succeeded();
     Files.delete(folder.resolve("out/day/c.txt"));
-    glob.run("bitmap", "--out", "b").failed(1, "day/c.txt is missing");
+    glob.run("bitmap", "--out", "b").failed(1, "out/day", "c.txt is missing");
     cli.run("bitmap", "out/a.txt", "--out", "b").succeeded();
     Files.delete(folder.resolve("out/b.txt"));
     cli.run("bitmap", "out/a.txt", "--out", "b").failed(1, "b.txt is missing");
   }
 
-  @Test
-  void anOldDayCanBeDeletedAndForgotten() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"load", "encode"})
+  void anOldDayCanBeDeletedAndForgotten(String command) throws Exception {
     write("raw/dt=1/a.txt", "a\n");
     write("raw/dt=2/a.txt", "b\n");
-    run("load", "raw", "--id", "backfill", "--out", "out").succeeded();
-    Files.delete(folder.resolve("out/dt=1/a.txt"));
-    Files.delete(folder.resolve("out/dt=1"));
+    run("load", "raw").succeeded();
+    run(command, "raw", "--out", "out").succeeded();
+    Files.move(folder.resolve("out/dt=1"), folder.resolve("expired"));
+    assertThat(run("decode", "out", "--out", "-").succeeded().out()).isEqualTo("b\n");
 
-    assertThat(run("decode", "out/dt=2", "--out", "-").succeeded().out()).isEqualTo("b\n");
-    run("decode", "out", "--out", "-").failed(1, "permacode forget", "out/dt=1)");
     assertThat(cli.run("forget", "out/dt=2", "--json").json().get("files").asInt()).isZero();
     assertThat(cli.run("forget", "out/dt=1", "--json").json().get("files").asInt()).isOne();
+    run(command, "raw", "--out", "out").failed(1, "out/dt=1", "forgotten");
+    Files.delete(folder.resolve("raw/dt=1/a.txt"));
+    run(command, "raw", "--out", "out").succeeded();
     assertThat(run("decode", "out", "--out", "-").succeeded().out()).isEqualTo("b\n");
-  }
-
-  @Test
-  void aLeftoverThatCannotBeRemovedFailsNoLoad() throws Exception {
-    write("out/.permacode-" + UUID.randomUUID() + ".tmp/not-empty", "");
-    run("load", "in", "--out", "out").succeeded();
-    assertThat(manifestsIn("out")).hasSize(1);
   }
 
   @Test
@@ -194,12 +179,12 @@ final class OutputTest extends Workbench {
     run("load", "in", "--id", "first", "--out", "out").succeeded();
     List<String> codes = lines("out/a.txt");
 
-    run("load", "other", "--out", "out").failed(1, "load first");
-    run("encode", "in", "--out", "out").failed(1, "load first");
+    run("load", "other", "--out", "out").failed(1, "--id first");
+    run("encode", "in", "--id", "first", "--out", "out").failed(1, "another command");
+    run("load", "other", "--append", "--id", "other", "--out", "out").failed(1, "load first");
     write("out/a.txt", "damaged");
     run("load", "in", "--id", "first", "--out", "out").succeeded();
-    run("load", write("b.txt", "c\n"), "--id", "second", "--out", "out").succeeded();
-
+    run("load", write("b.txt", "c\n"), "--append", "--id", "second", "--out", "out").succeeded();
     assertThat(lines("out/a.txt")).isEqualTo(codes);
     assertThat(manifestsIn("out")).hasSize(2);
     assertThat(committedLoads()).containsExactly("first", "second");
@@ -219,22 +204,7 @@ final class OutputTest extends Workbench {
 
     assertThat(lines("values/a.txt")).containsExactly("a", "b");
     assertThat(manifestsIn("values")).hasSize(1);
-    run("encode", "in", "--missing", "null", "--out", "misses").failed(1, "another encode");
-  }
-
-  @Test
-  void aManifestWhoseFilesWereAllRemovedGivesUpTheirNames() throws Exception {
-    write("in/b.txt", "d\n");
-    run("load", "in", "--id", "first", "--out", "out").succeeded();
-
-    Files.delete(folder.resolve("out/a.txt"));
-    run("load", "other", "--out", "out").failed(1, "load first", "remove all");
-    Files.delete(folder.resolve("out/b.txt"));
-    run("load", "other", "--out", "out").succeeded();
-
-    run("load", "in", "--id", "first", "--out", "out", "--replace-partitions")
-        .failed(1, "has removed");
-    assertThat(run("decode", "out", "--out", "-").succeeded().out()).isEqualTo("c\n");
+    run("encode", "in", "--missing", "null", "--out", "misses").failed(1, "a.txt", "--revision 2");
   }
 
   @Test
@@ -244,39 +214,17 @@ final class OutputTest extends Workbench {
       awaitBegun("hour");
       killed.signal("KILL").await();
     }
-    String stem = "out/" + filesIn("out").getFirst().replace(".claim", "");
-    // What it would have left later, and another run earlier.
-    write(stem + "-0.tmp", "1\n");
-    write(stem + "-manifest.tmp", "{");
-    write("out/.permacode-" + UUID.randomUUID() + ".tmp", "{");
+    // What it would have left later.
+    String run = recordsIn("out", "open").getFirst().replaceAll(".*(_[0-9a-f]{16})_.*", "$1");
+    write("out/_permacode/drafts/" + run + "_0", "1\n");
 
     try (Cli.Running other = start("load", "other", "--id", "hour", "--part", "1/2")) {
       run("load", part).succeeded();
       other.await().succeeded();
     }
     assertThat(filesIn("out")).containsExactly(manifestsIn("out").getFirst(), "a.txt");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", ",\"marks\":[],\"inputs\":[\"/gone/a.txt\"],\"failed\":false"})
-  void anEarlierReleasesClaimIsTakenOverOnlyWithAllOfItsNames(String newerFields) throws Exception {
-    run("load", write("c.txt", "c\n"), "--out", "out").succeeded();
-    JsonNode job =
-        JsonMapper.shared()
-            .readTree(folder.resolve("out/" + manifestsIn("out").getFirst()))
-            .get("job");
-    write(
-        "out/.permacode-old.claim",
-        """
-        {"format":1,"job":{"command":"load","dictionary":"d","dictionary_identity":%s,"id":"hour",
-        "part":0,"parts":1},"run":"old","files":["a.txt","b.txt"],"code_columns":[]%s}"""
-            .formatted(job.get("dictionary_identity"), newerFields));
-    run("decode", "out", "--out", "values").failed(1, "load hour", "has not finished");
-    run("load", "in", "--id", "hour", "--out", "out").failed(1, "b.txt", "lacks its input");
-    write("in/b.txt", "d\n");
-    run("load", "in", "--out", "out").failed(1, "--id hour");
-    run("load", "in", "--id", "hour", "--out", "out").succeeded();
-    run("decode", "out", "--out", "values").succeeded();
+    assertThat(recordsIn("out", "drafts")).isEmpty();
+    assertThat(recordsIn("out", "open")).isEmpty();
   }
 
   @Test
@@ -356,15 +304,17 @@ final class OutputTest extends Workbench {
     limited
         .run("load", dictionary, "in", "--exact", "--id", "hour", "--out", "out")
         .failed(3, "version 1", "--id hour");
-    assertThat(filesIn("out")).singleElement().asString().endsWith(".claim");
+    assertWroteNothing("out");
     // Its rows are missed even among those of other jobs.
-    run("encode", write("later.txt", "a\n"), "--out", "out").succeeded();
-    run("decode", "out", "--out", "values").failed(1, "load hour", "has not finished");
+    run("encode", write("later.txt", "a\n"), "--append", "--id", "later", "--out", "out")
+        .succeeded();
+    run("decode", "out", "--out", "values").failed(1, "load hour failed");
     cli.inShell("exec \"$@\" >/dev/full")
         .run("load", dictionary, "in/a.txt", "--id", "hour", "--out", "-")
         .failed(3, "No space left", "--id hour");
 
-    run("load", "in", "--exact", "--id", "hour", "--out", "out", "--codes-only").succeeded();
+    run("load", "in", "--exact", "--id", "hour", "--out", "out", "--codes-only", "--append")
+        .succeeded();
     model.load(Stream.concat(Stream.of("a", "b"), values.stream()).toList());
     assertThat(lines("out/a.txt")).isEqualTo(model.codes(List.of("a", "b")));
     assertThat(committedLoads()).containsExactly("hour");

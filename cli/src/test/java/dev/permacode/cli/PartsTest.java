@@ -61,11 +61,8 @@ final class PartsTest extends Workbench {
   void nothingIsWrittenBeforeTheCommitAndADeadWriterIsRunAgain() throws Exception {
     write("a.txt", users(1_000, 0, 1_000));
     write("b.txt", users(1_000, 500, 1_500));
-    write("elsewhere/a.txt", "clash\n");
     try (Running first = part("0/2", "a.txt")) {
       awaitBegun("hour");
-      part("1/2", "elsewhere").await().failed(1, "a.txt", "part 0/2");
-      run("load", "elsewhere", "--out", "out").failed(1, "a.txt", "part 0/2");
       assertThat(first.process().isAlive()).isTrue();
     }
     assertThat(dataFilesIn("out")).isEmpty();
@@ -128,15 +125,31 @@ final class PartsTest extends Workbench {
   }
 
   @Test
-  void aKilledLoadHoldsItsFolderUntilItIsOverwritten() throws Exception {
+  void aKilledLoadHoldsItsFolderUntilItIsRestated() throws Exception {
     write("a.txt", "a\n");
     run("load", write("b.txt", "b\n"), "--out", "out").succeeded();
-    try (Running _ = part("0/2", "a.txt")) {
+    try (Running _ = part("0/2", "a.txt", "--append")) {
       awaitBegun("hour");
     }
     run("decode", "out", "--out", "values").failed(1, "incomplete", "load hour");
-    run("load", "a.txt", "--out", "out").failed(1, "has not finished", "--id hour");
-    run("load", "a.txt", "--out", "out", "--overwrite").succeeded();
+    run("load", "a.txt", "--out", "out", "--append", "--id", "hour", "--revision", 2).succeeded();
+    run("decode", "out", "--out", "values").succeeded();
+  }
+
+  @Test
+  void noPartReplacesAnothersFile() throws Exception {
+    write("zero/a.txt", "a\n");
+    write("one/a.txt", "b\n");
+    List<Cli.Result> results;
+    try (Running zero = part("0/2", "zero");
+        Running one = part("1/2", "one")) {
+      results = List.of(zero.await(), one.await());
+    }
+    assertThat(results).map(Cli.Result::status).containsExactlyInAnyOrder(0, 3);
+    int loser = results.getFirst().status() == 0 ? 1 : 0;
+    results.get(loser).failed(3, "a.txt belongs to part", "another name");
+    run("decode", "out", "--out", "values").failed(1, "incomplete");
+    part(loser + "/2", write("b.txt", loser == 0 ? "a\n" : "b\n")).await().succeeded();
     run("decode", "out", "--out", "values").succeeded();
   }
 
@@ -198,9 +211,7 @@ final class PartsTest extends Workbench {
     part("0/2", write("a.txt", "a\n"), "--timeout", 10).await().failed(1, "part");
     part("1/2", write("b.txt", "b\n"), "--timeout", 10).await().failed(1, "part");
     assertThat(committedLoads()).isEmpty();
-    assertThat(filesIn("out"))
-        .hasSize(2)
-        .allSatisfy(
-            file -> assertThat(lines("out/" + file).getFirst()).contains("\"failed\":true"));
+    assertWroteNothing("out");
+    run("decode", "out", "--out", "values").failed(1, "load hour failed");
   }
 }

@@ -46,7 +46,7 @@ final class ExportCommand extends DictionaryCommand {
 
   @Override
   Closeable claim() throws IOException {
-    return output.claim(name, null, Part.WHOLE, List.of(), format);
+    return output.claim(null, Part.WHOLE, List.of());
   }
 
   @Override

@@ -38,6 +38,12 @@ abstract class FileCommand extends DictionaryCommand {
   @Option(names = "--format", paramLabel = "ENDING", description = PathOptions.FORMAT_HELP)
   @Nullable String format;
 
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "Names the output's files, and a load, so that a rerun commits nothing more.")
+  @Nullable String givenId;
+
   @Mixin final PathOptions input = new PathOptions();
   @Mixin final FramingOptions framing = new FramingOptions();
   @Mixin final MemoryOptions memory = new MemoryOptions();
@@ -62,7 +68,7 @@ abstract class FileCommand extends DictionaryCommand {
 
   @Override
   Closeable claim() throws IOException {
-    return output.claim(name, null, Part.WHOLE, paths, column);
+    return output.claim(givenId, Part.WHOLE, paths);
   }
 
   <R> R runTask(Permacode permacode, String standardInputStem, TaskMaker<R> maker)

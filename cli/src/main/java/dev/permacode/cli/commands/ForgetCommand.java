@@ -3,9 +3,8 @@ package dev.permacode.cli.commands;
 import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.Exit;
-import dev.permacode.pipeline.manifest.Claim;
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.output.Forgetting;
-import dev.permacode.pipeline.output.LostParts;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Location;
 import dev.permacode.store.Locations;
@@ -24,13 +23,15 @@ final class ForgetCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "PATH",
-      description = "A file or folder that is wholly or partly deleted, or a job's claim.")
+      description =
+          "A file or folder that is wholly or partly deleted, or an unfinished run's note.")
   List<String> paths = new ArrayList<>();
 
   @Option(
       names = "--id",
       paramLabel = "ID",
-      description = "A load whose missing parts were all in the deleted PATH.")
+      description =
+          "An id whose files in PATH are deleted, or whose missing parts were all in the deleted PATH.")
   @Nullable String id;
 
   @Mixin final Printer printer = new Printer();
@@ -40,16 +41,20 @@ final class ForgetCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     UsageException.check(!paths.contains(""), "A PATH is empty.");
+    Forgetting forgetting = new Forgetting(new SystemScheduler());
     int files = 0;
     int claims = 0;
     int parts = 0;
     for (String path : paths) {
       Location location = Locations.of(path);
-      if (Claim.isClaim(location.name())) {
-        claims += Forgetting.dropClaim(location) ? 1 : 0;
+      if (Forgetting.isOfRun(location)) {
+        claims += forgetting.run(location) ? 1 : 0;
       } else {
-        files += Forgetting.forgetMissing(location);
-        parts += LostParts.forget(location, id);
+        parts += forgetting.parts(location, id);
+        files +=
+            id != null && location.isFolder()
+                ? forgetting.id(location, id)
+                : forgetting.deleted(location);
       }
     }
     printer.print(
@@ -58,7 +63,7 @@ final class ForgetCommand implements Callable<Integer> {
             .formatted(
                 counted(files, "missing file"),
                 parts == 0 ? "" : ", " + counted(parts, "missing part"),
-                counted(claims, "claim")));
+                counted(claims, "unfinished run")));
     return Exit.DONE;
   }
 }

@@ -26,12 +26,6 @@ import picocli.CommandLine.Option;
 
 @Command(description = "Give codes to a column's new strings, as one new version.")
 final class LoadCommand extends FileCommand {
-  @Option(
-      names = "--id",
-      paramLabel = "ID",
-      description = "Names the load, so that running it again commits nothing more.")
-  @Nullable String givenId;
-
   @Option(names = "--part", paramLabel = "I/N", description = "Be writer I, from 0, of N.")
   @Nullable Part givenPart;
 
@@ -74,16 +68,17 @@ final class LoadCommand extends FileCommand {
     UsageException.check(
         !split || !paths.contains(PathOptions.STANDARD_STREAM),
         "--split can't share out standard input.");
-    if (codesOnly || output.replacePartitions || output.append || output.isGiven()) {
+    if (codesOnly
+        || output.append
+        || (output.revision != null && givenId == null)
+        || output.isGiven()) {
       output.require();
     }
   }
 
   @Override
   Closeable claim() throws IOException {
-    output.dependOn(values.reading(), framing.framing(), format, codesOnly);
-    return output.claim(
-        name, givenId, Objects.requireNonNullElse(givenPart, Part.WHOLE), paths, column);
+    return output.claim(givenId, Objects.requireNonNullElse(givenPart, Part.WHOLE), paths);
   }
 
   @Override
@@ -93,7 +88,7 @@ final class LoadCommand extends FileCommand {
     } catch (PermacodeException e) {
       // Without the cluster's word, an earlier run of this id may be what committed.
       if (givenId != null && !commitAsked && e.kind() == Kind.UNAVAILABLE) {
-        exit.loadMayCommit(givenId);
+        exit.loadMayCommit(retryOf(givenId));
       }
       // Exit adds the advice, in the command line's terms.
       throw e.kind() == Kind.OUTCOME_UNKNOWN && e.getCause() instanceof PermacodeException cause
@@ -111,7 +106,7 @@ final class LoadCommand extends FileCommand {
           beforeTask = Times.since(startNanos);
           return new LoadTask(
               coding(selection, target, values, codesOnly),
-              givenId,
+              givenId == null ? null : output.revisionOf(givenId).loadId(),
               part,
               split,
               output.isGiven() ? output.outlet(printer, progress) : null,
@@ -120,11 +115,11 @@ final class LoadCommand extends FileCommand {
   }
 
   private LoadResult commit(Load load) throws InterruptedException {
-    exit.loadMayCommit(load.id());
+    exit.loadMayCommit(retryOf(load.id()));
     commitAsked = true;
     try {
       LoadResult result = load.commit();
-      exit.loadCommitted(load.id(), result.version());
+      exit.loadCommitted(retryOf(load.id()), result.version());
       return result;
     } catch (PermacodeException e) {
       if (e.kind() != Kind.OUTCOME_UNKNOWN) {
@@ -132,6 +127,16 @@ final class LoadCommand extends FileCommand {
       }
       throw e;
     }
+  }
+
+  /** In a folder, a run with an id would not be the retry of one with none. */
+  private String retryOf(String loadId) {
+    if (givenId == null && output.isFolder()) {
+      return "Run the same command again";
+    }
+    return "Run it again with --id "
+        + Objects.requireNonNullElse(givenId, loadId)
+        + (givenId == null || output.revision == null ? "" : " --revision " + output.revision);
   }
 
   private void print(LoadTask.Result run) {

@@ -2,23 +2,22 @@ package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.cli.support.StandardOutput;
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
-import dev.permacode.pipeline.manifest.Manner;
 import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.Outlet;
+import dev.permacode.pipeline.output.Request;
 import dev.permacode.pipeline.support.UsageException;
-import dev.permacode.store.Location;
 import dev.permacode.store.Locations;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,23 +38,29 @@ final class OutputOptions {
   boolean noSync;
 
   @Option(
-      names = "--append",
-      description = "Add to earlier jobs, even if their inputs have gone from these PATHs.")
-  boolean append;
-
-  @Option(names = "--overwrite", description = "Remove the jobs and files that are in the way.")
-  boolean overwrite;
+      names = "--revision",
+      paramLabel = "N",
+      description = "Replace the folder's lower revisions. A retry repeats its N. Default: 1.")
+  @Nullable Long revision;
 
   @Option(
-      names = "--replace-partitions",
-      description = "Remove the files of earlier jobs from each folder that this one writes to.")
+      names = "--append",
+      description = "Leave the files of other ids, so that the revision is of this --id's alone.")
+  boolean append;
+
+  @Option(
+      names = "--overwrite",
+      description = "Also remove other programs' files, other ids' and whole partitions.")
+  boolean overwrite;
+
+  /** Only to say what has taken its place. */
+  @Option(names = "--replace-partitions", hidden = true)
   boolean replacePartitions;
 
   @Spec(Spec.Target.MIXEE)
   @Nullable CommandSpec command;
 
   private @Nullable FolderOutlet folder;
-  private Optional<Manner> manner = Optional.empty();
 
   boolean isGiven() {
     return out != null;
@@ -70,57 +75,65 @@ final class OutputOptions {
         out != null && !out.isEmpty(), "Say where to write, with --out DIR or --out -.");
   }
 
-  /** Before a load's claim: the options with which the same inputs would give other files. */
-  void dependOn(@Nullable Object... options) {
-    String digest = Job.digest(Arrays.stream(options).map(String::valueOf).toList());
-    manner = Optional.of(new Manner(digest, Set.of()));
+  boolean isFolder() {
+    return isGiven() && !isStandardOutput();
   }
 
-  /**
-   * Claims the folder, if there is one. It comes before any reading or connecting.
-   *
-   * @param id a load's, which then stands for its PATHs and options
-   */
-  Closeable claim(
-      String dictionary,
-      @Nullable String id,
-      Part part,
-      List<String> paths,
-      @Nullable Object... options)
-      throws IOException {
+  Revision revisionOf(@Nullable String id) {
+    return new Revision(Objects.toString(id, ""), Objects.requireNonNullElse(revision, 1L));
+  }
+
+  private void checkUsage(String name, @Nullable String id) {
     UsageException.check(!(sync && noSync), "Give --sync or --no-sync, and not both.");
+    UsageException.check(
+        !Job.sumsUp(name) || !(replacePartitions || append || revision != null),
+        "Each run of %s replaces the last, so it takes no --revision, --append or".formatted(name)
+            + " --replace-partitions. Leave that out, and give files that must stay their own --out.");
+    UsageException.check(
+        !replacePartitions,
+        "--replace-partitions has become --revision N. Give --revision 2 to restate a folder, and"
+            + " the same number to each retry. To restate one partition, make that the --out.");
+    UsageException.check(
+        !append || id != null,
+        "--append needs an --id, which names the files that it adds. Give a retry the same one.");
+    UsageException.check(id == null || !id.isEmpty(), "The --id is empty.");
+    UsageException.check(
+        revision == null || (revision >= 1 && revision <= Revision.MOST),
+        "--revision is a whole number from 1, of at most 15 digits.");
+  }
+
+  /** Leaves a note in the folder, if there is one. It comes before any reading or connecting. */
+  Closeable claim(@Nullable String id, Part part, List<String> paths) {
+    String name = Objects.requireNonNull(command).name();
+    checkUsage(name, id);
     if (out == null || isStandardOutput()) {
       return () -> {};
     }
-    FolderOutlet.Option[] chosen =
-        Stream.of(FolderOutlet.Option.values())
-            .filter(this::isChosen)
-            .toArray(FolderOutlet.Option[]::new);
-    String name = Objects.requireNonNull(command).name();
-    List<Location> inputs = PathOptions.locationsOf(paths);
-    List<String> request = new ArrayList<>(List.of(name, dictionary, part.toString()));
-    request.addAll(
-        id == null ? Selection.of(inputs.toArray(Location[]::new)).request(options) : List.of(id));
-    folder = new FolderOutlet(Locations.of(out), manner, chosen);
-    folder.announce(
-        Job.announced(name, dictionary, Objects.toString(id, ""), part),
-        Job.digest(request),
-        inputs);
+    Set<Request.Option> chosen =
+        Stream.of(Request.Option.values()).filter(this::isChosen).collect(Collectors.toSet());
+    folder =
+        FolderOutlet.begin(
+            Locations.of(out),
+            new Request(name, revisionOf(id), part, chosen),
+            paths.stream()
+                .filter(path -> !path.equals(PathOptions.STANDARD_STREAM))
+                .map(Locations::of)
+                .toList(),
+            new SystemScheduler());
     return folder;
   }
 
-  private boolean isChosen(FolderOutlet.Option option) {
+  private boolean isChosen(Request.Option option) {
     return switch (option) {
       case NO_SYNC -> noSync;
       case APPEND -> append;
       case OVERWRITE -> overwrite;
-      case REPLACE_PARTITIONS -> replacePartitions;
     };
   }
 
-  /** The files, for the command whose claim this is. */
-  Selection asReader(Selection selection) {
-    return folder == null ? selection : selection.readBy(folder.request());
+  /** The files, for the command that writes here. */
+  Selection asReader(Selection selection) throws IOException {
+    return folder == null ? selection : folder.asReader(selection);
   }
 
   Outlet outlet(Printer printer, ProgressLine progress) {

@@ -102,7 +102,7 @@ final class PathOptions {
     return new Opened(new Selection(locations, piped, format, hidden, allowIncomplete), copy);
   }
 
-  static List<Location> locationsOf(List<String> paths) throws IOException {
+  private static List<Location> locationsOf(List<String> paths) throws IOException {
     List<Location> locations = new ArrayList<>();
     for (String path : paths) {
       if (!path.equals(STANDARD_STREAM)) {

@@ -12,7 +12,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.formats.Formats;
 import dev.permacode.net.NettyTransport;
-import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.support.Json;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -66,7 +66,7 @@ final class Preload {
   }
 
   private static void reports() {
-    Ledger.preload();
+    OutputFolder.preload();
     Json.preload(LoadCommand.Report.class);
     var _ = UUID.nameUUIDFromBytes("%,d %.1f".formatted(1, 1.0).getBytes(UTF_8));
   }

@@ -112,16 +112,18 @@ public final class Exit {
     return FAILED;
   }
 
-  /** Call it before asking for a commit. It refuses once the process has been told to stop. */
-  public synchronized void loadMayCommit(String id) throws InterruptedException {
+  /**
+   * Call it before asking for a commit. It refuses once the process has been told to stop.
+   *
+   * @param retry such as "Run it again with --id X"
+   */
+  public synchronized void loadMayCommit(String retry) throws InterruptedException {
     Signals.refuseIfAskedToStop();
-    unsettled = "The load may have committed. Run it again with --id " + id + " to settle it.";
+    unsettled = "The load may have committed. " + retry + " to settle it.";
   }
 
-  public synchronized void loadCommitted(String id, long version) {
-    unsettled =
-        "The load committed as version %d. Run it again with --id %s to get its codes."
-            .formatted(version, id);
+  public synchronized void loadCommitted(String retry, long version) {
+    unsettled = "The load committed as version %d. %s to get its codes.".formatted(version, retry);
   }
 
   public synchronized void loadRefused() {

@@ -108,8 +108,20 @@ public abstract class Workbench {
     return Files.readAllLines(folder.resolve(name));
   }
 
-  /** Every file under the folder, hidden ones too. */
+  /** Every file under the folder, hidden ones too, other than its logs, notes and drafts. */
   protected List<String> filesIn(String name) throws IOException {
+    return allFilesIn(name).stream().filter(file -> !file.contains("_permacode/")).toList();
+  }
+
+  /** Those of one kind, such as "open" or "drafts", each with the folder's name before it. */
+  protected List<String> recordsIn(String name, String kind) throws IOException {
+    return allFilesIn(name).stream()
+        .filter(file -> file.contains("_permacode/" + kind + "/"))
+        .map(file -> name + "/" + file)
+        .toList();
+  }
+
+  private List<String> allFilesIn(String name) throws IOException {
     Path root = folder.resolve(name);
     try (Stream<Path> paths = Files.exists(root) ? Files.walk(root) : Stream.empty()) {
       return paths
@@ -120,15 +132,14 @@ public abstract class Workbench {
     }
   }
 
-  /** The folder has no file, or else only word of commands that failed. */
+  /** The folder has no file, other than the notes of commands that failed. */
   protected void assertWroteNothing(String name) throws IOException {
-    for (String file : filesIn(name)) {
-      assertThat(folder.resolve(name).resolve(file)).content().contains("\"failed\":true");
-    }
+    assertThat(filesIn(name)).isEmpty();
+    assertThat(recordsIn(name, "drafts")).isEmpty();
   }
 
   protected List<String> dataFilesIn(String name) throws IOException {
-    return filesIn(name).stream().filter(file -> !file.matches("[._].*")).toList();
+    return filesIn(name).stream().filter(file -> !file.matches("[._].*|.*/_permacode.*")).toList();
   }
 
   protected List<String> manifestsIn(String name) throws IOException {

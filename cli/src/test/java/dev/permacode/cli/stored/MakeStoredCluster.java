@@ -167,7 +167,17 @@ final class MakeStoredCluster extends Workbench {
           IntStream.range(20 * hour, 20 * hour + 40)
               .mapToObj(i -> user(5 * i + 3))
               .collect(joining("\n", "id\n", "\n")));
-      cli.run("load", name, file, "--column", "id", "--id", file, "--out", "outputs/" + name)
+      cli.run(
+              "load",
+              name,
+              file,
+              "--column",
+              "id",
+              "--append",
+              "--id",
+              file,
+              "--out",
+              "outputs/" + name)
           .succeeded();
       if (hour == 0) {
         cli.run("alter", name, "--as", "uuid").succeeded();

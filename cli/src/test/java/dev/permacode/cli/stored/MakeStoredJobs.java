@@ -1,6 +1,5 @@
 package dev.permacode.cli.stored;
 
-import static dev.permacode.cli.stored.StoredCluster.filesNamed;
 import static java.util.stream.Collectors.joining;
 
 import dev.permacode.testkit.Cli;
@@ -18,22 +17,23 @@ record MakeStoredJobs(Cli cli) {
     cli.run("bitmap", job("finished"), "--column", "id_code", "--out", job("bitmap")).succeeded();
 
     load(input("first-try/a.csv", 10, 30), "restated", "--id", "first-try");
-    load(
-        input("second-try/b.csv", 20, 45),
-        "restated",
-        "--id",
-        "second-try",
-        "--replace-partitions");
+    load(input("second-try/b.csv", 20, 45), "restated", "--id", "second-try", "--revision", "2");
 
     input("days/day=1/a.csv", 40, 50);
     input("days/day=2/a.csv", 50, 60);
     load("outputs/inputs/days", "partitioned", "--id", "days");
     input("day-again/day=2/b.csv", 55, 70);
-    load("outputs/inputs/day-again", "partitioned", "--id", "day-again", "--replace-partitions");
+    load(
+        "outputs/inputs/day-again/day=2",
+        "partitioned/day=2",
+        "--id",
+        "day-again",
+        "--revision",
+        "2");
 
     load(input("landing/a.csv", 70, 80), "appended");
     Files.delete(cli.folder().resolve("outputs/inputs/landing/a.csv"));
-    load(input("landing/b.csv", 75, 90), "appended", "--append");
+    load(input("landing/b.csv", 75, 90), "appended", "--append", "--id", "next");
     load(input("late/c.csv", 90, 95), "appended", "--append", "--id", "late");
 
     input("shared/a.csv", 95, 105);
@@ -50,11 +50,16 @@ record MakeStoredJobs(Cli cli) {
     load(input("early/a.csv", 110, 120), "unfinished", "--id", "early");
     // It waits for a part that never comes, and is killed.
     Cli.Running killed =
-        startLoad(input("killed/b.csv", 120, 130), "unfinished", "--id", "killed", "--part", "0/2");
+        startLoad(
+            input("killed/b.csv", 120, 130),
+            "unfinished",
+            "--append",
+            "--id",
+            "killed",
+            "--part",
+            "0/2");
     try (killed) {
       Cli.waitUntil(() -> cli.run("status").out().contains("killed"));
-      Cli.waitUntil(
-          () -> !filesNamed(cli.folder().resolve(job("unfinished")), ".*\\.claim").isEmpty());
     }
   }
 

@@ -174,28 +174,64 @@ final class StoredClusterTest {
   }
 
   @Test
-  void everyKindOfOutputFolderIsRead() throws Exception {
+  void everyKindOfOutputFolderIsReadAndAdopted() throws Exception {
     StoredCluster stored = StoredCluster.ofFormat("3-0.4.0");
     try (TestCluster cluster = new TestCluster()) {
       copyToFreePorts(stored, cluster);
       StoredCluster.copy(stored.outputs(), folder, ".*");
       start(stored, cluster);
       Cli cli = cluster.cli(folder);
-      assertThat(idsIn(cli, "finished")).isEqualTo(ids(0, 20));
-      assertThat(idsIn(cli, "restated")).isEqualTo(ids(20, 45));
-      assertThat(idsIn(cli, "partitioned"))
-          .isEqualTo(Stream.concat(ids(40, 50).stream(), ids(55, 70).stream()).toList());
-      assertThat(idsIn(cli, "appended")).isEqualTo(ids(70, 95));
-      assertThat(idsIn(cli, "parts")).isEqualTo(ids(95, 110));
+      readEveryJob(cli);
+      cli.run("adopt", "jobs").failed(1, "load killed", "permacode forget");
+      Path claim = filesNamed(folder.resolve("jobs/unfinished"), ".*\\.claim").getFirst();
+      Files.move(claim.getParent(), folder.resolve("unfinished-job"));
+      cli.run("adopt", "jobs").succeeded();
+      assertThat(cli.run("adopt", "jobs", "--json").json().get("folders").asInt()).isZero();
+      Files.move(folder.resolve("unfinished-job"), claim.getParent());
+      readEveryJob(cli);
 
-      cli.run("bitmap", "jobs/unfinished", "--column", "id_code", "--out", "refused")
-          .failed(1, "--allow-incomplete");
-      assertThat(idsIn(cli, "unfinished", "--allow-incomplete")).isEqualTo(ids(110, 120));
-
-      cli.run("bitmap", "jobs/parquet", "--column", "value_code", "--out", "all").succeeded();
-      assertThat(cli.run("count", "jobs/bitmap").succeeded().out()).isEqualTo("20\n");
-      assertThat(cli.run("count", "jobs/bitmap", "all").succeeded().out()).isEqualTo("110\n");
+      cli.run("forget", claim).succeeded();
+      cli.run("adopt", "jobs/unfinished").succeeded();
+      assertThat(idsIn(cli, "unfinished")).isEqualTo(ids(110, 120));
+      rerunAdoptedJobs(cli);
     }
+  }
+
+  private void rerunAdoptedJobs(Cli cli) throws Exception {
+    List<String> load = List.of("load", "hours", "--column", "id", "--out");
+    Files.copy(folder.resolve("inputs/late/c.csv"), folder.resolve("inputs/finished/c.csv"));
+    cli.run(load, "jobs/finished", "inputs/finished").succeeded();
+    assertThat(idsIn(cli, "finished")).hasSize(25);
+
+    cli.run(load, "jobs/restated", "inputs/first-try", "--id", "first-try")
+        .failed(1, "at revision 2");
+    cli.run(load, "jobs/partitioned", "inputs/days", "--id", "days", "--append")
+        .failed(1, "day=2", "at revision 2");
+    cli.run(load, "jobs/restated", "inputs/late", "--revision", 3).succeeded();
+    assertThat(idsIn(cli, "restated")).isEqualTo(ids(90, 95));
+
+    cli.run(load, "jobs/parts", "inputs/shared", "--id", "p", "--part", "1/2", "--split")
+        .succeeded();
+    assertThat(idsIn(cli, "parts")).isEqualTo(ids(95, 110));
+    cli.run("bitmap", "jobs/parts", "--column", "id_code", "--out", "jobs/bitmap").succeeded();
+    assertThat(cli.run("count", "jobs/bitmap").succeeded().out()).isEqualTo("15\n");
+  }
+
+  private static void readEveryJob(Cli cli) throws Exception {
+    assertThat(idsIn(cli, "finished")).isEqualTo(ids(0, 20));
+    assertThat(idsIn(cli, "restated")).isEqualTo(ids(20, 45));
+    assertThat(idsIn(cli, "partitioned"))
+        .isEqualTo(Stream.concat(ids(40, 50).stream(), ids(55, 70).stream()).toList());
+    assertThat(idsIn(cli, "appended")).isEqualTo(ids(70, 95));
+    assertThat(idsIn(cli, "parts")).isEqualTo(ids(95, 110));
+
+    cli.run("bitmap", "jobs/unfinished", "--column", "id_code", "--out", "refused")
+        .failed(1, "--allow-incomplete");
+    assertThat(idsIn(cli, "unfinished", "--allow-incomplete")).isEqualTo(ids(110, 120));
+
+    cli.run("bitmap", "jobs/parquet", "--column", "value_code", "--out", "all").succeeded();
+    assertThat(cli.run("count", "jobs/bitmap").succeeded().out()).isEqualTo("20\n");
+    assertThat(cli.run("count", "jobs/bitmap", "all").succeeded().out()).isEqualTo("110\n");
   }
 
   /** The distinct ids whose codes a stored job holds, by way of a bitmap. */
@@ -331,9 +367,11 @@ final class StoredClusterTest {
     List<String> load =
         List.of("load", "pages", "visits.csv", "--column", "page", "--out", "table", "--id");
     Files.write(folder.resolve("visits.csv"), input.subList(0, 5));
-    cli.run(load, "visited").failed(1, "earlier run", "--overwrite");
+    cli.run(load, "visited").failed(1, "permacode adopt table");
+    cli.run("adopt", "table", "bitmaps").succeeded();
+    cli.run(load, "visited").failed(1, "earlier run", "--revision 2");
     Files.write(folder.resolve("visits.csv"), input);
-    cli.run(load, "visited", inputsUnrecorded ? List.of("--overwrite") : List.of()).succeeded();
+    cli.run(load, "visited", "--revision", inputsUnrecorded ? 2 : 1).succeeded();
     assertThat(decode(cli, "pages", "page_code").succeeded().out().lines()).hasSameSizeAs(input);
 
     Files.delete(folder.resolve("bitmaps/de.roaring"));

@@ -217,6 +217,13 @@ public final class Snapshot {
     mark.merge(holder, mark(), toString());
   }
 
+  /** Whether the mark's version is this or leads to it, or was given up with {@code resume}. */
+  public boolean accountsFor(Mark mark) {
+    return mark.dictionary().equals(shardMap.spec.identity())
+        && ((mark.version() <= version() && mark.mixesWith(mark()))
+            || lineage.isResumedAfter(mark.size()));
+  }
+
   /** 1, unless a test asked otherwise. */
   public long firstCode() {
     return shardMap.spec.firstCode();

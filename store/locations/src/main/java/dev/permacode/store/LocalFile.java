@@ -3,6 +3,8 @@ package dev.permacode.store;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.store.Location.Status;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -26,7 +28,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** A location on a mounted file system. Links are followed, and a draft is a hidden file. */
+/** A location on a mounted file system. Links are followed, and a draft is a plain file. */
 public record LocalFile(Path path) implements Location {
   private static final Status LEADS_NOWHERE = new Status(Kind.OTHER, 0, Instant.EPOCH);
 
@@ -141,13 +143,6 @@ public record LocalFile(Path path) implements Location {
 
   /** Mounts of object stores have no hard links, and they keep their listings for minutes. */
   @Override
-  public boolean isSafeToShare(String tag) throws IOException {
-    boolean links = link(path.resolveSibling(tag), path);
-    discardDraft(tag);
-    return links;
-  }
-
-  @Override
   public boolean isSafeToShare() throws IOException {
     Path file = Files.createFile(path.resolve(temporaryName()));
     Path second = path.resolve(temporaryName());
@@ -164,8 +159,9 @@ public record LocalFile(Path path) implements Location {
   }
 
   @Override
-  public void makeLikeParent() throws IOException {
+  public void makeLikeParent(Audience audience) throws IOException {
     if (!Files.isDirectory(path)) {
+      make(folder(), audience);
       LocalPermissions.copy(folder(), Files.createDirectories(path));
     }
   }
@@ -256,23 +252,6 @@ public record LocalFile(Path path) implements Location {
     return Objects.requireNonNull(path.toAbsolutePath().getParent());
   }
 
-  @Override
-  public Draft draft(String tag, Audience audience, boolean durable, Contents contents)
-      throws IOException {
-    make(folder(), audience);
-    Path draft = path.resolveSibling(tag);
-    write(draft, audience, durable, contents);
-    return mayReplace -> {
-      if (mayReplace) {
-        Files.move(draft, path, ATOMIC_MOVE);
-      } else if (link(path, draft)) {
-        Files.deleteIfExists(draft);
-      } else {
-        Files.move(draft, path);
-      }
-    };
-  }
-
   private static void make(Path folder, Audience audience) throws IOException {
     if (!Files.isDirectory(folder)) {
       make(Objects.requireNonNull(folder.getParent()), audience);
@@ -284,45 +263,8 @@ public record LocalFile(Path path) implements Location {
   }
 
   @Override
-  public void discardDraft(String tag) throws IOException {
-    if (Files.isDirectory(folder())) {
-      Files.deleteIfExists(path.resolveSibling(tag));
-    }
-  }
-
-  @Override
   public void delete() throws IOException {
     Files.deleteIfExists(path);
-  }
-
-  @Override
-  public void delete(Status expected) throws IOException {
-    if (expected.equals(status())) {
-      deleteSeen(expected);
-    }
-  }
-
-  /**
-   * A process may stall for any time after it has looked. So the file is moved aside, and put back
-   * if it is another. Without hard links it can't be, and a move may change its time.
-   */
-  void deleteSeen(Status expected) throws IOException {
-    LocalFile aside =
-        new LocalFile(path.resolveSibling(".permacode-" + UUID.randomUUID() + ".deleted"));
-    try {
-      if (!link(aside.path, path)) {
-        delete();
-        return;
-      }
-      aside.delete();
-      Files.move(path, aside.path, ATOMIC_MOVE);
-      if (!expected.equals(aside.status())) {
-        var _ = link(path, aside.path);
-      }
-    } catch (NoSuchFileException | FileAlreadyExistsException overtaken) {
-      // Another has deleted it, or has put a still newer file in its place.
-    }
-    aside.delete();
   }
 
   @Override

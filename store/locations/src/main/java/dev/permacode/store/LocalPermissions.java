@@ -19,6 +19,9 @@ final class LocalPermissions {
   private static final String MODE = "unix:mode";
   private static final String GROUP = "unix:gid";
 
+  /** With it, one user could not finish what another has begun. */
+  private static final int STICKY = 01000;
+
   private LocalPermissions() {}
 
   static Audience of(Path file) throws IOException {
@@ -66,7 +69,7 @@ final class LocalPermissions {
   /** Gives a new folder another's mode and group, as far as this user may. */
   static void copy(Path from, Path folder) {
     try {
-      Files.setAttribute(folder, MODE, Files.getAttribute(from, MODE));
+      Files.setAttribute(folder, MODE, (int) Files.getAttribute(from, MODE) & ~STICKY);
       Files.setAttribute(folder, GROUP, Files.getAttribute(from, GROUP));
     } catch (IOException notThisUsers) {
       // The folder is another user's, or the store has no modes.

@@ -42,15 +42,6 @@ public interface Location {
     void writeTo(OutputStream out) throws IOException;
   }
 
-  /** A whole file that no reader can see yet. */
-  @FunctionalInterface
-  interface Draft {
-    /**
-     * Fails if the draft was discarded or, unless it may replace one, if a file is in its place.
-     */
-    void publish(boolean mayReplace) throws IOException;
-  }
-
   String name();
 
   /** Null at the top. */
@@ -120,23 +111,17 @@ public interface Location {
   /** Fails if no file could be written here. */
   void checkWritable() throws IOException;
 
-  /**
-   * Whether a new file in this one's folder is sure not to replace one that another machine has
-   * just put there. This file exists.
-   *
-   * @param tag as for a draft
-   */
-  default boolean isSafeToShare(String tag) throws IOException {
-    return isSafeToShare();
-  }
-
   /** Whether {@link #create} can be trusted between machines in this folder, which exists. */
   default boolean isSafeToShare() throws IOException {
     return true;
   }
 
-  /** Makes this folder unless it is there, for all who may use the one above, which exists. */
-  default void makeLikeParent() throws IOException {}
+  /**
+   * Makes this folder unless it is there, for all who may use the one above.
+   *
+   * @param audience of the folders above, if those are made too
+   */
+  default void makeLikeParent(Audience audience) throws IOException {}
 
   /**
    * Writes this file unless there is one, and makes the folders above it. Its bytes outlast a power
@@ -161,29 +146,8 @@ public interface Location {
   /** Removes this draft, if it is there, so that it can't be published. */
   void discard() throws IOException;
 
-  /**
-   * Writes what is to become this file, and makes the folders above it.
-   *
-   * @param tag a name that readers pass over, and that no other draft in the folder has
-   * @param durable whether its bytes must outlast a power failure
-   */
-  default Draft draft(String tag, Audience audience, boolean durable, Contents contents)
-      throws IOException {
-    throw new UnsupportedOperationException("Outputs can't be written to " + this);
-  }
-
-  /** Removes any such draft, whichever process wrote it, so that it can't be published. */
-  default void discardDraft(String tag) throws IOException {}
-
   /** Removes the file, if it is there. */
   void delete() throws IOException;
-
-  /** The same, unless another file has taken its place. Not every store can do that in one step. */
-  default void delete(Status expected) throws IOException {
-    if (expected.equals(status())) {
-      delete();
-    }
-  }
 
   /** Makes the changes to this folder's entries outlast a power failure. */
   void flush() throws IOException;

@@ -66,8 +66,8 @@ public record Column(InputFile file, Input input) {
     }
     boolean listsCodes =
         !Formats.hasColumns(file.name())
-            && listed.account().origin() != null
-            && listed.account().codeColumnsOf(listed.name()).isEmpty();
+            && listed.manifest().origin() != null
+            && listed.manifest().codeColumnsOf(listed.name()).isEmpty();
     return Formats.open(file.source(), listsCodes ? null : name, options.fromFirstLine());
   }
 

@@ -10,7 +10,7 @@ import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Listed;
-import dev.permacode.pipeline.manifest.Account;
+import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Origin;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -70,12 +70,12 @@ public final class Provenance {
 
   /** Adds to the origins, and returns them. An empty bitmap has none. */
   public static Origins ofBitmaps(List<InputFile> files, Origins origins) {
-    Set<Account> told = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Manifest> told = Collections.newSetFromMap(new IdentityHashMap<>());
     for (InputFile file : files) {
-      Account account = file.listed() == null ? null : file.listed().account();
-      Origin origin = account == null ? null : account.origin();
+      Manifest manifest = file.listed() == null ? null : file.listed().manifest();
+      Origin origin = manifest == null ? null : manifest.origin();
       if (origin != null
-          ? told.add(account)
+          ? told.add(manifest)
           : !origins.hasUnknown() && BitmapFormat.count(file.source()) > 0) {
         origins.add(origin, file.source().name());
       }
@@ -102,7 +102,7 @@ public final class Provenance {
     if (listed != null) {
       // The manifest knows the dictionary's name, but a file may have been put in its file's place.
       listed
-          .account()
+          .manifest()
           .codeColumnsOf(listed.name())
           .forEach(
               (name, origin) ->
@@ -122,7 +122,7 @@ public final class Provenance {
     String name = column.input().columnName();
     Listed listed = column.file().listed();
     if (listed != null && columns.isEmpty() && !Formats.hasColumns(column.fileName())) {
-      return listed.account().origin();
+      return listed.manifest().origin();
     }
     return name == null ? null : columns.get(name);
   }

@@ -27,7 +27,7 @@ public final class Groupings {
     for (InputFile file : bitmaps) {
       Listed listed = file.listed();
       if (listed != null && !BitmapFormat.stem(listed.name()).equals(GroupName.ALL)) {
-        Job job = listed.account().job();
+        Job job = listed.manifest().job();
         String holder = file.source().name();
         job.by()
             .ifPresentOrElse(

@@ -2,7 +2,7 @@ package dev.permacode.pipeline.input;
 
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.bitmap.BitmapFormat;
-import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.pipeline.manifest.OutputFolder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -57,11 +57,11 @@ public final class FileNames {
 
   /** A partition's name ends in a value, which may look like anything: {@code page=/~}. */
   static boolean isLeftoverFolder(String name) {
-    return Ledger.isBookkeeping(name) || LEFTOVER.matcher(name).matches();
+    return OutputFolder.isBookkeeping(name) || LEFTOVER.matcher(name).matches();
   }
 
   static boolean isUnfinished(String name) {
-    return !Ledger.isBookkeeping(name)
+    return !OutputFolder.isBookkeeping(name)
         && (UNFINISHED.matcher(name).matches() || wrapsData(RSYNC, name) || wrapsData(AWS, name));
   }
 
@@ -71,7 +71,7 @@ public final class FileNames {
   }
 
   /** The name that {@code a.csv.part} and its like will have. Any other stays as it is. */
-  public static String onceWhole(String name) {
+  static String onceWhole(String name) {
     String shorter = name.replaceFirst("(_\\.gstmp|\\.[^.]*)$", "");
     return isUnfinished(name) && (hasKnownEnding(shorter) || name.endsWith("._COPYING_"))
         ? shorter
@@ -86,6 +86,11 @@ public final class FileNames {
   /** Whether a reader of its folder would take a file of this name, with no option. */
   public static boolean isPlain(String name) {
     return !isHidden(name) && !isLeftover(name) && !isUnfinished(name);
+  }
+
+  /** The same, for a folder. */
+  public static boolean isPlainFolder(String name) {
+    return !isHidden(name) && !isLeftoverFolder(name) && !isUnfinished(name);
   }
 
   public static boolean hasKnownEnding(String name) {

@@ -1,8 +1,7 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.formats.Formats;
-import dev.permacode.pipeline.manifest.Claim;
-import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -34,7 +33,7 @@ public final class Globs {
   /** The PATHs, and the folders above them, from the PATHs up to the one that has them all. */
   private final List<Set<Location>> levels;
 
-  private final Predicate<Claim> isAwaited;
+  private final Predicate<Unfinished> isAwaited;
   private final SortedMap<String, Unfinished> unfinished = new TreeMap<>();
 
   /** The folders that are like those of the PATHs, and those themselves. */
@@ -51,14 +50,12 @@ public final class Globs {
   /** Whether the PATHs lack one that a glob over all the folders would have found. */
   private boolean chosen;
 
-  private record Unfinished(Location folder, Claim claim) {}
-
-  private Globs(List<Set<Location>> levels, boolean alone, Predicate<Claim> isAwaited)
+  private Globs(List<Set<Location>> levels, boolean alone, Predicate<Unfinished> isAwaited)
       throws IOException {
     this.levels = List.copyOf(levels);
     this.alone = alone;
     // An hour is often read while the next is being written.
-    this.isAwaited = alone ? isAwaited.and(Claim::failed) : isAwaited;
+    this.isAwaited = alone ? isAwaited.and(Unfinished::failed) : isAwaited;
     named = new TreeSet<>();
     levels.get(1).forEach(each -> named.add(sortKey(each)));
     List<Location> folders = List.copyOf(levels.getLast());
@@ -70,7 +67,7 @@ public final class Globs {
   /**
    * Of the folder that has all of the PATHs, and then of each above that their glob may have had.
    */
-  private static List<Globs> widening(Set<Location> paths, Predicate<Claim> isAwaited)
+  private static List<Globs> widening(Set<Location> paths, Predicate<Unfinished> isAwaited)
       throws IOException {
     List<Set<Location>> levels = new ArrayList<>(List.of(paths));
     boolean files = !paths.iterator().next().isFolder();
@@ -96,11 +93,11 @@ public final class Globs {
         .collect(Collectors.toSet());
   }
 
-  private static List<Globs> of(List<Location> paths, Predicate<Claim> isAwaited)
+  private static List<Globs> of(List<Location> paths, Predicate<Unfinished> isAwaited)
       throws IOException {
     record Level(Location top, int depth) {}
     Map<Level, Set<Location>> byDepth = new HashMap<>();
-    for (Location path : paths) {
+    for (Location path : paths.stream().filter(each -> !OutputFolder.isInRecords(each)).toList()) {
       Location spelled = path.aliases().getFirst();
       Location top = spelled;
       int depth = 0;
@@ -118,12 +115,12 @@ public final class Globs {
   }
 
   /** Refuses PATHs that pass over an unfinished job. */
-  static void checkNoneSkipped(List<Location> paths, Predicate<Claim> isAwaited)
+  static void checkNoneSkipped(List<Location> paths, Predicate<Unfinished> isAwaited)
       throws IOException {
     for (Globs glob : of(paths, isAwaited)) {
       for (Unfinished skipped : glob.unfinished.values()) {
-        if (glob.covers(skipped.folder)) {
-          throw Outputs.unfinished(skipped.folder, skipped.claim);
+        if (glob.covers(skipped.folder().location())) {
+          throw skipped.refusal();
         }
       }
     }
@@ -180,9 +177,9 @@ public final class Globs {
       try {
         boolean isNamed = levels.get(level + 1).contains(parent);
         if (!isNamed) {
-          for (Claim claim : new Ledger(parent).claims()) {
-            if (isAwaited.test(claim) && Arrivals.isAwaited(parent, claim)) {
-              unfinished.put(parent.toString(), new Unfinished(parent, claim));
+          for (Unfinished run : Unfinished.in(new OutputFolder(parent))) {
+            if (isAwaited.test(run)) {
+              unfinished.put(parent.toString(), run);
             }
           }
         }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name relative to the PATH that it was found by. Its output takes this name.
  * @param real where it really is, or null for a copy of standard input
- * @param listed what a manifest or claim says of it, if any does
+ * @param listed what a manifest says of it, if any does
  */
 public record InputFile(
     String name, Source source, @Nullable Location real, @Nullable Listed listed) {

@@ -10,6 +10,7 @@ import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +24,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files that a task reads. This is the one way to them, so an output is never taken for whole
@@ -32,6 +34,8 @@ import java.util.stream.Stream;
  * @param folders the real locations of those that were searched
  */
 public record Inputs(Selection selection, List<InputFile> files, Set<Location> folders) {
+  private static final int MOST_LOOKS = 5;
+
   /** For a load or an encoder. A writer that is given a part of an output needs no other part. */
   public static Inputs ofValues(Selection selection, Part reader) throws IOException {
     return find(selection, false, reader).requireFiles();
@@ -42,19 +46,40 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     return find(selection, true, Part.WHOLE);
   }
 
+  /** No listing is atomic, so one counts only if no writer has changed its folders meanwhile. */
   private static Inputs find(Selection selection, boolean codes, Part reader) throws IOException {
-    List<Search> searches = new ArrayList<>();
-    for (Location path : selection.paths()) {
-      searches.add(new Search(path, selection));
+    for (int look = 0; look < MOST_LOOKS; look++) {
+      List<Search> searches = new ArrayList<>();
+      for (Location path : selection.paths()) {
+        searches.add(new Search(path, selection));
+      }
+      Outputs outputs = new Outputs(searches, codes, selection.reader());
+      try {
+        outputs.read();
+        Inputs inputs = among(searches, outputs, selection, codes, reader);
+        if (selection.allowIncomplete() || outputs.isUnchanged()) {
+          return inputs;
+        }
+      } catch (IOException | PermacodeException e) {
+        if (outputs.isUnchanged()) {
+          throw e;
+        }
+      }
     }
-    Outputs outputs = new Outputs(searches, codes, selection.reader());
+    throw PermacodeException.invalid(
+        "Other commands keep writing to the input's folders. Try again when they have finished.");
+  }
+
+  private static Inputs among(
+      List<Search> searches, Outputs outputs, Selection selection, boolean codes, Part reader)
+      throws IOException {
     if (!selection.allowIncomplete()) {
       outputs.checkWhole(reader);
       Set<String> commands = outputs.commands();
       if (!commands.isEmpty()) {
         Globs.checkNoneSkipped(
             selection.paths(),
-            claim -> commands.contains(claim.job().command()) && !claim.isFor(selection.reader()));
+            run -> commands.contains(run.command()) && !run.isOf(selection.reader()));
       }
       Tables.refuseIfGlobbed(
           searches.stream()
@@ -110,7 +135,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
       Listed listed = input.listed();
       if (listed != null
           && !search.folders.isEmpty()
-          && hiddenIn(file.getKey()) > hiddenIn(listed.name())) {
+          && hiddenIn(file.getKey()) > hiddenIn(listed.nameInOutput())) {
         checkMayBeHidden(file.getValue().location());
       }
       if (!isPlaceholder(input)) {
@@ -174,6 +199,26 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
               + " pass over it with --allow-incomplete.");
     }
     return true;
+  }
+
+  /** Refuses files whose rows an output would have twice. */
+  public void checkNoneTwice() {
+    record Table(@Nullable Location folder, String nameWithoutCodec) {}
+    Map<Table, InputFile> seen = new HashMap<>();
+    for (InputFile file : files) {
+      Location real = file.real();
+      InputFile other =
+          real == null
+              ? null
+              : seen.put(new Table(real.parent(), Formats.withoutCodec(real.name())), file);
+      if (real != null && other != null) {
+        throw PermacodeException.invalid(
+            (real.equals(other.real())
+                    ? "%s and %s are the same file, whose rows would be written twice. Give PATHs that reach it once."
+                    : "%s and %s may be the same rows, compressed in two ways. Leave one out, or rename it if they differ.")
+                .formatted(other.source().name(), file.source().name()));
+      }
+    }
   }
 
   /** Refuses a selection that has no files. */

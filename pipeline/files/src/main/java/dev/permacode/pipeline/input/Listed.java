@@ -1,7 +1,6 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.formats.Source;
-import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.store.Location;
 import java.io.IOException;
@@ -9,17 +8,18 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
 import java.util.zip.CRC32C;
 
-/** A file that a job has put in a folder, or means to. */
-public record Listed(Location folder, Account account, String name) {
+/** A file that a job has put in a folder. */
+public record Listed(Location folder, Manifest manifest, String name) {
   private static final int READ_BYTES = 256 << 10;
 
-  Location location() {
-    return folder.resolve(name);
+  /** Below the DIR that its job was given. */
+  String nameInOutput() {
+    return manifest.place() instanceof Manifest.Revised place ? place.below() + name : name;
   }
 
   /** Whether the file has the manifest's checksum, if there is one. It reads all of the file. */
   public boolean matches(Source source) {
-    Manifest.Entry entry = account instanceof Manifest manifest ? manifest.files().get(name) : null;
+    Manifest.Entry entry = manifest.files().get(name);
     if (entry == null || entry.content() == null) {
       return true;
     }

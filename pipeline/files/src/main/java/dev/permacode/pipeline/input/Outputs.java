@@ -1,19 +1,20 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.pipeline.manifest.Account;
-import dev.permacode.pipeline.manifest.Claim;
-import dev.permacode.pipeline.manifest.Job;
-import dev.permacode.pipeline.manifest.Ledger;
 import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.ManifestName;
+import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,16 +26,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The jobs of the folders that some PATHs touch. A folder is touched if it is searched, or if a
- * PATH or a link names a file in it. Its jobs are those that it has the claims and manifests of,
- * and those of folders above it that put files there.
+ * PATH or a link names a file in it. The folders above it count where a run there has yet to say
+ * where it writes, and where their manifests are from before revisions, and name its files.
  */
 final class Outputs {
-  private record Placed(Location folder, Account account) {}
+  private record Placed(Location folder, Manifest manifest) {}
 
   /** How a search names what is in a folder. */
   private record Way(Search search, String prefix) {}
 
   private final List<Placed> jobs = new ArrayList<>();
+  private final List<Unfinished> unfinished = new ArrayList<>();
+
+  /** The last entry of each touched folder's log, from before anything else there was read. */
+  private final Map<OutputFolder, Long> heads = new LinkedHashMap<>();
+
   private final Set<Location> outputFolders = new HashSet<>();
   private final Map<Location, List<Listed>> listings = new HashMap<>();
   private final Map<Search, List<String>> namesBelow = new HashMap<>();
@@ -48,23 +54,33 @@ final class Outputs {
   private final Map<Location, List<Location>> aliases = new HashMap<>();
   private final Map<Location, Location> realFolders = new ConcurrentHashMap<>();
 
+  private final List<Search> searches;
+  private final boolean codes;
+  private final String reader;
+
   /**
-   * Call it after the searches, so that it knows of every run that had put a file where they
-   * looked.
+   * Of searches that have been made.
    *
    * @param codes whether the files are to hold codes. Other input may just lie beside an output.
-   * @param request of the command that reads, whose own claim may be on a folder above its input
+   * @param reader stands for the command that reads, whose own note may be above its input
    */
-  Outputs(List<Search> searches, boolean codes, String request) throws IOException {
+  Outputs(List<Search> searches, boolean codes, String reader) {
+    this.searches = searches;
+    this.codes = codes;
+    this.reader = reader;
+  }
+
+  void read() throws IOException {
     Set<Location> files = new HashSet<>();
     Set<Location> spellings = new HashSet<>();
     for (Search search : searches) {
       search.folders.forEach((folder, prefix) -> waysTo(folder).add(new Way(search, prefix)));
       spellings.addAll(aliasesOf(search.path));
-      if (search.folders.isEmpty()) {
+      if (search.folders.isEmpty() && !OutputFolder.isInRecords(search.path)) {
         Location parent = realFolder(Objects.requireNonNull(search.path.parent()));
         parents.add(parent);
-        if (Manifest.isManifest(search.path.name())) {
+        if (ManifestName.isManifest(search.path.name())
+            || search.path.name().equals(OutputFolder.RECORDS)) {
           var _ = waysTo(parent);
         }
       }
@@ -82,7 +98,23 @@ final class Outputs {
       folders.add(realFolder(above));
     }
     for (Location folder : folders) {
-      takeIn(folder, codes, request, files);
+      try {
+        takeIn(new OutputFolder(folder), files);
+      } catch (AccessDeniedException e) {
+        if (trees.containsKey(folder) || isListable(folder)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** A folder above, such as a home, may only let users pass through. */
+  private static boolean isListable(Location folder) throws IOException {
+    try {
+      var _ = folder.list(OutputFolder.RECORDS);
+      return true;
+    } catch (AccessDeniedException e) {
+      return false;
     }
   }
 
@@ -90,47 +122,88 @@ final class Outputs {
     return trees.computeIfAbsent(folder, _ -> new ArrayList<>());
   }
 
-  private void takeIn(Location folder, boolean codes, String request, Set<Location> files)
-      throws IOException {
+  private void takeIn(OutputFolder output, Set<Location> files) throws IOException {
+    Location folder = output.location();
     boolean touched = isTouched(folder);
-    Ledger ledger = new Ledger(folder, (head, _) -> touched || anyIsTouched(folder, head.names()));
-    Ledger.View view = ledger.readOrFail(trees.containsKey(folder));
-    boolean isRead = trees.containsKey(folder) || codes;
-    List<Placed> found = new ArrayList<>();
-    for (Account account : view.accounts()) {
-      if (account instanceof Claim claim && !concerns(folder, claim, request)) {
-        continue;
+    long head = touched && output.hasRecords() ? output.lastNumber() : 0;
+    if (touched) {
+      heads.put(output, head);
+    }
+    List<Unfinished> runs = new ArrayList<>();
+    for (Unfinished run : Unfinished.in(output)) {
+      if (!run.isOf(reader) && (touched || run.isAnywhere() || anyIsTouched(folder, run.names()))) {
+        runs.add(run);
       }
-      found.add(new Placed(folder, account));
-      for (String name : account.names()) {
+    }
+    List<Manifest> manifests = touched ? manifestsIn(output) : earlierManifestsAbove(output);
+    boolean isRead = trees.containsKey(folder) || codes;
+    for (Manifest manifest : manifests) {
+      for (String name : manifest.files().keySet()) {
         Location file = entryOf(folder.resolve(name));
         listings
             .computeIfAbsent(file, _ -> new ArrayList<>())
-            .add(new Listed(folder, account, name));
+            .add(new Listed(folder, manifest, name));
         isRead |= files.contains(file) || treeAbove(file) != null;
-        if (account instanceof Manifest) {
-          addToSearches(file);
-        }
+        addToSearches(file);
       }
     }
+    for (Unfinished run : runs) {
+      isRead |= run.names().stream().map(folder::resolve).anyMatch(files::contains);
+    }
     if (isRead) {
-      jobs.addAll(found);
-      if (view.hasManifests() || !found.isEmpty()) {
+      manifests.forEach(manifest -> jobs.add(new Placed(folder, manifest)));
+      unfinished.addAll(runs);
+      if (head > 0 || !manifests.isEmpty() || !runs.isEmpty()) {
         outputFolders.add(folder);
       }
     }
   }
 
-  private boolean concerns(Location folder, Claim claim, String request) throws IOException {
-    return claim.names().isEmpty()
-        ? !claim.isFor(request) && Arrivals.isAwaited(folder, claim)
-        : isTouched(folder) || anyIsTouched(folder, claim.changes().toList());
+  private static List<Manifest> manifestsIn(OutputFolder folder) throws IOException {
+    List<Manifest> manifests = new ArrayList<>();
+    for (String name : folder.manifestFiles()) {
+      manifests.add(folder.read(name));
+    }
+    return manifests;
+  }
+
+  /** Those of the jobs that have a file in a touched folder, with all of their parts. */
+  private List<Manifest> earlierManifestsAbove(OutputFolder folder) throws IOException {
+    Collection<Manifest> all = folder.earlierManifests().values();
+    Set<String> wanted = new HashSet<>();
+    for (Manifest manifest : all) {
+      if (anyIsTouched(folder.location(), manifest.files().keySet())) {
+        wanted.add(manifest.job().wholeKey());
+      }
+    }
+    if (codes && !all.isEmpty()) {
+      outputFolders.add(folder.location());
+    }
+    return all.stream().filter(manifest -> wanted.contains(manifest.job().wholeKey())).toList();
+  }
+
+  /** Whether no log has grown since it was read, and no folder has come. */
+  boolean isUnchanged() throws IOException {
+    if (heads.values().stream().allMatch(head -> head == 0) && unfinished.isEmpty()) {
+      return true;
+    }
+    for (var head : heads.entrySet()) {
+      if (head.getKey().hasEntryAfter(head.getValue())) {
+        return false;
+      }
+    }
+    for (Search search : searches) {
+      if (search.hasMissedAFolder()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean anyIsTouched(Location folder, Collection<String> names) throws IOException {
     Set<String> seen = new HashSet<>();
     for (String name : names) {
-      if (seen.add(Account.folderOf(name)) && isTouched(folderOf(folder.resolve(name)))) {
+      if (seen.add(Manifest.folderOf(name)) && isTouched(folderOf(folder.resolve(name)))) {
         return true;
       }
     }
@@ -199,7 +272,7 @@ final class Outputs {
     return real;
   }
 
-  /** A manifest's word, or else a claim's, under the first of the file's names that has either. */
+  /** A manifest's word, under the first of the file's names that has one. */
   @Nullable Listed listingOf(Location file) throws IOException {
     for (Location alias : aliasesOf(file)) {
       List<Listed> found = listings.get(alias);
@@ -217,7 +290,7 @@ final class Outputs {
 
   /** Those of the jobs that were found. */
   Set<String> commands() {
-    return jobs.stream().map(placed -> placed.account.job().command()).collect(Collectors.toSet());
+    return jobs.stream().map(placed -> placed.manifest.job().command()).collect(Collectors.toSet());
   }
 
   boolean hasManifestIn(Search search) {
@@ -228,59 +301,57 @@ final class Outputs {
    * Refuses a job that is unfinished or lacks a part, and a touched folder that lacks a file or has
    * one twice.
    *
-   * @param reader a writer that passes on only its own part needs no other
+   * @param part a writer that passes on only its own part needs no other
    */
-  void checkWhole(Part reader) throws IOException {
-    Map<String, Manifest> finished = new HashMap<>();
-    Set<String> withdrawn = new HashSet<>();
-    Set<String> withFiles = new HashSet<>();
+  void checkWhole(Part part) throws IOException {
+    if (!unfinished.isEmpty()) {
+      throw unfinished.getFirst().refusal();
+    }
+    Map<Location, List<Manifest>> byFolder = new LinkedHashMap<>();
     for (Placed placed : jobs) {
-      if (placed.account instanceof Claim claim) {
-        throw unfinished(placed.folder, claim);
-      }
-      Manifest manifest = (Manifest) placed.account;
-      if (manifest.hadFinished()) {
-        finished.merge(
-            manifest.job().partAfter(0).key(),
-            manifest,
-            (one, two) -> one.isTombstone() ? two : one);
-      }
-      if (!manifest.files().isEmpty()) {
-        withFiles.add(manifest.job().nameKey());
-      } else if (manifest.isTombstone()) {
-        withdrawn.add(manifest.job().nameKey());
+      byFolder.computeIfAbsent(placed.folder, _ -> new ArrayList<>()).add(placed.manifest);
+    }
+    for (var head : heads.entrySet()) {
+      Location folder = head.getKey().location();
+      if (head.getValue() > 0 && outputFolders.contains(folder)) {
+        checkAgainstLog(head.getKey(), byFolder.getOrDefault(folder, List.of()));
       }
     }
-    withdrawn.removeAll(withFiles);
+    Parts.checkAllThere(byFolder, heads.keySet(), part);
     for (Placed placed : jobs) {
-      Manifest manifest = (Manifest) placed.account;
-      if (!manifest.isTombstone() && !withdrawn.contains(manifest.job().nameKey())) {
-        checkNextPart(placed.folder, manifest, finished, reader);
-        for (var file : manifest.files().entrySet()) {
-          checkFile(placed.folder, file.getKey(), file.getValue().bytes());
-        }
+      for (var file : placed.manifest.files().entrySet()) {
+        checkFile(placed.folder, file.getKey(), file.getValue().bytes());
       }
     }
   }
 
-  /** Each part vouches for the next that was not withdrawn, so together they vouch for all. */
-  private static void checkNextPart(
-      Location folder, Manifest manifest, Map<String, Manifest> finished, Part reader) {
-    Job job = manifest.job();
-    Job after = job.partAfter(1);
-    Manifest next = finished.get(after.key());
-    while (next != null && next.isTombstone()) {
-      after = after.partAfter(1);
-      next = finished.get(after.key());
+  /** A copy that deletes nothing, as {@code rsync} makes, keeps the files of every revision. */
+  private static void checkAgainstLog(OutputFolder folder, List<Manifest> manifests)
+      throws IOException {
+    if (manifests.isEmpty() && !folder.head().entry().manifests().isEmpty()) {
+      throw incomplete(folder.location(), "its manifests have gone");
     }
-    if (next == null && !reader.equals(new Part(job.part(), job.parts()))) {
-      throw incomplete(
-          folder,
-          after
-              + " is not in it (if its folder was deleted on purpose, run: permacode forget FOLDER --id %s)"
-                  .formatted(job.id()));
-    } else if (next != null && next.listing() != manifest.listing()) {
-      throw incomplete(folder, job + " shared out other files than the next part did");
+    Map<String, Long> latest = new HashMap<>();
+    List<Manifest> revised =
+        manifests.stream().filter(each -> each.place() instanceof Manifest.Revised).toList();
+    for (Manifest manifest : revised) {
+      Revision revision = manifest.revised().revision();
+      latest.merge(revision.id(), revision.number(), Math::max);
+    }
+    boolean isMixed = Set.copyOf(latest.values()).size() > 1;
+    long floor = isMixed ? folder.head().state().floor() : 0;
+    for (Manifest manifest : manifests) {
+      boolean isReplaced =
+          manifest.place() instanceof Manifest.Revised place
+              ? place.revision().number()
+                  < Math.max(floor, latest.getOrDefault(place.revision().id(), 0L))
+              : true;
+      if (isReplaced && !manifest.files().isEmpty()) {
+        throw incomplete(
+            folder.location(),
+            "%s is still there, although %s has been replaced or adopted (a copy must delete what its source has deleted)"
+                .formatted(manifest.files().firstKey(), manifest.job()));
+      }
     }
   }
 
@@ -334,16 +405,6 @@ final class Outputs {
 
   static PermacodeException changed(Location folder, String name) {
     return incomplete(folder, name + " was cut or changed");
-  }
-
-  static PermacodeException unfinished(Location folder, Claim claim) {
-    return incomplete(
-        folder,
-        "%s %s (if it is not wanted any more, run: permacode forget %s)"
-            .formatted(
-                claim.job(),
-                claim.failed() ? "failed" : "has not finished writing",
-                folder.resolve(claim.fileName())));
   }
 
   static PermacodeException incomplete(Location folder, String reason) {

@@ -1,6 +1,6 @@
 package dev.permacode.pipeline.input;
 
-import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -64,7 +64,7 @@ public final class Portions {
   }
 
   private static boolean isPassedOver(String name, Location.Status status) {
-    if (Ledger.isBookkeeping(name) || FileNames.isUnfinished(name)) {
+    if (OutputFolder.isBookkeeping(name) || FileNames.isUnfinished(name)) {
       return false;
     }
     return status.kind() == Location.Kind.FOLDER

@@ -1,7 +1,7 @@
 package dev.permacode.pipeline.input;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.FileSystemLoopException;
@@ -44,6 +44,7 @@ final class Search {
 
   private static final String SUCCESS = "_SUCCESS";
 
+  private final Map<Location, Set<String>> namesSeen = new LinkedHashMap<>();
   private final Selection selection;
   private final Set<Location> entered = new HashSet<>();
 
@@ -52,7 +53,9 @@ final class Search {
     this.selection = selection;
     Tables.refuseIfMarker(path);
     Location.Status status = path.status();
-    if (status != null && FileNames.isUnfinished(path.name())) {
+    if (OutputFolder.isInRecords(path)) {
+      return;
+    } else if (status != null && FileNames.isUnfinished(path.name())) {
       refuseUnfinished(path, status);
     } else if (status != null && status.kind() == Location.Kind.FOLDER) {
       if (!FileNames.isLeftoverFolder(path.name())) {
@@ -67,7 +70,7 @@ final class Search {
   /** A shell's {@code folder/*} brings markers, manifests and leftovers with it. */
   private boolean isWanted(String name) {
     if (FileNames.hasKnownEnding(name)) {
-      return !Ledger.isBookkeeping(name);
+      return !OutputFolder.isBookkeeping(name);
     }
     return FileNames.isPlain(name) || (selection.format() != null && !FileNames.isLeftover(name));
   }
@@ -83,6 +86,7 @@ final class Search {
       throw new NoSuchFileException(folder.toString());
     }
     Tables.refuse(folder, entries.keySet());
+    namesSeen.put(folder, Set.copyOf(entries.keySet()));
     int foundBefore = files.size() + folders.size();
     for (var entry : entries.entrySet()) {
       String name = entry.getKey();
@@ -111,6 +115,18 @@ final class Search {
       bare.add(real);
     }
     entered.remove(real);
+  }
+
+  /** Whether a folder has come since, with records of its own or for the one that it is in. */
+  boolean hasMissedAFolder() throws IOException {
+    for (var seen : namesSeen.entrySet()) {
+      for (String name : seen.getKey().names()) {
+        if (!seen.getValue().contains(name) && seen.getKey().resolve(name).isFolder()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**

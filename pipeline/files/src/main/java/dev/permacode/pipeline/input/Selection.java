@@ -1,11 +1,11 @@
 package dev.permacode.pipeline.input;
 
+import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param format the ending for files that have no known one, as Hive's have none. If all have one,
  *     it overrules theirs.
  * @param allowIncomplete whether to take what there is of an output or an input that is not whole
- * @param reader the request in the claim of the command that reads them, if it has one
+ * @param reader {@linkplain Unfinished#writerOf stands for} the command that reads them, if that
+ *     has left a note
  */
 public record Selection(
     List<Location> paths,
@@ -39,19 +40,16 @@ public record Selection(
     return new Selection(paths, piped, format, hidden, allowIncomplete, request);
   }
 
-  public static Selection of(Location... paths) {
-    return new Selection(List.of(paths), null, null, Hidden.REFUSE, false);
+  /** Stands for these PATHs and options, whatever the files hold. */
+  public String digest(@Nullable Object... options) throws IOException {
+    List<String> words = new ArrayList<>(Arrays.stream(options).map(String::valueOf).toList());
+    for (Location path : paths) {
+      words.add(path.real().toString());
+    }
+    return Job.digest(words);
   }
 
-  /** What makes two requests the same: these options, and the same PATHs. A pipe never is. */
-  public List<String> request(@Nullable Object... options) throws IOException {
-    List<String> request = new ArrayList<>(Arrays.stream(options).map(String::valueOf).toList());
-    for (Location path : paths) {
-      request.add(path.real().toString());
-    }
-    if (piped != null) {
-      request.add(UUID.randomUUID().toString());
-    }
-    return request;
+  public static Selection of(Location... paths) {
+    return new Selection(List.of(paths), null, null, Hidden.REFUSE, false);
   }
 }

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * How a manifest or a claim says whose codes a column holds.
+ * How a manifest says whose codes a column holds.
  *
  * @param version one that has all of the column's codes, or 0 if that is not known yet
  * @param mark a position among the manifest's marks. The first release wrote none.

@@ -1,94 +1,73 @@
 package dev.permacode.pipeline.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.permacode.client.Mark;
 import dev.permacode.pipeline.support.Json;
 import dev.permacode.store.Location;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.PushbackInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one job wrote into a folder. It is written last, so it also says that the job finished. An
- * output is exactly the files that its manifests name.
+ * What one part of a job wrote into a folder. An output is exactly the files that its manifests
+ * name.
  *
- * @param version 0 for a load that was withdrawn before it finished
  * @param mark of the job's own codes
  * @param listing stands for the files that the job's parts shared out, if they did
- * @param links the real paths of those of a load's folders and files that it reached through a link
- * @param withdrawal null unless it has lost files on purpose. It then stays even with none left.
  */
 public record Manifest(
-    Job job,
-    Standing standing,
-    long version,
-    @Nullable Mark mark,
-    long listing,
-    Map<String, String> links,
-    SortedMap<String, Entry> files,
-    @Nullable Withdrawal withdrawal)
-    implements Account {
-  static final String PREFIX = "_permacode-";
-  private static final String ENDING = ".json";
+    Job job, Place place, @Nullable Mark mark, long listing, SortedMap<String, Entry> files) {
+  static final int FORMAT = 2;
 
-  /** Beside JSON data, a manifest has an ending and a first line that no reader of JSON takes. */
-  private static final String ENDING_BESIDE_JSON = ".manifest";
-
+  /** Beside JSON data, a manifest has a first line that no reader of JSON takes. */
   private static final String NOT_DATA = "# This is Permacode's manifest, and not data.\n";
-  private static final Pattern JSON_DATA = Pattern.compile("(?is).*\\.(nd)?jsonl?(\\.\\w+)?");
 
-  /** What comes first in a manifest's file, and is enough to tell whether the rest matters. */
-  public record Head(Job job, Standing standing, Collection<String> names) {
-    /** A job of bitmaps may have a million. */
-    public boolean hasAll(Set<String> others) {
-      return Set.copyOf(names).containsAll(others);
-    }
+  private static final Pattern RANDOM_ID =
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
-    static Head parse(Location file, InputStream in) throws IOException {
-      PushbackInputStream text = new PushbackInputStream(in);
-      int first = text.read();
-      if (first == '#') {
-        var _ = text.readNBytes(NOT_DATA.length() - 1);
-      } else {
-        text.unread(first);
-      }
-      return Json.skim(file.toString(), text, Head::parse);
-    }
+  /** Where it stands among the folder's other manifests. */
+  public sealed interface Place permits Revised, Earlier {}
 
-    private static @Nullable Head parse(Json.Fields fields) {
-      Job job = null;
-      Standing standing = null;
-      List<String> names = null;
-      while (job == null || names == null) {
-        switch (fields.next()) {
-          case null -> {
-            return null;
-          }
-          case "job" -> job = fields.valueAs(Job.class);
-          case "standing" -> standing = fields.valueAs(Standing.class);
-          case "files" -> names = fields.keysOfValue();
-          default -> fields.skipValue();
-        }
-      }
-      return new Head(job, standing == null ? Standing.of(job) : standing, names);
+  /**
+   * In a folder that has a log.
+   *
+   * @param run that wrote it
+   * @param below the folder's name below the run's DIR, such as {@code day=1/}, or empty
+   * @param folders in DIR's own manifest, those below it that the id has visited
+   */
+  public record Revised(Revision revision, String run, String below, Set<String> folders)
+      implements Place {
+    public Revised {
+      folders = new TreeSet<>(folders);
     }
   }
+
+  /**
+   * From before revisions. It lies in DIR, and names the files of the folders below too.
+   *
+   * @param id that its load was given, or else empty
+   * @param withdrawn whether it has lost files on purpose, and so refuses its job's late runs
+   * @param withdrawnFrom the folders of those files, if they are known
+   * @param finished false if it only stands for a claim
+   */
+  public record Earlier(String id, boolean withdrawn, Set<String> withdrawnFrom, boolean finished)
+      implements Place {}
 
   /**
    * One file.
@@ -113,10 +92,15 @@ public record Manifest(
    */
   public record Input(String path, long bytes, boolean whole, String fingerprint) {}
 
-  /** The layout of docs/storage-format.md. */
+  /** The layout of docs/storage-format.md. The fields from {@code standing} on are format 1's. */
+  @JsonInclude(JsonInclude.Include.NON_ABSENT)
   record Stored(
       Job job,
-      Optional<Standing> standing,
+      Optional<String> id,
+      Optional<Long> revision,
+      Optional<String> run,
+      Optional<String> below,
+      Optional<Set<String>> folders,
       long version,
       Optional<Long> size,
       Map<String, Long> files,
@@ -125,50 +109,55 @@ public record Manifest(
       Optional<List<String>> marks,
       Optional<Map<String, Content>> contents,
       Optional<String> listing,
-      Optional<Map<String, String>> links,
+      Optional<Standing> standing,
       Optional<String> replacedBy,
       Optional<String> removedBy,
       Optional<Map<String, Input>> withdrawn,
-      Optional<Map<String, Input>> withdrawnEmpty,
-      Optional<String> request,
-      Optional<Set<String>> listed,
-      Optional<Set<String>> staged,
-      Optional<Set<String>> goneFolders) {
+      Optional<Map<String, Input>> withdrawnEmpty) {
+    record Standing(String name, Optional<Manner> manner) {}
 
-    @Nullable Withdrawal readWithdrawal() {
-      return replacedBy
-          .or(() -> removedBy)
-          .map(
-              by ->
-                  new Withdrawal(
-                      by,
-                      replacedBy.isPresent(),
-                      withdrawn.orElse(Map.of()),
-                      withdrawnEmpty.orElse(Map.of()),
-                      request.orElse(""),
-                      listed.orElse(Set.of()),
-                      staged.orElse(Set.of()),
-                      goneFolders.orElse(Set.of())))
-          .orElse(null);
+    record Manner(String options) {}
+
+    Place place() {
+      if (revision.isPresent()) {
+        return new Revised(
+            new Revision(id.orElseThrow(), revision.get()),
+            run.orElseThrow(),
+            below.orElseThrow(),
+            folders.orElseThrow());
+      }
+      boolean isNamed =
+          standing
+              .map(known -> known.name.equals(job.id()))
+              .orElseGet(() -> job.parts() > 1 || !RANDOM_ID.matcher(job.id()).matches());
+      boolean isWithdrawn = replacedBy.isPresent() || removedBy.isPresent();
+      return new Earlier(
+          job.isLoad() && isNamed ? job.id() : "",
+          isWithdrawn,
+          Stream.concat(withdrawn.stream(), withdrawnEmpty.stream())
+              .flatMap(inputs -> inputs.keySet().stream())
+              .map(Manifest::folderOf)
+              .collect(toSet()),
+          version > 0 || !job.isLoad() || !isWithdrawn || !files.isEmpty());
     }
-  }
-
-  static Manifest withNoFiles(Job job, Standing standing, Withdrawal withdrawal) {
-    return new Manifest(job, standing, 0, null, 0, Map.of(), new TreeMap<>(), withdrawal);
-  }
-
-  public static boolean isBesideJson(String name) {
-    return name.endsWith(ENDING_BESIDE_JSON);
-  }
-
-  public static boolean isManifest(String name) {
-    return name.startsWith(PREFIX) && (name.endsWith(ENDING) || name.endsWith(ENDING_BESIDE_JSON));
   }
 
   static Manifest parse(Location file, byte[] text) {
     int start = text.length > 0 && text[0] == '#' ? Math.min(text.length, NOT_DATA.length()) : 0;
     byte[] json = start == 0 ? text : Arrays.copyOfRange(text, start, text.length);
-    Stored stored = Json.parse(file.toString(), json, Stored.class);
+    Stored stored = Json.parse(file.toString(), json, FORMAT, Stored.class);
+    try {
+      Manifest manifest = of(stored);
+      if (manifest.fits(file.name())) {
+        return manifest;
+      }
+    } catch (IndexOutOfBoundsException | IllegalArgumentException | NoSuchElementException e) {
+      // A field is missing, or points nowhere.
+    }
+    throw Json.damaged(file.toString());
+  }
+
+  private static Manifest of(Stored stored) {
     var origins = CodeColumn.originsOf(stored.codeColumns, stored.marks.orElse(List.of()));
     Map<String, Content> contents = stored.contents.orElse(Map.of());
     SortedMap<String, Entry> files = new TreeMap<>();
@@ -178,69 +167,58 @@ public record Manifest(
                 name, new Entry(bytes, origins.getOrDefault(name, Map.of()), contents.get(name))));
     String identity = stored.job.dictionaryIdentity();
     Mark unmarked = identity.isEmpty() ? null : Mark.ofFirstRelease(identity, stored.version);
+    Optional<String> earlierOptions =
+        stored.standing.flatMap(Stored.Standing::manner).map(Stored.Manner::options);
     return new Manifest(
-        stored.job,
-        stored.standing.orElseGet(() -> Standing.of(stored.job)),
-        stored.version,
+        stored.job.withOptions(stored.job.options().or(() -> earlierOptions)),
+        stored.place(),
         stored.mark.isPresent() ? Mark.parse(stored.mark.get()) : unmarked,
         stored.listing.map(HexFormat::fromHexDigitsToLong).orElse(0L),
-        stored.links.orElse(Map.of()),
-        files,
-        stored.readWithdrawal());
+        files);
   }
 
-  public boolean hasRows(String name) {
-    Content content = Objects.requireNonNull(files.get(name)).content;
-    return content == null || content.rows > 0;
+  /** Runs delete the files of those that they replace, so no name may lead out of the folder. */
+  private boolean fits(String fileName) {
+    ManifestName name = ManifestName.parse(fileName);
+    return place instanceof Revised revised
+        ? name != null
+            && name.equals(name(name.besideJson()))
+            && files.keySet().stream().allMatch(Manifest::isPlainName)
+            && revised.folders.stream().allMatch(folder -> isBelow(folder) && folder.endsWith("/"))
+        : name == null && files.keySet().stream().allMatch(Manifest::isBelow);
   }
 
-  /**
-   * The same job, with only its other files.
-   *
-   * @param how null if nothing need stop the job from writing them again
-   */
-  public Manifest without(Collection<String> names, @Nullable Withdrawal how) {
-    TreeMap<String, Entry> others = new TreeMap<>(files);
-    Map<String, Input> inputs = new TreeMap<>();
-    Map<String, Input> empty = new TreeMap<>();
-    for (String name : names) {
-      others.remove(name);
-      inputOf(name).ifPresent(input -> (hasRows(name) ? inputs : empty).put(name, input));
-    }
-    Withdrawal all = how == null ? withdrawal : how.of(inputs, empty).after(withdrawal);
-    return new Manifest(job, standing, version, mark, listing, links, others, all);
+  static boolean isPlainName(String name) {
+    return !name.contains("/") && !name.isEmpty() && !name.equals(".") && !name.equals("..");
   }
 
-  /** What stands for another part of the job, whose manifest has gone with its folder. */
-  public Manifest forLostPart(Job part, Withdrawal how) {
-    return new Manifest(part, standing, version, mark, listing, Map.of(), new TreeMap<>(), how);
+  static boolean isBelow(String name) {
+    return !name.startsWith("/") && !("/" + name + "/").contains("/../");
+  }
+
+  /** What comes before the last part of a file's name: {@code day=1/}, or nothing. */
+  public static String folderOf(String name) {
+    return name.substring(0, name.lastIndexOf('/') + 1);
+  }
+
+  /** For one that is not from before revisions. */
+  public Revised revised() {
+    return (Revised) place;
+  }
+
+  public ManifestName name(boolean besideJson) {
+    Revision revision = revised().revision;
+    return new ManifestName(
+        revision.idDigest(), revision.number(), new Part(job.part(), job.parts()), besideJson);
+  }
+
+  public Manifest with(Place newPlace, SortedMap<String, Entry> newFiles) {
+    return new Manifest(job, newPlace, mark, listing, newFiles);
   }
 
   /** Whether all that it does is to say that its job was withdrawn. */
   public boolean isTombstone() {
-    return withdrawal != null && files.isEmpty();
-  }
-
-  @Override
-  public Set<String> soughtInputs() {
-    return withdrawal == null ? Set.of() : withdrawal.listed();
-  }
-
-  @Override
-  public Set<String> stagedPaths() {
-    return withdrawal == null ? Set.of() : withdrawal.staged();
-  }
-
-  @Override
-  public Stream<String> namesEverHad() {
-    return Stream.concat(
-        names().stream(),
-        withdrawal == null ? Stream.empty() : withdrawal.inputs().keySet().stream());
-  }
-
-  /** False for the tombstone of a claim. */
-  public boolean hadFinished() {
-    return version > 0 || !job.isLoad() || !isTombstone();
+    return place instanceof Earlier earlier && earlier.withdrawn && files.isEmpty();
   }
 
   public byte[] text(boolean besideJson) {
@@ -256,12 +234,16 @@ public record Manifest(
           }
         });
     List<String> marks = new ArrayList<>();
-    Optional<Withdrawal> lost = Optional.ofNullable(withdrawal);
+    Revised revised = revised();
     Stored stored =
         new Stored(
             job,
-            Optional.of(standing),
-            version,
+            Optional.of(revised.revision.id()),
+            Optional.of(revised.revision.number()),
+            Optional.of(revised.run),
+            Optional.of(revised.below),
+            Optional.of(revised.folders),
+            mark == null ? 0 : mark.version(),
             Optional.ofNullable(mark).map(Mark::size),
             sizes,
             CodeColumn.listOf(origins, marks),
@@ -269,43 +251,26 @@ public record Manifest(
             Optional.of(marks),
             Optional.of(contents),
             listing == 0 ? Optional.empty() : Optional.of(HexFormat.of().toHexDigits(listing)),
-            Optional.of(links).filter(any -> !any.isEmpty()),
-            lost.filter(Withdrawal::restated).map(Withdrawal::by),
-            lost.filter(how -> !how.restated()).map(Withdrawal::by),
-            lost.map(Withdrawal::inputs),
-            lost.map(Withdrawal::emptyInputs),
-            lost.map(Withdrawal::request),
-            lost.map(Withdrawal::listed),
-            lost.map(Withdrawal::staged).filter(any -> !any.isEmpty()),
-            lost.map(Withdrawal::goneFolders).filter(any -> !any.isEmpty()));
-    return ((besideJson ? NOT_DATA : "") + Json.stored(stored) + "\n").getBytes(UTF_8);
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty());
+    return ((besideJson ? NOT_DATA : "") + Json.stored(FORMAT, stored) + "\n").getBytes(UTF_8);
   }
 
-  public String fileName(boolean besideJson) {
-    return PREFIX + job.key() + (besideJson ? ENDING_BESIDE_JSON : ENDING);
-  }
-
-  public static boolean isJsonData(String name) {
-    return JSON_DATA.matcher(name).matches();
-  }
-
-  @Override
-  public Collection<String> names() {
-    return files.keySet();
-  }
-
-  @Override
+  /** What the file is made from, if that is known. */
   public Optional<Input> inputOf(String name) {
     return Optional.ofNullable(Objects.requireNonNull(files.get(name)).content)
         .flatMap(Content::input);
   }
 
-  @Override
+  /** The file's columns of codes. */
   public Map<String, Origin> codeColumnsOf(String name) {
     return Objects.requireNonNull(files.get(name)).codeColumns;
   }
 
-  @Override
+  /** Of the codes that the job itself gave out or summed up, if it did and that is known. */
   public @Nullable Origin origin() {
     return mark == null || job.writesValues() ? null : new Origin(job.dictionary(), mark);
   }

@@ -1,224 +1,115 @@
 package dev.permacode.pipeline.output;
 
+import static dev.permacode.pipeline.output.Request.Option.NO_SYNC;
+
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.SpareCores;
-import dev.permacode.pipeline.input.Arrivals;
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.input.Hidden;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
-import dev.permacode.pipeline.manifest.Attempt;
-import dev.permacode.pipeline.manifest.Claim;
-import dev.permacode.pipeline.manifest.Job;
-import dev.permacode.pipeline.manifest.Ledger;
-import dev.permacode.pipeline.manifest.Manner;
-import dev.permacode.pipeline.manifest.PathDigests;
-import dev.permacode.pipeline.manifest.Standing;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.input.Unfinished;
+import dev.permacode.pipeline.manifest.Note;
+import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** A folder for outputs, which several jobs may share. */
+/**
+ * One run's use of an output folder. It leaves a note there before the run has read or connected.
+ * So however early the run ends, its folder doesn't pass for an hour with no rows.
+ */
 public final class FolderOutlet implements Outlet, Closeable {
-  public enum Option {
-    /** The files need not outlast a power failure. */
-    NO_SYNC,
-    /** A load adds to earlier ones, even if their inputs have gone from its PATHs. */
-    APPEND,
-    /** Jobs that are in the way are removed. */
-    OVERWRITE,
-    /** Earlier jobs' files are removed from the folders that the job writes to. */
-    REPLACE_PARTITIONS
+  /** A step that the folder may refuse. */
+  @FunctionalInterface
+  interface Refusable<R> {
+    R run() throws IOException;
   }
 
-  private final Location folder;
-  private final Optional<Manner> manner;
-  private final Set<Option> options;
+  final OutputFolder top;
+  final Request request;
+  final Scheduler scheduler;
+  final LogWriter writer;
+  final Notes notes;
 
-  /** On the whole folder, from {@link #announce} until the run's files have names. */
-  private @Nullable Stake notice;
-
-  private Errand errand = new Errand(Set.of(), "");
-
-  /** The claims that {@link #announce} found. */
-  private List<Claim> before = List.of();
-
-  /** Whether the run may not write here, so that nobody is to wait for it. */
-  private boolean refused;
-
-  private boolean missed;
-
-  public FolderOutlet(Location folder, Option... options) {
-    this(folder, Optional.empty(), options);
-  }
-
-  public FolderOutlet(Location folder, Optional<Manner> manner, Option... options) {
-    this.folder = folder;
-    this.manner = manner;
-    this.options = Set.of(options);
-  }
-
-  /**
-   * Claims the folder for one run, before that has read or connected. So however early the run
-   * ends, its folder doesn't pass for a day with no rows.
-   *
-   * @param request stands for the command. Only the same again takes over the claim of a killed
-   *     one.
-   */
-  public void announce(Job job, String request, List<Location> paths) {
-    try {
-      // A signal that came during the start must not end the run before it has left word.
-      Stake.despiteInterrupts(() -> putNotice(job, request, paths));
-    } catch (IOException e) {
-      throw unwritable(e);
+  private FolderOutlet(Location folder, Request given, Scheduler scheduler) throws IOException {
+    this.scheduler = scheduler;
+    top = new OutputFolder(folder);
+    writer = new LogWriter(scheduler, !given.has(NO_SYNC));
+    folder.resolve(OutputFolder.RECORDS).checkWritable();
+    if (!top.hasRecords()) {
+      Adoption.checkNotNeeded(top);
     }
+    List<Note> found = top.notes();
+    request = given.sumsUp() ? given.at(nextRevision(found)) : given;
+    notes =
+        new Notes(
+            top,
+            Note.first(
+                request.command(),
+                request.revision(),
+                request.part().index(),
+                writer.run,
+                foldersMade(found)),
+            found);
   }
 
-  private void putNotice(Job job, String request, List<Location> paths) throws IOException {
-    Set<Location> inputFolders = new HashSet<>();
-    for (Location path : paths) {
-      inputFolders.add(path.real());
-    }
-    checkOutside(inputFolders);
-    errand = new Errand(inputFolders, "");
-    folder.resolve(Claim.newDraftTag()).checkWritable();
-    before = new Ledger(folder).claims();
-    Claim claim =
-        Claim.withNoNames(job, standingAtFirst(job, request), request, foldersMade(before))
-            .in(new Attempt(has(Option.OVERWRITE), Set.of()));
-    notice = new Stake(folder, Audience.EVERYONE, claim);
-    notice.put(claim);
+  /** For a run that will read these PATHs. Close it when the run has ended, in any way. */
+  public static FolderOutlet begin(
+      Location folder, Request request, List<Location> paths, Scheduler scheduler) {
+    // A signal that came during the start must not end the run before it has left its note.
+    return scheduler.despiteInterrupt(
+        () -> {
+          try {
+            Set<Location> inputFolders = new HashSet<>();
+            for (Location path : paths) {
+              inputFolders.add(path.real());
+            }
+            checkOutside(folder, inputFolders);
+            return new FolderOutlet(folder, request, scheduler);
+          } catch (IOException e) {
+            throw unwritable(folder, e);
+          }
+        });
   }
 
-  /** Only its files will tell whether a job that is known by its PATHs is a retry. */
-  private Standing standingAtFirst(Job job, String request) {
-    String name = job.id().isEmpty() ? UUID.randomUUID().toString() : job.id();
-    Standing own = Standing.after(before, name, has(Option.REPLACE_PARTITIONS));
-    List<Claim> runs =
-        before.stream()
-            .filter(other -> other.isFor(request) || other.job().isNamedLike(job))
-            .toList();
-    return (job.sumsUp() || (job.addsCodes() && job.id().isEmpty()) ? own : own.asRetryOf(runs))
-        .in(manner.map(options -> options.afterUnfinished(runs)));
+  /** It is taken before anything is read, so that of two runs the one with newer input wins. */
+  private long nextRevision(List<Note> found) throws IOException {
+    long finished = Change.highestRevision(top, top.head(), "");
+    return 1 + found.stream().mapToLong(Note::revision).reduce(finished, Math::max);
   }
 
   /** By this run, or by one that has ended before it knew who may read them. */
-  private int foldersMade(List<Claim> others) throws IOException {
+  private int foldersMade(List<Note> others) throws IOException {
     int made = 0;
-    for (Location above = folder.real();
+    for (Location above = top.location().real();
         above != null && above.status() == null;
         above = above.parent()) {
       made++;
     }
-    return others.stream().mapToInt(Claim::madeFolders).reduce(made, Math::max);
-  }
-
-  /** For a run that has found these files, at their real paths. With more files, it is no retry. */
-  Standing standingOf(Job job, Set<String> inputs, Likeness likeness)
-      throws IOException, InterruptedException {
-    if (notice == null) {
-      return Standing.of(job).restating(has(Option.REPLACE_PARTITIONS)).in(manner);
-    }
-    Claim own = notice.claim();
-    List<Claim> earlier = new ArrayList<>();
-    for (Claim other : runsOfSameCommand(own)) {
-      if (other.sources().isEmpty() ? mayHaveListed(other, inputs) : likeness.repeats(other)) {
-        earlier.add(other);
-      }
-    }
-    return own.standing().asRetryOf(earlier).in(manner);
-  }
-
-  /** One that failed with no files has looked, and one that was killed with none may not have. */
-  private static boolean mayHaveListed(Claim other, Set<String> inputs) {
-    return other.listed().isEmpty()
-        ? other.sought().map(sought -> sought.absent().isEmpty()).orElse(true)
-        : PathDigests.hasAll(other.listed(), inputs);
-  }
-
-  /** Whether that run had looked at its PATHs, if it ever did, before this one began. */
-  boolean cameAfter(Claim other) {
-    return before.stream()
-        .anyMatch(then -> then.run().equals(other.run()) && then.listed().equals(other.listed()));
-  }
-
-  /** None unless the job is known by its PATHs. */
-  private List<Claim> runsOfSameCommand(Claim own) {
-    return before.stream()
-        .filter(other -> own.isKnownByPaths() && other.isFor(own.request()))
-        .toList();
-  }
-
-  /**
-   * Whether the run, with these files, leaves nothing to be read of a failed job with no id.
-   *
-   * @param replay whether the folder has those files already, which that job may have been to
-   *     overwrite
-   */
-  boolean makesGood(Claim word, Set<Location> inputs, boolean replay) throws IOException {
-    boolean adds =
-        !has(Option.REPLACE_PARTITIONS)
-            && !word.standing().restates()
-            && !(replay && word.attempt().overwrites());
-    return word.sought().isEmpty()
-        || (adds && cameAfter(word) && errand.writesSameFilesAs(word))
-        || readsRestOf(word, inputs);
-  }
-
-  /** The same, going only by the paths that it sought. */
-  boolean readsRestOf(Claim word, Set<Location> inputs) throws IOException {
-    return word.sought().isPresent() && errand.makesGood(folder, word, inputs, cameAfter(word));
-  }
-
-  /** Whether that job had failed for want of input, and this run may be its correction. */
-  boolean mayCorrect(Claim word) throws IOException {
-    return before.contains(word)
-        && errand.mayCorrect(word)
-        && !Arrivals.haveCome(folder, word.sought().orElseThrow());
-  }
-
-  /** What {@link #announce} was given, or else empty. */
-  public String request() {
-    return notice == null ? "" : notice.claim().request();
-  }
-
-  Attempt attempt() {
-    return notice == null ? new Attempt(has(Option.OVERWRITE), Set.of()) : notice.claim().attempt();
-  }
-
-  Location folder() {
-    return folder;
-  }
-
-  boolean has(Option option) {
-    return options.contains(option);
-  }
-
-  /** Whether the claim is this run's own, with no names. */
-  boolean isNotice(Claim claim) {
-    return notice != null && notice.claim().run().equals(claim.run());
+    return others.stream()
+        .filter(note -> note.depth() == 0)
+        .mapToInt(Note::madeFolders)
+        .reduce(made, Math::max);
   }
 
   /** The names in a folder can say as much as its files do, as those of groups' bitmaps do. */
   void restrictTo(Audience audience) throws IOException {
-    Location made = folder.real();
-    for (int left = notice == null ? 0 : notice.claim().madeFolders();
-        left > 0 && made != null;
-        left--) {
+    Location made = top.location().real();
+    for (int left = notes.madeFolders(); left > 0 && made != null; left--) {
       try {
         made.restrictTo(audience);
       } catch (FileSystemException anotherUsers) {
@@ -228,60 +119,47 @@ public final class FolderOutlet implements Outlet, Closeable {
     }
   }
 
-  /** Whether another run has taken this one's place since {@link #announce}. */
-  boolean lostNotice() throws IOException {
-    return notice != null && !notice.isHeld();
+  /** The files, for this run to read. Its own note may be in a folder above them. */
+  public Selection asReader(Selection selection) throws IOException {
+    return selection.readBy(Unfinished.writerOf(request.command(), top.location().real()));
   }
 
-  void withdrawNotice() throws IOException {
-    if (notice != null) {
-      notice.withdraw();
+  /** For a run that may not write here, so that no reader is to wait for it. */
+  void withdraw() throws IOException {
+    despiteInterrupt(notes::withdraw, writer);
+  }
+
+  <R> R refusing(Refusable<R> step) throws IOException {
+    try {
+      return step.run();
+    } catch (PermacodeException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        withdraw();
+      }
+      throw e;
+    } catch (IOException e) {
+      throw unwritable(e);
     }
   }
 
   @Override
   public void close() throws IOException {
-    Stake stake = notice;
-    if (stake != null && stake.isHeld()) {
-      Stake.despiteInterrupts(() -> giveUp(stake));
-    }
+    despiteInterrupt(Notes::markFailed, notes);
   }
 
-  /** Has the run leave word, although the folder refuses it. */
-  void stayMissed() {
-    missed = true;
-  }
-
-  /** The same, for only these of the files that it has listed, before it has been let in. */
-  void stayMissedFor(Set<Location> files) throws IOException {
-    if (!files.isEmpty() && notice != null && notice.isHeld()) {
-      notice.put(notice.claim().havingListed(files));
-      stayMissed();
-    }
-  }
-
-  boolean staysMissed() {
-    return missed;
-  }
-
-  void refuse() {
-    refused = true;
-  }
-
-  /** For a run that has failed and changed nothing. */
-  void giveUp(Stake stake) throws IOException {
-    Claim claim = stake.claim();
-    if (!stake.isHeld()) {
-      return;
-    }
-    boolean byPaths = claim.isKnownByPaths();
-    Claim word = byPaths ? errand.wordOf(claim) : claim.asFailed();
-    if ((refused && !missed) || !(claim.hasGivenId() || (byPaths && !stake.isAmongStrangers()))) {
-      stake.giveUp(word);
-    } else {
-      // The files that it found only after its failure may not be all that it was to read.
-      boolean unsure = !word.listed().equals(claim.listed());
-      stake.fail(word, unsure || missed || has(Option.REPLACE_PARTITIONS) || has(Option.OVERWRITE));
+  <T> void despiteInterrupt(LogWriter.Step<T> cleanUp, T item) throws IOException {
+    Optional<IOException> failure =
+        scheduler.despiteInterrupt(
+            () -> {
+              try {
+                cleanUp.run(item);
+                return Optional.empty();
+              } catch (IOException e) {
+                return Optional.of(e);
+              }
+            });
+    if (failure.isPresent()) {
+      throw failure.get();
     }
   }
 
@@ -292,14 +170,17 @@ public final class FolderOutlet implements Outlet, Closeable {
 
   @Override
   public void checkOutside(Inputs inputs) throws IOException {
-    checkOutside(inputs.folders());
+    // This run's note would stop all who read the input.
+    refusing(
+        () -> {
+          checkOutside(top.location(), inputs.folders());
+          return inputs;
+        });
   }
 
-  private void checkOutside(Set<Location> inputFolders) throws IOException {
+  private static void checkOutside(Location folder, Set<Location> inputFolders) throws IOException {
     for (Location above = folder.real(); above != null; above = above.parent()) {
       if (inputFolders.contains(above) && above.isFolder()) {
-        // Word of this failure would stop all who read the input.
-        withdrawNotice();
         throw PermacodeException.invalid(
             "--out %s is in the input folder %s, where a later run would read its codes as input."
                     .formatted(folder, above)
@@ -308,49 +189,16 @@ public final class FolderOutlet implements Outlet, Closeable {
     }
   }
 
-  /** Should a run get no further, its files tell its retry from the next hour's command. */
-  private void noteListing(Inputs inputs) throws IOException {
-    if (notice != null && notice.claim().job().addsCodes() && notice.isHeld()) {
-      Set<Location> files = new HashSet<>();
-      inputs.files().stream().map(InputFile::real).filter(Objects::nonNull).forEach(files::add);
-      errand =
-          files.isEmpty()
-              ? errand
-              : errand.writing(inputs.files().stream().map(InputFile::name).toList());
-      Claim claim = notice.claim();
-      Optional<String> shape = files.isEmpty() ? Optional.empty() : Optional.of(shapeOf(inputs));
-      try {
-        notice.put(claim.havingListed(files).standingAt(claim.standing().shaped(shape)));
-      } catch (IOException e) {
-        throw unwritable(e);
-      }
-    }
-  }
-
-  private static String shapeOf(Inputs inputs) {
-    return Job.digest(
-        inputs.files().stream()
-            .map(file -> file.source().sizeBytes() + " " + file.name())
-            .sorted()
-            .toList());
-  }
-
-  /** Whether that run had found the same files as this one. */
-  boolean listsSameAs(Claim other) {
-    return notice != null && notice.claim().listed().equals(other.listed());
-  }
-
   @Override
   public void checkApart(Inputs inputs) throws IOException {
-    noteListing(inputs);
-    Repeats.refuse(inputs.files());
+    inputs.checkNoneTwice();
     checkOutside(inputs);
     Set<@Nullable Location> sources = new HashSet<>();
     inputs.files().forEach(file -> sources.add(file.real()));
     Map<String, InputFile> byName = new HashMap<>();
     for (InputFile file : inputs.files()) {
       String source = file.source().name();
-      Location target = folder.resolve(file.name());
+      Location target = top.location().resolve(file.name());
       InputFile other = byName.put(file.name(), file);
       if (other != null) {
         throw PermacodeException.invalid(
@@ -358,7 +206,7 @@ public final class FolderOutlet implements Outlet, Closeable {
                 .formatted(other.source().name(), source, target));
       }
       if (sources.contains(target.real())) {
-        refuse();
+        withdraw();
         throw PermacodeException.invalid(
             "The output of %s would replace the input %s. Choose another --out."
                 .formatted(source, target));
@@ -374,18 +222,11 @@ public final class FolderOutlet implements Outlet, Closeable {
   }
 
   @Override
-  public Output open(Plan plan, SpareCores cores) throws InterruptedException {
-    try {
-      for (Location spelling : folder.aliases()) {
-        plan.files().forEach(file -> checkPartitions(spelling.resolve(file.name()), file.added()));
-      }
-      return new FolderOutput(this, plan, cores);
-    } catch (PermacodeException e) {
-      refuse();
-      throw e;
-    } catch (IOException e) {
-      throw unwritable(e);
+  public Output open(Plan plan, SpareCores cores) throws IOException {
+    for (Location spelling : top.location().aliases()) {
+      plan.files().forEach(file -> checkPartitions(spelling.resolve(file.name()), file.added()));
     }
+    return refusing(() -> new FolderOutput(this, plan, cores));
   }
 
   /** Readers take a folder {@code day=1} for a column, and prefer it to the file's own. */
@@ -404,6 +245,10 @@ public final class FolderOutlet implements Outlet, Closeable {
   }
 
   PermacodeException unwritable(IOException cause) {
+    return unwritable(top.location(), cause);
+  }
+
+  private static PermacodeException unwritable(Location folder, IOException cause) {
     return PermacodeException.invalid(
         "The output can't be written to %s: %s. Put that right, or choose another --out."
             .formatted(folder, FileErrors.reason(cause)));

@@ -1,22 +1,22 @@
 package dev.permacode.pipeline.output;
 
-import dev.permacode.pipeline.manifest.Account;
 import dev.permacode.pipeline.manifest.Job;
-import dev.permacode.pipeline.manifest.Ledger;
+import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  * parts wrote, and a part that is missing may be yet to be copied here. So this goes by the user's
  * word, or by the names of the folders beside that one.
  */
-public final class LostParts {
+final class LostParts {
   private static final Pattern PARTITION = Pattern.compile(".+=.*|[0-9-]+");
   private static final Pattern NUMBERED = Pattern.compile("(.*\\D)(\\d{1,18})(\\D*)");
 
-  private record Placed(Location folder, String name, Manifest manifest) {}
+  private record Placed(OutputFolder folder, Manifest manifest) {}
 
   private LostParts() {}
 
@@ -37,42 +37,69 @@ public final class LostParts {
    *
    * @param id of the load whose missing parts are said to have been there, if any is
    */
-  public static int forget(Location path, @Nullable String id)
-      throws IOException, InterruptedException {
+  static int forget(Location path, @Nullable String id, LogWriter writer) throws IOException {
     Location gone = path.real();
     Location parent = gone.parent();
     if (path.status() != null || parent == null) {
       return 0;
     }
-    Map<String, List<Placed>> loads = new HashMap<>();
-    Map<String, Set<Integer>> present = new HashMap<>();
-    for (Location folder : foldersIn(id == null ? parent : rootOf(parent), true)) {
-      Ledger.View view = new Ledger(folder, (head, _) -> head.job().parts() > 1).readIfListable();
-      for (Account account : view.accounts()) {
-        present
-            .computeIfAbsent(account.job().nameKey(), _ -> new HashSet<>())
-            .add(account.job().part());
+    Map<String, List<Placed>> loads = new TreeMap<>();
+    Set<String> accountedFor = new HashSet<>();
+    for (Location location : foldersIn(id == null ? parent : rootOf(parent), true)) {
+      OutputFolder folder = new OutputFolder(location);
+      try {
+        accountedFor.addAll(folder.head().state().excusedParts());
+        for (String name : folder.manifestFiles()) {
+          Manifest manifest = folder.read(name);
+          Job job = manifest.job();
+          boolean isHome =
+              !(manifest.place() instanceof Manifest.Revised place) || place.below().isEmpty();
+          accountedFor.add(isHome ? job.partKey(job.part()) : "");
+          if (job.parts() > 1 && isHome && !location.equals(parent)) {
+            loads
+                .computeIfAbsent(job.wholeKey(), _ -> new ArrayList<>())
+                .add(new Placed(folder, manifest));
+          }
+        }
+      } catch (AccessDeniedException notThisUsers) {
+        // Nor could its outputs be read.
       }
-      view.manifests()
-          .forEach(
-              (name, manifest) -> {
-                if (!folder.equals(parent) && manifest.hadFinished()) {
-                  loads
-                      .computeIfAbsent(manifest.job().nameKey(), _ -> new ArrayList<>())
-                      .add(new Placed(folder, name, manifest));
-                }
-              });
     }
     int lost = 0;
-    for (var load : loads.entrySet()) {
-      List<Placed> parts = load.getValue();
-      lost +=
-          bury(
-              parts,
-              Objects.requireNonNull(present.get(load.getKey())),
-              part -> id == null ? liesInRow(gone, part, parts) : part.id().equals(id));
+    for (List<Placed> parts : loads.values()) {
+      Job job = parts.getFirst().manifest.job();
+      List<String> keys =
+          IntStream.range(0, job.parts())
+              .filter(part -> !accountedFor.contains(job.partKey(part)))
+              .filter(part -> id == null ? liesInRow(gone, part, parts) : isOf(id, parts))
+              .mapToObj(job::partKey)
+              .toList();
+      excuse(keys, parts, writer);
+      lost += keys.size();
     }
     return lost;
+  }
+
+  private static boolean isOf(String id, List<Placed> parts) {
+    Manifest manifest = parts.getFirst().manifest;
+    return manifest.job().id().equals(id)
+        || (manifest.place() instanceof Manifest.Revised place && place.revision().id().equals(id));
+  }
+
+  /** In every other part's folder, since any of those may be the next to be deleted. */
+  private static void excuse(List<String> keys, List<Placed> others, LogWriter writer)
+      throws IOException {
+    for (OutputFolder folder : others.stream().map(Placed::folder).distinct().toList()) {
+      if (!keys.isEmpty()) {
+        if (folder.lastNumber() == 0) {
+          Adoption.checkNotNeeded(folder);
+        }
+        writer.change(
+            folder,
+            Audience.EVERYONE,
+            head -> LogEntry.setting(writer.run, head.state().excusing(keys)));
+      }
+    }
   }
 
   /** Above all partitions, since a load's parts may lie in several days. */
@@ -82,38 +109,19 @@ public final class LostParts {
   }
 
   /** Whether the other parts' folders are numbered in step with them, and the path goes on so. */
-  private static boolean liesInRow(Location path, Job part, List<Placed> others) {
-    List<String> rows =
-        others.stream()
-            .filter(other -> !other.manifest.isTombstone())
-            .map(other -> rowOf(other.folder, other.manifest.job()))
-            .toList();
-    return rows.size() > 1 && rows.stream().allMatch(rowOf(path, part)::equals);
+  private static boolean liesInRow(Location path, int part, List<Placed> others) {
+    return others.size() > 1
+        && others.stream()
+            .map(other -> rowOf(other.folder.location(), other.manifest.job().part()))
+            .allMatch(rowOf(path, part)::equals);
   }
 
   /** The folder that part 0 would have, if each part's number were one more. */
-  private static String rowOf(Location folder, Job part) {
+  private static String rowOf(Location folder, int part) {
     Matcher name = NUMBERED.matcher(folder.toString());
     return name.matches()
-        ? name.group(1) + (Long.parseLong(name.group(2)) - part.part()) + name.group(3)
+        ? name.group(1) + (Long.parseLong(name.group(2)) - part) + name.group(3)
         : folder.toString();
-  }
-
-  /** Each tombstone goes beside the part before it, which is the one that wants it. */
-  private static int bury(List<Placed> parts, Set<Integer> present, Predicate<Job> wasThere)
-      throws IOException {
-    int before = present.size();
-    for (Placed part : parts) {
-      for (Job next = part.manifest.job().partAfter(1);
-          wasThere.test(next) && present.add(next.part());
-          next = next.partAfter(1)) {
-        Forgetting.bury(
-            part.folder,
-            part.manifest.forLostPart(next, Forgetting.FORGOTTEN),
-            part.folder.resolve(part.name).audience());
-      }
-    }
-    return present.size() - before;
   }
 
   /** It, and those in it. Further down it follows only partitions and numbers. */

@@ -16,5 +16,5 @@ public interface Outlet {
   default void checkApart(Inputs inputs) throws IOException {}
 
   /** Refuses now whatever is known to stand in the plan's way. */
-  Output open(Plan plan, SpareCores cores) throws InterruptedException;
+  Output open(Plan plan, SpareCores cores) throws IOException;
 }

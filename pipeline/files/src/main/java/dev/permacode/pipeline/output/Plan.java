@@ -8,7 +8,6 @@ import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Origin;
-import dev.permacode.store.Location;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,18 +17,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files that a run is to write.
  *
- * @param paths those of a job that makes a file of each input
- * @param unnamed whether it is a load that was given no id
  * @param sharedOut the files of all the job's parts, if they share them out
  */
-public record Plan(
-    Job job, List<Location> paths, boolean unnamed, @Nullable Inputs sharedOut, List<File> files) {
+public record Plan(Job job, @Nullable Inputs sharedOut, List<File> files) {
   /**
    * One of them.
    *
    * @param from the files whose rows go into it
    * @param keptCodes the columns of codes that it copies
-   * @param fingerprint of its one input, if that is to be known again by other jobs
+   * @param fingerprint of its one input, if less than all of that may count
    */
   public record File(
       String name,
@@ -40,10 +36,6 @@ public record Plan(
 
     public File(String name, List<InputFile> from, NewColumns added) {
       this(name, from, added, Map.of(), null);
-    }
-
-    boolean keepsAllColumns() {
-      return fingerprint == null || fingerprint.layout == Layout.WHOLE_TABLE;
     }
   }
 
@@ -72,59 +64,40 @@ public record Plan(
       InputFile file, @Nullable Input input, Layout layout, List<String> request) {
     /** Once the output is written, this reads next to nothing. */
     Manifest.Input take() {
-      return take(layout == Layout.WHOLE_TABLE);
-    }
-
-    Manifest.Input take(boolean whole) {
-      return new Manifest.Input(
-          Objects.toString(file.real(), ""), file.source().sizeBytes(), whole, as(whole));
-    }
-
-    String as(boolean whole) {
+      boolean whole = layout == Layout.WHOLE_TABLE;
       long content =
           whole || input == null ? file.source().fingerprint() : input.fingerprintOfColumn();
-      return Job.digest(
-          Stream.concat(request.stream(), Stream.of(Long.toString(content))).toList());
+      return new Manifest.Input(
+          Objects.toString(file.real(), ""),
+          file.source().sizeBytes(),
+          whole,
+          Job.digest(Stream.concat(request.stream(), Stream.of(Long.toString(content))).toList()));
     }
   }
 
   public Plan(Job job, List<File> files) {
-    this(job, List.of(), files);
-  }
-
-  public Plan(Job job, List<Location> paths, List<File> files) {
-    this(job, paths, false, null, files);
-  }
-
-  /** Whether it may take the place of another job that made the same files from the same bytes. */
-  boolean repeatsOtherJobs() {
-    return job.isLoad() ? unnamed : files.stream().allMatch(file -> file.fingerprint != null);
-  }
-
-  /** Whether it adds codes, and only its inputs tell it from the retry of a job that failed. */
-  boolean isKnownByPaths() {
-    return job.isLoad() ? unnamed : job.addsCodes();
+    this(job, null, files);
   }
 
   /** Null for a file that is not made from one input. */
-  @Nullable Fingerprint fingerprintOf(File file) {
-    return file.fingerprint != null || job.sumsUp() || file.from.isEmpty()
-        ? file.fingerprint
-        : new Fingerprint(file.from.getFirst(), null, Layout.WHOLE_TABLE, List.of(job.id()));
+  Manifest.@Nullable Input inputOf(int index) {
+    File file = files.get(index);
+    if (file.fingerprint != null) {
+      return file.fingerprint.take();
+    }
+    return Job.sumsUp(job.command()) || file.from.isEmpty()
+        ? null
+        : new Fingerprint(file.from.getFirst(), null, Layout.WHOLE_TABLE, List.of()).take();
   }
 
-  /** Whether any of the job's files is known to be JSON. */
-  boolean writesJson() {
-    Stream<String> all =
-        sharedOut == null ? names().stream() : sharedOut.files().stream().map(InputFile::name);
-    return all.anyMatch(Manifest::isJsonData);
+  /** Of all of the job's files that this part knows of. */
+  Stream<String> namesOfJob() {
+    return sharedOut == null
+        ? files.stream().map(File::name)
+        : sharedOut.files().stream().map(InputFile::name);
   }
 
   long listing() {
     return sharedOut == null ? 0 : sharedOut.listing();
-  }
-
-  public List<String> names() {
-    return files.stream().map(File::name).toList();
   }
 }

@@ -11,6 +11,7 @@ import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.output.Plan;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
@@ -37,6 +38,11 @@ public record Coding(
 
   Target target() {
     return targets.getFirst();
+  }
+
+  /** Stands for the options with which the same inputs would give other files. */
+  String options() {
+    return Job.digestOf(reading, framing, selection.format(), layout == Layout.NEW_COLUMN_ONLY);
   }
 
   /**

@@ -52,7 +52,12 @@ public record DecodeTask(
     Inputs inputs = Inputs.ofCodes(selection).requireFiles();
     Dictionary dictionary = target.dictionary().get();
     Snapshot snapshot = version.apply(dictionary);
-    Job job = Job.decode(dictionary, selection.request(target.column()));
+    Job job =
+        Job.read(
+            "decode",
+            dictionary,
+            Job.digestOf(
+                target.column(), options.framing(), selection.format(), layout, bitmapsAs));
     LongAdder rows = new LongAdder();
     if (inputs.files().stream().anyMatch(file -> BitmapFormat.of(file.name()) != null)) {
       decodeBitmaps(inputs, snapshot, job, means, rows);
@@ -79,8 +84,7 @@ public record DecodeTask(
     Provenance.ofCodes(markable, options).requireMarks(snapshot, assumeSame);
     List<Plan.File> files =
         columns.stream().map(column -> column.output(NewColumn.VALUE, layout, null)).toList();
-    try (Output out =
-        outlet.open(new Plan(job, inputs.selection().paths(), files), means.cores())) {
+    try (Output out = outlet.open(new Plan(job, files), means.cores())) {
       means
           .progress()
           .show("Decoding", () -> Column.bytesRead(columns), Column.totalBytes(columns));
@@ -120,8 +124,7 @@ public record DecodeTask(
                     new Plan.File(
                         file.name(), List.of(file), Plan.NewColumns.exportedTo(file.name())))
             .toList();
-    try (Output out =
-        outlet.open(new Plan(job, inputs.selection().paths(), files), means.cores())) {
+    try (Output out = outlet.open(new Plan(job, files), means.cores())) {
       out.write(
           snapshot.mark(),
           (file, to) -> {

@@ -46,13 +46,9 @@ public record EncodeTask(
     List<Column> columns = coding.open(inputs, snapshot.rule()::kind);
     // Only misses depend on the version. Without them, a run after later loads is a rerun.
     Long missesAt = missesAreNull ? snapshot.version() : null;
-    Job job =
-        Job.encode(dictionary, coding.selection().request(coding.target().column(), missesAt));
+    Job job = Job.read("encode", dictionary, coding.options());
     Plan plan =
-        new Plan(
-            job,
-            inputs.selection().paths(),
-            coding.outputsOf(columns, dictionary, Objects.toString(missesAt, "")));
+        new Plan(job, coding.outputsOf(columns, dictionary, Objects.toString(missesAt, "")));
     try (Output out = outlet.open(plan, means.cores());
         BulkEncoder encoder = snapshot.bulkEncoder();
         Spool spool = means.spoolFor(missesAreNull ? outlet : null)) {

@@ -40,7 +40,7 @@ public record ExportTask(Dictionary dictionary, Snapshot snapshot, String ending
             .mapToObj(file -> "part-%05d.%s".formatted(file, ending))
             .map(name -> new Plan.File(name, List.of(), Plan.NewColumns.exportedTo(name)))
             .toList();
-    Job job = Job.export(dictionary, List.of(Long.toString(snapshot.version()), ending));
+    Job job = Job.read("export", dictionary, ending);
     LongAdder done = new LongAdder();
     try (Output out = outlet.open(new Plan(job, files), means.cores())) {
       means.progress().show("Exporting", done::sum, rows);

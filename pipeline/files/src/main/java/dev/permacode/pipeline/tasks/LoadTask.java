@@ -4,6 +4,9 @@ import dev.permacode.client.Dictionary;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
+import dev.permacode.client.Mark;
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Spool;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Encoding;
@@ -78,6 +81,9 @@ public record LoadTask(
                   ? null
                   : pending.takingInput(() -> open(outlet, columns, table, loadId, means));
           Spool spool = means.spoolFor(outlet)) {
+        if (out != null) {
+          var _ = pending.takingInput(() -> checkHistory(out));
+        }
         Load load = pending.get();
         phases.put("prepare", since(startNanos));
         Encoding encoding = new Encoding(columns, load::newStream, spool, means.progress());
@@ -111,10 +117,37 @@ public record LoadTask(
   private Output open(Outlet to, List<Column> columns, Inputs table, String loadId, Means means)
       throws IOException, InterruptedException {
     Dictionary dictionary = coding.target().dictionary().get();
-    Job job = Job.load(dictionary, coding.target().column(), loadId, part);
+    Job job = Job.load(dictionary, coding.target().column(), loadId, part, coding.options());
     List<Plan.File> files = coding.outputsOf(columns, dictionary, "");
-    Plan plan = new Plan(job, coding.selection().paths(), id == null, split ? table : null, files);
-    return to.open(plan, means.cores());
+    return to.open(new Plan(job, split ? table : null, files), means.cores());
+  }
+
+  /** The output is a witness too: it may show what a restored cluster no longer knows. */
+  private Output checkHistory(Output out) throws IOException, InterruptedException {
+    Map<Mark, String> held = out.heldMarks();
+    if (held.isEmpty()) {
+      return out;
+    }
+    // It is asked after the folders, so that it has every version that they do.
+    Snapshot latest = coding.target().dictionary().get().latest();
+    held.forEach(
+        (mark, folder) -> {
+          if (!mark.dictionary().equals(latest.mark().dictionary())) {
+            throw PermacodeException.invalid(
+                "%s holds codes of another dictionary of this name (identity %s, not %s)."
+                        .formatted(folder, mark.dictionary(), latest.mark().dictionary())
+                    + " Check --cluster, choose another --out, or replace all of it with a higher"
+                    + " --revision and --overwrite.");
+          } else if (!latest.accountsFor(mark)) {
+            throw PermacodeException.invalid(
+                "%s holds codes up to %d, of a version %d that does not lead to %s."
+                        .formatted(folder, mark.size(), mark.version(), latest)
+                    + " The cluster has been restored or copied, and could give those codes"
+                    + " again. Put back its newest folders, or give that version up with"
+                    + " 'permacode resume'.");
+          }
+        });
+    return out;
   }
 
   private static Duration since(long startNanos) {

@@ -42,9 +42,10 @@ public record MarkTask(Coding coding, @Nullable String codeColumn, Outlet outlet
     String name = Objects.requireNonNullElseGet(codeColumn, this::usualCodeColumn);
     ReadOptions asCodes = new ReadOptions(coding.framing(), () -> ValueKind.BYTES, true);
     List<Column> codes = Column.openAnother(inputs.files(), name, "--code-column", asCodes);
-    Job job = Job.read("mark", dictionary, coding.selection().request(name));
-    Plan plan =
-        new Plan(job, inputs.selection().paths(), codes.stream().map(Column::markedCopy).toList());
+    Job job =
+        Job.read(
+            "mark", dictionary, Job.digestOf(coding.target().column(), name, coding.options()));
+    Plan plan = new Plan(job, codes.stream().map(Column::markedCopy).toList());
     try (Output out = outlet.open(plan, means.cores());
         BulkEncoder encoder = snapshot.bulkEncoder()) {
       Encoding encoding = Encoding.lookUp(values, encoder, null, means.progress());

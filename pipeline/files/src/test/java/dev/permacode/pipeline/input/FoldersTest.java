@@ -2,15 +2,14 @@ package dev.permacode.pipeline.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.counts.Merging;
-import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.FolderOutlet;
-import dev.permacode.pipeline.output.Outlet;
+import dev.permacode.pipeline.output.Request;
 import dev.permacode.pipeline.support.Progress;
 import dev.permacode.pipeline.tasks.BitmapTask;
 import dev.permacode.pipeline.tasks.CountTask;
@@ -20,20 +19,16 @@ import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which files a PATH stands for. */
 final class FoldersTest {
@@ -59,12 +54,23 @@ final class FoldersTest {
     return Inputs.ofValues(selection, Part.WHOLE).files().stream().map(InputFile::name).toList();
   }
 
-  private void bitmap(String text, String out, FolderOutlet.Option... options) throws Exception {
-    Selection rows = Selection.of(new LocalFile(write(out.replace('/', '-') + ".csv", text)));
-    Outlet outlet = new FolderOutlet(at(out), options);
-    run(
-        new BitmapTask(
-            rows, "code", "g", ReadOptions.DEFAULT, Merging.DEFAULT, BitmapFormat.ROARING, outlet));
+  private void bitmap(String text, String out) throws Exception {
+    bitmap(write(out.replace('/', '-') + ".csv", text), "code", "g", out);
+  }
+
+  private void bitmap(Path input, String column, String by, String out) throws Exception {
+    try (FolderOutlet outlet =
+        FolderOutlet.begin(at(out), Request.of("bitmap"), List.of(), new SystemScheduler())) {
+      run(
+          new BitmapTask(
+              Selection.of(new LocalFile(input)),
+              column,
+              by,
+              ReadOptions.DEFAULT,
+              Merging.DEFAULT,
+              BitmapFormat.ROARING,
+              outlet));
+    }
   }
 
   private <R> R run(Task<R> task) throws Exception {
@@ -240,58 +246,6 @@ final class FoldersTest {
     assertThat(count("releases/7.0.roaring")).isOne();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anOvertakenBitmapRunReplacesNoNewerBitmaps(boolean inputGrows) throws Exception {
-    write("in/a.txt", "1\n");
-    try (FolderOutlet slow = announced()) {
-      Outlet overtaken =
-          beforeOpening(
-              slow,
-              () -> {
-                if (inputGrows) {
-                  write("in/b.txt", "2\n");
-                }
-                try (FolderOutlet quick = announced()) {
-                  return run(bitmapOfIn(quick));
-                }
-              });
-      Throwable refusal = catchThrowable(() -> run(bitmapOfIn(overtaken)));
-      assertThat(String.valueOf(refusal)).contains(inputGrows ? "newer bitmaps" : "null");
-    }
-    assertThat(count("out")).isEqualTo(inputGrows ? 2 : 1);
-  }
-
-  private FolderOutlet announced() {
-    FolderOutlet outlet = new FolderOutlet(at("out"));
-    outlet.announce(Job.announced("bitmap", "", "", Part.WHOLE), "request", List.of(at("in")));
-    return outlet;
-  }
-
-  private BitmapTask bitmapOfIn(Outlet outlet) {
-    return new BitmapTask(
-        Selection.of(at("in")),
-        null,
-        null,
-        ReadOptions.DEFAULT,
-        Merging.DEFAULT,
-        BitmapFormat.ROARING,
-        outlet);
-  }
-
-  private static Outlet beforeOpening(Outlet outlet, Callable<?> step) {
-    InvocationHandler handler =
-        (_, method, arguments) -> {
-          if (method.getName().equals("open")) {
-            step.call();
-          }
-          return method.invoke(outlet, arguments);
-        };
-    return (Outlet)
-        Proxy.newProxyInstance(
-            Outlet.class.getClassLoader(), new Class<?>[] {Outlet.class}, handler);
-  }
-
   @Test
   void mergedFoldersAndLeftoversAreRefused() throws Exception {
     bitmap("g,code\na,1\n", "one");
@@ -301,10 +255,6 @@ final class FoldersTest {
     assertThatThrownBy(() -> count("one/a.roaring", "one/b.roaring"))
         .hasMessageContaining("left over");
 
-    String manifest = at("two").list("_").firstKey();
-    Files.copy(folder.resolve("two/" + manifest), folder.resolve("one/" + manifest));
-    assertThatThrownBy(() -> count("one")).hasMessageContaining("two manifests");
-
     Files.createDirectory(folder.resolve("empty"));
     assertThatThrownBy(() -> count("two", "empty")).hasMessageContaining("no input files");
   }
@@ -313,10 +263,9 @@ final class FoldersTest {
   void aManifestThatLeadsOutOfItsFolderDeletesNothing() throws Exception {
     bitmap("g,code\na,1\n", "out");
     Path outside = write("keep.roaring", "x");
-    Path manifest = folder.resolve("out").resolve(at("out").list("_").firstKey());
+    Path manifest = folder.resolve("out").resolve(at("out").list("_permacode-").firstKey());
     Files.writeString(manifest, Files.readString(manifest).replace("a.roaring", "../keep.roaring"));
-    assertThatThrownBy(() -> bitmap("g,code\nb,1\n", "out", FolderOutlet.Option.OVERWRITE))
-        .hasMessageContaining("damaged");
+    assertThatThrownBy(() -> bitmap("g,code\nb,1\n", "out")).hasMessageContaining("damaged");
     assertThat(outside).exists();
   }
 
@@ -327,7 +276,7 @@ final class FoldersTest {
     Files.setPosixFilePermissions(input, PosixFilePermissions.fromString(mode));
     write("in/open.txt", "2\n");
     assertThat(modesOfAnOutputOf(input.getParent()))
-        .hasSize(3)
+        .hasSize(4)
         .contains(mode)
         .allMatch(each -> each.endsWith("---") && each.substring(3).matches(others));
   }
@@ -338,7 +287,7 @@ final class FoldersTest {
     String usual = PosixFilePermissions.toString(Files.getPosixFilePermissions(input));
     Files.setPosixFilePermissions(input, PosixFilePermissions.fromString("rwxrwxrwx"));
     Files.setPosixFilePermissions(input.getParent(), PosixFilePermissions.fromString("rwx------"));
-    assertThat(modesOfAnOutputOf(input)).filteredOn(usual::equals).hasSize(2);
+    assertThat(modesOfAnOutputOf(input)).filteredOn(usual::equals).hasSize(3);
   }
 
   @Test
@@ -350,15 +299,15 @@ final class FoldersTest {
     assertThat(staff.and(new Audience(0644, 51))).isEqualTo(new Audience(0640, 50));
   }
 
+  private static boolean isFolderOfRecords(Path path) {
+    return Files.isDirectory(path) && path.toString().contains("_permacode");
+  }
+
   private List<String> modesOfAnOutputOf(Path input) throws Exception {
-    Outlet outlet = new FolderOutlet(at("out"));
-    Selection rows = Selection.of(new LocalFile(input));
-    run(
-        new BitmapTask(
-            rows, null, null, ReadOptions.DEFAULT, Merging.DEFAULT, BitmapFormat.ROARING, outlet));
+    bitmap(input, null, null, "out");
     List<String> modes = new ArrayList<>();
     try (Stream<Path> paths = Files.walk(folder.resolve("out"))) {
-      for (Path path : paths.toList()) {
+      for (Path path : paths.filter(each -> !isFolderOfRecords(each)).toList()) {
         modes.add(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)));
       }
     }

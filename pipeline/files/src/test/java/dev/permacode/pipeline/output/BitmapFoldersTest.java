@@ -1,6 +1,5 @@
 package dev.permacode.pipeline.output;
 
-import static dev.permacode.pipeline.output.FolderOutlet.Option.REPLACE_PARTITIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,7 +15,7 @@ import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
-import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.support.Progress;
 import dev.permacode.pipeline.tasks.BitmapTask;
 import dev.permacode.pipeline.tasks.CountTask;
@@ -33,6 +32,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders on a real disk, written by {@code bitmap}, which needs no cluster. */
 final class BitmapFoldersTest {
@@ -54,10 +55,8 @@ final class BitmapFoldersTest {
     return Selection.of(Stream.of(paths).map(this::at).toArray(Location[]::new));
   }
 
-  private FolderOutlet announce(String out, String request) {
-    FolderOutlet outlet = new FolderOutlet(at(out), REPLACE_PARTITIONS);
-    outlet.announce(Job.announced("bitmap", "", "", Part.WHOLE), request, List.of());
-    return outlet;
+  private FolderOutlet begin(String out) {
+    return FolderOutlet.begin(at(out), Request.of("bitmap"), List.of(), new SystemScheduler());
   }
 
   private void bitmap(Outlet outlet, String... paths) throws Exception {
@@ -73,7 +72,7 @@ final class BitmapFoldersTest {
   }
 
   private void bitmap(String out, String... paths) throws Exception {
-    try (FolderOutlet outlet = announce(out, String.join(" ", paths))) {
+    try (FolderOutlet outlet = begin(out)) {
       bitmap(outlet, paths);
     }
   }
@@ -88,7 +87,7 @@ final class BitmapFoldersTest {
 
   private static Plan planOf(String name) {
     return new Plan(
-        Job.bitmap(null, List.of(), List.of()),
+        Job.bitmap(null, List.of(), ""),
         List.of(new Plan.File(name, List.of(), Plan.NewColumns.NONE)));
   }
 
@@ -99,36 +98,11 @@ final class BitmapFoldersTest {
   @Test
   void aSlowerRunWithFewerPathsReplacesNoNewerBitmaps() throws Exception {
     String first = rows("in/1.csv", "mail,1\n");
-    try (FolderOutlet slow = announce("out", first)) {
+    try (FolderOutlet slow = begin("out")) {
       bitmap("out", first, rows("in/2.csv", "mail,2\n"));
-      assertThatThrownBy(() -> bitmap(slow, first)).hasMessageContaining("newer bitmaps");
+      assertThatThrownBy(() -> bitmap(slow, first)).hasMessageContaining("taken this one's place");
     }
     assertThat(count("out")).isEqualTo(2);
-  }
-
-  @Test
-  void aRunWhoseInputHasGrownYieldsToARivalThatCameAfterItsClaim() throws Exception {
-    rows("in/1.csv", "mail,1\n");
-    FolderOutlet older = announce("out", "in");
-    Outlet rivalled =
-        new Outlet() {
-          @Override
-          public boolean isStream() {
-            return false;
-          }
-
-          @Override
-          public Output open(Plan plan, SpareCores cores) throws InterruptedException {
-            Output output = older.open(plan, cores);
-            var _ = announce("out", "in").open(plan, cores);
-            assertThat(
-                    folder.resolve("2.csv").toFile().renameTo(folder.resolve("in/2.csv").toFile()))
-                .isTrue();
-            return output;
-          }
-        };
-    rows("2.csv", "mail,2\n");
-    assertThatThrownBy(() -> bitmap(rivalled, "in")).hasMessageContaining("input has changed");
   }
 
   @Test
@@ -145,11 +119,11 @@ final class BitmapFoldersTest {
     }
     String[] files =
         Stream.of(1, 2, 4).map(hour -> "day/hour=" + hour + "/mail.roaring").toArray(String[]::new);
-    announce("day/other", "unrelated").close();
+    begin("day/other").close();
     assertThat(count(files)).isEqualTo(3);
-    announce("day/hour=5", "last").close();
+    begin("day/hour=5").close();
     assertThatThrownBy(() -> count(files)).hasMessageContainingAll("hour=5", "failed");
-    announce("day/hour=3", "middle").close();
+    begin("day/hour=3").close();
     assertThat(count(files[0], files[1])).isEqualTo(2);
     assertThatThrownBy(() -> count(files[1], files[2])).hasMessageContaining("hour=3");
     assertThat(count("day/hour=2", "day/hour=4")).isEqualTo(2);
@@ -161,9 +135,9 @@ final class BitmapFoldersTest {
       bitmap("day/hour=" + hour, rows(hour + ".csv", "mail," + hour + "\n"));
     }
     String[] files = {"day/hour=8/mail.roaring", "day/hour=10/mail.roaring"};
-    announce("day/hour=11", "last").close();
+    begin("day/hour=11").close();
     assertThat(count(files)).isEqualTo(2);
-    announce("day/hour=9", "middle").close();
+    begin("day/hour=9").close();
     assertThatThrownBy(() -> count(files)).hasMessageContaining("hour=9");
   }
 
@@ -171,7 +145,7 @@ final class BitmapFoldersTest {
   void aGlobThatMatchesInOneFolderDoesNotPassOverAFailedHour() throws Exception {
     bitmap("day/hour=1", rows("1.csv", "mail,1\nweb,1\n"));
     bitmap("day/hour=3", rows("3.csv", "web,3\n"));
-    try (FolderOutlet _ = announce("day/hour=2", "next")) {
+    try (FolderOutlet _ = begin("day/hour=2")) {
       // Running or killed, and read by a glob or by choice: all four look just the same.
       assertThat(count("day/hour=1/mail.roaring")).isOne();
     }
@@ -179,7 +153,7 @@ final class BitmapFoldersTest {
         .hasMessageContainingAll("hour=2", "failed");
     assertThat(count("day/hour=1/web.roaring")).isOne();
     assertThat(count("day/hour=1")).isOne();
-    announce("try1", "failed").close();
+    begin("try1").close();
     bitmap("try2", "1.csv");
     assertThat(count("try2/mail.roaring")).isOne();
   }
@@ -221,7 +195,7 @@ final class BitmapFoldersTest {
   @Test
   void aLinkToAnEmptyPartitionAnswersForItsJob() throws Exception {
     bitmap("week/mon", rows("mon.csv", "mail,1\n"));
-    var _ = announce("lake/tue", "killed").open(planOf("eu/mail.roaring"), CORES);
+    var _ = begin("lake/tue").open(planOf("eu/mail.roaring"), CORES);
     Files.createSymbolicLink(
         folder.resolve("week/tue"), Files.createDirectories(folder.resolve("lake/tue/eu")));
     assertThatThrownBy(() -> count("week")).hasMessageContaining("has not finished");
@@ -249,10 +223,16 @@ final class BitmapFoldersTest {
 
   @Test
   void everyFolderThatIsMadeForAPrivateFileIsShut() throws Exception {
-    at("day=1/customer=acme/a.csv")
-        .draft("draft", new Audience(0600, 0), false, _ -> {})
-        .publish(false);
+    new OutputFolder(at("day=1/customer=acme")).make(new Audience(0600, 0));
     assertThat(List.of(modeOf("day=1"), modeOf("day=1/customer=acme"))).containsOnly("rwx------");
+  }
+
+  @Test
+  void whoeverMayWriteToAFolderMayWriteToItsRecords() throws Exception {
+    Files.setAttribute(Files.createDirectory(folder.resolve("out")), "unix:mode", 01777);
+    bitmap("out", rows("in.csv", "mail,1\n"));
+    assertThat((int) Files.getAttribute(folder.resolve("out/_permacode/log"), "unix:mode") & 07777)
+        .isEqualTo(0777);
   }
 
   @Test
@@ -260,17 +240,19 @@ final class BitmapFoldersTest {
     assertThatCode(new LocalFile(Path.of("/proc/self"))::flush).doesNotThrowAnyException();
   }
 
-  @Test
-  void aClaimWhoseRunLeadsOutOfItsFolderDeletesNothing() throws Exception {
-    announce("out", "failed").close();
-    Path claim = folder.resolve("out").resolve(at("out").list(".").firstKey());
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "discard"})
+  void anEntryThatLeadsOutOfItsFolderDeletesNothing(String list) throws Exception {
+    bitmap("out", rows("in.csv", "mail,1\n"));
+    Path entry = folder.resolve("out/_permacode/log/_1");
+    String outside = folder.resolve(rows("report.csv", "")).toString();
+    String text = Files.readString(entry);
     Files.writeString(
-        claim,
-        Files.readString(claim).replaceAll("\"run\":\"[^\"]*\"", "\"run\":\"x/../../report\""));
-    Files.createDirectory(folder.resolve("out/.permacode-x"));
-    String outside = rows("report-manifest.tmp", "");
-    assertThatThrownBy(() -> bitmap("out", rows("in.csv", "mail,1\n")))
-        .hasMessageContaining("damaged");
-    assertThat(folder.resolve(outside)).exists();
+        entry, text.replace("\"" + list + "\":[]", "\"%s\":[\"%s\"]".formatted(list, outside)));
+    // With its last draft there, the entry is yet to be carried out.
+    Files.createFile(
+        folder.resolve("out/_permacode/drafts/" + text.replaceAll(".*\"(_\\w+)\"}}", "$1")));
+    assertThatThrownBy(() -> bitmap("out", "in.csv")).hasMessageContaining("damaged");
+    assertThat(Path.of(outside)).exists();
   }
 }

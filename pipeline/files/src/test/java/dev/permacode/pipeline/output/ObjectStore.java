@@ -1,11 +1,12 @@
 package dev.permacode.pipeline.output;
 
+import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
+import dev.permacode.store.Location.Status;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.Collections;
@@ -23,12 +24,6 @@ import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
 
 /** Objects under keys, as in S3: no folders, renames or locks, and uploads that nobody can see. */
 final class ObjectStore {
-  /** What a client does just before each of its requests. */
-  @FunctionalInterface
-  interface Hook {
-    void beforeRequest() throws IOException;
-  }
-
   final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   final Map<String, byte[]> uploads = new ConcurrentHashMap<>();
 
@@ -41,11 +36,11 @@ final class ObjectStore {
 
   private final AtomicInteger written = new AtomicInteger();
 
-  Location at(String key, Hook hook) {
-    return new Key(this, key, hook);
+  Location at(String key) {
+    return new Key(this, key);
   }
 
-  private record Key(ObjectStore store, String key, Hook hook) implements Location {
+  private record Key(ObjectStore store, String key) implements Location {
     @Override
     public String name() {
       return key.substring(key.lastIndexOf('/') + 1);
@@ -62,7 +57,7 @@ final class ObjectStore {
     }
 
     private Location at(String spelling) {
-      return new Key(store, spelling, hook);
+      return new Key(store, spelling);
     }
 
     @Override
@@ -77,7 +72,6 @@ final class ObjectStore {
 
     @Override
     public Status status() throws IOException {
-      hook.beforeRequest();
       return statusNow();
     }
 
@@ -96,7 +90,6 @@ final class ObjectStore {
 
     @Override
     public SortedMap<String, Status> list(String prefix) throws IOException {
-      hook.beforeRequest();
       SortedMap<String, Status> entries = new TreeMap<>();
       for (String found : keysFrom(prefix)) {
         String name = found.substring(key.length() + 1).replaceAll("/.*", "");
@@ -107,7 +100,6 @@ final class ObjectStore {
 
     @Override
     public SeekableByteChannel open() throws IOException {
-      hook.beforeRequest();
       byte[] bytes = store.objects.get(key);
       if (bytes == null) {
         throw new NoSuchFileException(key);
@@ -124,35 +116,10 @@ final class ObjectStore {
     public void restrictTo(Audience audience) {}
 
     @Override
-    public boolean isSafeToShare(String tag) {
-      return true;
-    }
-
-    @Override
     public void checkWritable() {}
 
     @Override
-    public Draft draft(String tag, Audience audience, boolean durable, Contents contents)
-        throws IOException {
-      ByteArrayOutputStream out = new ByteArrayOutputStream();
-      contents.writeTo(out);
-      hook.beforeRequest();
-      store.uploads.put(tag, out.toByteArray());
-      return mayReplace -> {
-        hook.beforeRequest();
-        byte[] bytes = store.uploads.remove(tag);
-        if (bytes == null) {
-          throw new NoSuchFileException(tag);
-        } else if (!mayReplace && store.objects.containsKey(key)) {
-          throw new FileAlreadyExistsException(key);
-        }
-        store.objects.put(key, bytes);
-      };
-    }
-
-    @Override
     public boolean create(Audience audience, byte[] bytes) throws IOException {
-      hook.beforeRequest();
       return store.objects.putIfAbsent(key, bytes) == null;
     }
 
@@ -167,7 +134,6 @@ final class ObjectStore {
 
     @Override
     public void publish(Location draft) throws IOException {
-      hook.beforeRequest();
       byte[] bytes = store.uploads.remove(draft.toString());
       if (bytes != null) {
         store.objects.put(key, bytes);
@@ -177,29 +143,13 @@ final class ObjectStore {
 
     @Override
     public void discard() throws IOException {
-      hook.beforeRequest();
       store.uploads.remove(key);
       delete();
     }
 
     @Override
-    public void discardDraft(String tag) throws IOException {
-      hook.beforeRequest();
-      store.uploads.remove(tag);
-    }
-
-    @Override
     public void delete() throws IOException {
-      hook.beforeRequest();
       store.objects.remove(key);
-    }
-
-    @Override
-    public void delete(Status expected) throws IOException {
-      hook.beforeRequest();
-      if (expected.equals(statusNow())) {
-        store.objects.remove(key);
-      }
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.store.Audience;
 import dev.permacode.store.FileReplacedException;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
@@ -58,7 +59,7 @@ final class StoreContractTest {
     top =
         switch (store) {
           case LOCAL -> new LocalFile(folder);
-          case IN_MEMORY -> new ObjectStore().at("/top", () -> {});
+          case IN_MEMORY -> new ObjectStore().at("/top");
           case S3 -> Locations.of("s3://" + Minio.shared().newBucket() + "/top");
         };
   }
@@ -228,7 +229,7 @@ final class StoreContractTest {
   private Location draft(Location file, byte[] bytes) throws IOException {
     Location draft = top.resolve("drafts/" + UUID.randomUUID());
     if (store == Store.LOCAL) {
-      file.parent().makeLikeParent();
+      file.parent().makeLikeParent(Audience.EVERYONE);
     }
     file.draft(draft, EVERYONE, false, out -> out.write(bytes));
     return draft;

@@ -1,7 +1,9 @@
 package dev.permacode.store.s3;
 
+import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
+import dev.permacode.store.Location.Status;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.AccessDeniedException;
@@ -239,15 +241,6 @@ final class S3Location implements Location {
     }
     delete();
   }
-
-  @Override
-  public Draft draft(String tag, Audience audience, boolean durable, Contents contents)
-      throws IOException {
-    throw new FileSystemException(toString(), null, "outputs can't be written to S3");
-  }
-
-  @Override
-  public void discardDraft(String tag) {}
 
   @Override
   public void delete() throws IOException {

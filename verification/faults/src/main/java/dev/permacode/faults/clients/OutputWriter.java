@@ -2,10 +2,10 @@ package dev.permacode.faults.clients;
 
 import dev.permacode.faults.check.Event.Input;
 import dev.permacode.faults.check.Event.Outcome;
-import java.io.File;
+import dev.permacode.faults.cluster.Folders;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -43,13 +43,13 @@ record OutputWriter(
     }
   }
 
-  /** Counts the names that appear in the folder. */
+  /** Counts the files that appear in the folder and in its records. */
   private boolean killAt(int change, Process writer, Input input) {
-    File folder = commandLine.outputOf(input.loadId()).toFile();
-    Set<String> seen = new HashSet<>(namesIn(folder));
+    Path folder = commandLine.outputOf(input.loadId());
+    Set<Path> seen = new HashSet<>(Folders.files(folder));
     int fatal = seen.size() + change;
     while (writer.isAlive()) {
-      seen.addAll(namesIn(folder));
+      seen.addAll(Folders.files(folder));
       if (seen.size() >= fatal) {
         writer.destroyForcibly();
         recorder.fault("writer: kill, as it changes its output", input.loadId());
@@ -58,10 +58,5 @@ record OutputWriter(
       LockSupport.parkNanos(POLL_NANOS);
     }
     return false;
-  }
-
-  private static List<String> namesIn(File folder) {
-    String[] names = folder.list();
-    return names == null ? List.of() : List.of(names);
   }
 }

@@ -1,0 +1,131 @@
+package dev.permacode.pipeline.input;
+
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.ManifestName;
+import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.manifest.Revision;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a load of several parts has all of them, in whichever folders are read. */
+final class Parts {
+  private record Placed(Location folder, Manifest manifest) {}
+
+  /** The manifests that lie in their parts' DIRs, by their jobs' keys. */
+  private final Map<String, List<Placed>> loads = new TreeMap<>();
+
+  private final Set<OutputFolder> folders;
+  private @Nullable Set<String> excused;
+
+  private Parts(Set<OutputFolder> touched) {
+    folders = new LinkedHashSet<>(touched);
+  }
+
+  /**
+   * Refuses a load that lacks one.
+   *
+   * @param reader a writer that passes on only its own part needs no other
+   */
+  static void checkAllThere(
+      Map<Location, List<Manifest>> manifests, Set<OutputFolder> touched, Part reader)
+      throws IOException {
+    Parts parts = new Parts(touched);
+    Set<List<Object>> fetched = new HashSet<>();
+    for (var inFolder : manifests.entrySet()) {
+      for (Manifest manifest : inFolder.getValue()) {
+        if (manifest.job().parts() == 1) {
+          continue;
+        }
+        if (!(manifest.place() instanceof Manifest.Revised place) || place.below().isEmpty()) {
+          parts.add(inFolder.getKey(), manifest);
+        } else {
+          Location top = topOf(inFolder.getKey(), place.below());
+          if (!manifests.containsKey(top) && fetched.add(List.of(top, place.revision()))) {
+            parts.addFrom(new OutputFolder(top), place.revision());
+          }
+        }
+      }
+    }
+    for (List<Placed> load : parts.loads.values()) {
+      parts.check(load, reader);
+    }
+  }
+
+  private static Location topOf(Location folder, String below) {
+    Location top = folder;
+    for (int up = below.split("/").length; up > 0; up--) {
+      top = Objects.requireNonNullElse(top.parent(), top);
+    }
+    return top;
+  }
+
+  private void add(Location folder, Manifest manifest) {
+    Job job = manifest.job();
+    loads.computeIfAbsent(job.partKey(0), _ -> new ArrayList<>()).add(new Placed(folder, manifest));
+  }
+
+  /** Every part has a manifest in its DIR, and only some in each folder below. */
+  private void addFrom(OutputFolder top, Revision revision) throws IOException {
+    folders.add(top);
+    for (ManifestName name : top.manifestNames(revision.idDigest())) {
+      if (name.revision() == revision.number()) {
+        add(top.location(), top.read(name));
+      }
+    }
+  }
+
+  private void check(List<Placed> load, Part reader) throws IOException {
+    List<Placed> standing = load.stream().filter(each -> !each.manifest.isTombstone()).toList();
+    boolean isWithdrawn =
+        standing.size() < load.size()
+            && standing.stream().allMatch(each -> each.manifest.files().isEmpty());
+    if (isWithdrawn) {
+      return;
+    }
+    Placed first = standing.getFirst();
+    Job job = first.manifest.job();
+    Set<Integer> finished = new HashSet<>();
+    for (Placed each : load) {
+      if (!(each.manifest.place() instanceof Manifest.Earlier place) || place.finished()) {
+        finished.add(each.manifest.job().part());
+      }
+      if (!each.manifest.isTombstone() && each.manifest.listing() != first.manifest.listing()) {
+        throw Outputs.incomplete(
+            each.folder, each.manifest.job() + " shared out other files than another part did");
+      }
+    }
+    if (reader.count() == job.parts() && finished.equals(Set.of(reader.index()))) {
+      return;
+    }
+    for (int part = 0; part < job.parts(); part++) {
+      if (!finished.contains(part) && !excused().contains(job.partKey(part))) {
+        throw Outputs.incomplete(
+            first.folder,
+            job.describe(part)
+                + " is not in it (if its folder was deleted on purpose, run: permacode forget"
+                + " FOLDER --id %s)".formatted(job.id()));
+      }
+    }
+  }
+
+  private Set<String> excused() throws IOException {
+    if (excused == null) {
+      excused = new HashSet<>();
+      for (OutputFolder folder : folders) {
+        excused.addAll(folder.head().state().excusedParts());
+      }
+    }
+    return excused;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.permacode.pipeline.manifest;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says that a run has begun in a folder, and has not finished. It is an empty file, so listing the
+ * notes reads them. Nothing tells whether the run is still alive.
+ *
+ * @param depth of the folder below the run's DIR
+ * @param serial {@link #FIRST}, {@link #FAILED}, or the number of the survey that it follows
+ * @param madeFolders how many, from DIR upwards, were made before it was known who may read them
+ * @param label the id, if that is fit for a file's name; or else empty
+ */
+public record Note(
+    String command,
+    long revision,
+    String idDigest,
+    int part,
+    int depth,
+    String run,
+    int serial,
+    int madeFolders,
+    String label) {
+  /** Written before the run knows its files, so it speaks for all folders below too. */
+  public static final int FIRST = 0;
+
+  /** Only says that the run which left the other notes has given up. */
+  public static final int FAILED = -1;
+
+  private static final String LABEL = "[\\w=+@-]{0,64}";
+  private static final Pattern NAME =
+      Pattern.compile(
+          "_([a-z]+)_r([0-9]{1,18})_([0-9a-f]{32})_([0-9]{1,9})_([0-9]{1,9})_([0-9a-f]{16})"
+              + ("_(-?[0-9]{1,9})_([0-9]{1,9})_(" + LABEL + ")"));
+
+  public static Note first(String command, Revision of, int part, String run, int madeFolders) {
+    String label = of.id().matches(LABEL) ? of.id() : "";
+    return new Note(command, of.number(), of.idDigest(), part, 0, run, FIRST, madeFolders, label);
+  }
+
+  /** Another of the same run. */
+  public Note at(int newDepth, int newSerial) {
+    return new Note(
+        command, revision, idDigest, part, newDepth, run, newSerial, madeFolders, label);
+  }
+
+  /** Null for any other name. */
+  public static @Nullable Note parse(String name) {
+    Matcher fields = NAME.matcher(name);
+    return fields.matches()
+        ? new Note(
+            fields.group(1),
+            Long.parseLong(fields.group(2)),
+            fields.group(3),
+            Integer.parseInt(fields.group(4)),
+            Integer.parseInt(fields.group(5)),
+            fields.group(6),
+            Integer.parseInt(fields.group(7)),
+            Integer.parseInt(fields.group(8)),
+            fields.group(9))
+        : null;
+  }
+
+  /** Whether the runs are of one id, revision, part and DIR, so that one retries the other. */
+  public boolean isLike(Note other) {
+    return revision == other.revision
+        && idDigest.equals(other.idDigest)
+        && part == other.part
+        && depth == other.depth;
+  }
+
+  public String name() {
+    return Stream.of(
+            command, "r" + revision, idDigest, part, depth, run, serial, madeFolders, label)
+        .map(field -> "_" + field)
+        .collect(Collectors.joining());
+  }
+
+  /** For messages. */
+  public String describe() {
+    return (part == 0 ? "" : "part " + part + " of ")
+        + (label.isEmpty() ? "another " + command + " command" : command + " " + label)
+        + (revision == 1 || Job.sumsUp(command) ? "" : " at revision " + revision);
+  }
+}

@@ -1,0 +1,238 @@
+package dev.permacode.pipeline.manifest;
+
+import dev.permacode.pipeline.support.Json;
+import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/**
+ * The records of one folder: its manifests, and in {@code _permacode/} its log, notes and drafts.
+ * They speak only of the files directly in it. Every file there starts with {@code _} and has no
+ * ending, so that no other program takes it for data.
+ */
+public record OutputFolder(Location location) {
+  public static final String RECORDS = "_permacode";
+  private static final String LOG = "log";
+  private static final String NOTES = "open";
+  private static final String DRAFTS = "drafts";
+  private static final String RETIRED = "gone";
+  private static final Pattern ENTRY = Pattern.compile("_[0-9]{1,18}");
+  private static final Pattern DRAFT = Pattern.compile("_([0-9a-f]{16})_[0-9]+");
+
+  /** The log's last entry. Its number is 0 if there is none. */
+  public record Head(long number, LogEntry entry) {
+    public LogEntry.State state() {
+      return entry.state();
+    }
+  }
+
+  /** Lets a later entry and manifest be written sooner. */
+  public static void preload() {
+    Json.preload(LogEntry.class);
+    Json.preload(Manifest.Stored.class);
+  }
+
+  /** Whether a file or folder of that name is one of Permacode's records, of any release. */
+  public static boolean isBookkeeping(String name) {
+    return name.equals(RECORDS)
+        || name.startsWith(Claim.PREFIX)
+        || name.startsWith(ManifestName.PREFIX)
+        || name.startsWith(Job.INVALID_ROWS);
+  }
+
+  /** Whether it lies in some folder's records, where a glob may reach. */
+  public static boolean isInRecords(Location path) {
+    return path.toString().contains(RECORDS + "/") && ("/" + path).contains("/" + RECORDS + "/");
+  }
+
+  private Location area(String name) {
+    return location.resolve(RECORDS).resolve(name);
+  }
+
+  public boolean hasRecords() throws IOException {
+    return location.resolve(RECORDS).isFolder();
+  }
+
+  /** Makes it, and the folders above it. Whoever may write to it may then write to its records. */
+  public void make(Audience audience) throws IOException {
+    location.resolve(RECORDS).makeLikeParent(audience);
+    for (String name : List.of(LOG, NOTES, DRAFTS, RETIRED)) {
+      area(name).makeLikeParent(audience);
+    }
+  }
+
+  public boolean isSafeToShare() throws IOException {
+    return area(LOG).isSafeToShare();
+  }
+
+  public long lastNumber() throws IOException {
+    return area(LOG).names().stream()
+        .filter(ENTRY.asMatchPredicate())
+        .mapToLong(name -> Long.parseLong(name.substring(1)))
+        .max()
+        .orElse(0);
+  }
+
+  public Head head() throws IOException {
+    long number = lastNumber();
+    Location file = entryFile(number);
+    return new Head(number, number == 0 ? LogEntry.NONE : LogEntry.parse(file, bytesOf(file)));
+  }
+
+  public boolean hasEntryAfter(long number) throws IOException {
+    return entryFile(number + 1).status() != null;
+  }
+
+  /** Returns false if another run has created the entry after that one. */
+  public boolean createEntryAfter(long number, LogEntry entry, Audience audience)
+      throws IOException {
+    Location file = entryFile(number + 1);
+    byte[] text = entry.text();
+    // A request that is repeated may meet its own file, so only reading it back tells.
+    var _ = file.create(audience, text);
+    return Arrays.equals(text, bytesOf(file));
+  }
+
+  private Location entryFile(long number) {
+    return area(LOG).resolve("_" + number);
+  }
+
+  public List<Note> notes() throws IOException {
+    return area(NOTES).names().stream().map(Note::parse).filter(Objects::nonNull).toList();
+  }
+
+  public Location fileOf(Note note) {
+    return area(NOTES).resolve(note.name());
+  }
+
+  public void write(Note note) throws IOException {
+    var _ = fileOf(note).create(Audience.EVERYONE, new byte[0]);
+  }
+
+  /** The folder whose note that file is. */
+  public static OutputFolder ofNote(Location file) {
+    Location folder = file;
+    for (int up = 0; up < 3; up++) {
+      folder = Objects.requireNonNullElse(folder.parent(), folder);
+    }
+    return new OutputFolder(folder);
+  }
+
+  public static String draftName(String run, int serial) {
+    return "_" + run + "_" + serial;
+  }
+
+  public static String runOf(String draft) {
+    return draft.substring(1, draft.lastIndexOf('_'));
+  }
+
+  static boolean isDraft(String name) {
+    return DRAFT.matcher(name).matches();
+  }
+
+  public Location draft(String name) {
+    return area(DRAFTS).resolve(name);
+  }
+
+  public List<String> drafts() throws IOException {
+    return area(DRAFTS).names().stream().filter(OutputFolder::isDraft).toList();
+  }
+
+  public void retire(String name) throws IOException {
+    var _ = area(RETIRED).resolve(retirementOf(name)).create(Audience.EVERYONE, new byte[0]);
+  }
+
+  public List<String> retiredAmong(Set<String> names) throws IOException {
+    Set<String> all = area(RETIRED).names();
+    return names.stream().filter(name -> all.contains(retirementOf(name))).toList();
+  }
+
+  private static String retirementOf(String name) {
+    return "_" + Job.digest(List.of(name));
+  }
+
+  public void flushNotes() throws IOException {
+    area(NOTES).flush();
+  }
+
+  public void flushDrafts() throws IOException {
+    area(DRAFTS).flush();
+  }
+
+  public void flushRetired() throws IOException {
+    area(RETIRED).flush();
+  }
+
+  public void flushLog() throws IOException {
+    area(LOG).flush();
+    location.resolve(RECORDS).flush();
+  }
+
+  /** Of every release's manifests. */
+  public List<String> manifestFiles() throws IOException {
+    return location.list(ManifestName.PREFIX).keySet().stream()
+        .filter(ManifestName::isManifest)
+        .toList();
+  }
+
+  /** Those of one id, or of all if the digest is empty. */
+  public List<ManifestName> manifestNames(String idDigest) throws IOException {
+    return location.list(ManifestName.PREFIX + idDigest).keySet().stream()
+        .map(ManifestName::parse)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  public Manifest read(ManifestName name) throws IOException {
+    return read(name.toString());
+  }
+
+  public Manifest read(String name) throws IOException {
+    Location file = location.resolve(name);
+    return Manifest.parse(file, bytesOf(file));
+  }
+
+  /** The manifests from before revisions, by their files' names. */
+  public Map<String, Manifest> earlierManifests() throws IOException {
+    Map<String, Manifest> manifests = new TreeMap<>();
+    for (String name : manifestFiles()) {
+      if (ManifestName.parse(name) == null) {
+        manifests.put(name, read(name));
+      }
+    }
+    return manifests;
+  }
+
+  /** The claims from before revisions. */
+  public List<Claim> claims() throws IOException {
+    List<Claim> claims = new ArrayList<>();
+    for (String name : location.list(Claim.PREFIX).keySet()) {
+      if (Claim.isClaim(name)) {
+        Location file = location.resolve(name);
+        claims.add(Claim.parse(file, bytesOf(file)));
+      }
+    }
+    return claims;
+  }
+
+  private static byte[] bytesOf(Location file) throws IOException {
+    try (InputStream in = Channels.newInputStream(file.open())) {
+      return in.readAllBytes();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return location.toString();
+  }
+}

@@ -1,0 +1,150 @@
+package dev.permacode.pipeline.output;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.permacode.pipeline.input.FileNames;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan's files, sorted into their folders, under the names that the run's revision gives them.
+ */
+final class Destinations {
+  /**
+   * One folder at or below DIR.
+   *
+   * @param below such as {@code day=1/}, or empty for DIR
+   * @param files the run's own there: each one's position in the plan, by its name
+   * @param isWrittenTo whether any part of the job is known to have a file for it
+   */
+  record Folder(
+      OutputFolder folder, String below, Map<String, Integer> files, boolean isWrittenTo) {
+    int depth() {
+      return depthOf(below);
+    }
+  }
+
+  static int depthOf(String below) {
+    return (int) below.chars().filter(character -> character == '/').count();
+  }
+
+  private final Location top;
+  private final Plan plan;
+  private final Job job;
+  private final Set<Location> inputs;
+  private final List<String> names;
+  private final Map<String, Map<String, Integer>> byFolder = new TreeMap<>();
+  private final Set<String> foldersOfJob;
+
+  Destinations(Location top, Request request, Plan plan, Set<Location> inputs) {
+    this.top = top;
+    this.plan = plan;
+    this.inputs = inputs;
+    job =
+        plan.job().id().isEmpty() && !request.sumsUp()
+            ? plan.job().withId(request.revision().loadId())
+            : plan.job();
+    names =
+        plan.files().stream()
+            .map(file -> file.name().substring(Manifest.folderOf(file.name()).length()))
+            .map(name -> request.sumsUp() ? name : request.revision().nameFor(name))
+            .toList();
+    for (int index = 0; index < names.size(); index++) {
+      byFolder.computeIfAbsent(belowOf(index), _ -> new TreeMap<>()).put(names.get(index), index);
+    }
+    foldersOfJob = plan.namesOfJob().map(Manifest::folderOf).collect(toSet());
+  }
+
+  Job job() {
+    return job;
+  }
+
+  String nameOf(int file) {
+    return names.get(file);
+  }
+
+  String belowOf(int file) {
+    return Manifest.folderOf(plan.files().get(file).name());
+  }
+
+  /** Of the folders that the run has files for. */
+  Set<String> belows() {
+    return byFolder.keySet();
+  }
+
+  Folder at(String below) {
+    return new Folder(
+        folderAt(top, below),
+        below,
+        byFolder.getOrDefault(below, Map.of()),
+        foldersOfJob.contains(below));
+  }
+
+  static OutputFolder folderAt(Location top, String below) {
+    return new OutputFolder(
+        below.isEmpty() ? top : top.resolve(below.substring(0, below.length() - 1)));
+  }
+
+  /** Null if the run has no file of that name, or makes it of more than one input. */
+  Manifest.@Nullable Input inputOf(Folder folder, String name) {
+    Integer index = folder.files.get(name);
+    return index == null ? null : plan.inputOf(index);
+  }
+
+  boolean isInput(Location file) throws IOException {
+    return !inputs.isEmpty() && inputs.contains(file.real());
+  }
+
+  /** Fails if any file could not be written where it is to go. */
+  void checkWritable() throws IOException {
+    for (String below : belows()) {
+      Location folder = folderAt(top, below).location();
+      String above = Manifest.folderOf(below.substring(0, Math.max(0, below.length() - 1)));
+      if (!below.isEmpty() && byFolder.getOrDefault(above, Map.of()).containsKey(folder.name())) {
+        throw new FileAlreadyExistsException(folder.toString());
+      }
+      folder.resolve(OutputFolder.RECORDS).checkWritable();
+    }
+  }
+
+  /** Those below the folder that have records, other than hidden ones and those behind a link. */
+  static Set<String> outputFoldersBelow(Location top) throws IOException {
+    Set<String> found = new TreeSet<>();
+    addOutputFolders(top.real(), "", found);
+    found.remove("");
+    return found;
+  }
+
+  private static void addOutputFolders(Location folder, String below, Set<String> found)
+      throws IOException {
+    Map<String, Location.Status> entries;
+    try {
+      entries = folder.list("");
+    } catch (AccessDeniedException notThisUsers) {
+      // Such as lost+found. No reader of DIR gets past it either.
+      return;
+    }
+    for (var entry : entries.entrySet()) {
+      String name = entry.getKey();
+      Location inner = folder.resolve(name);
+      if (OutputFolder.isBookkeeping(name)) {
+        found.add(below);
+      } else if (entry.getValue().kind() == Location.Kind.FOLDER
+          && FileNames.isPlainFolder(name)
+          && inner.real().equals(inner)) {
+        addOutputFolders(inner, below + name + "/", found);
+      }
+    }
+  }
+}

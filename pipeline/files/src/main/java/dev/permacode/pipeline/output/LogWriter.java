@@ -1,0 +1,183 @@
+package dev.permacode.pipeline.output;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.pipeline.manifest.LogEntry;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.ManifestName;
+import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Changes folders through their logs. An entry is created only if its number is free, by one who
+ * has seen the one before it carried out. So whatever a writer found between {@link #settle} and a
+ * successful {@link #append} was true, and no lock is needed.
+ */
+final class LogWriter {
+  /** Requests to a store that are worth having under way together. */
+  private static final int AT_ONCE = 8;
+
+  /** A step for one item. */
+  @FunctionalInterface
+  interface Step<T> {
+    void run(T item) throws IOException;
+  }
+
+  /** Finds something out about a folder whose last entry has been carried out. */
+  @FunctionalInterface
+  interface Look<R> {
+    R at(OutputFolder.Head head) throws IOException;
+  }
+
+  /** Tells this writer's entries, notes and drafts from all others. */
+  final String run;
+
+  private final Scheduler scheduler;
+  private final boolean flushes;
+  private final AtomicInteger draftsNamed = new AtomicInteger();
+
+  /** Its drafts that no entry may name, which are therefore its own to discard. */
+  private final Set<Location> looseDrafts = ConcurrentHashMap.newKeySet();
+
+  LogWriter(Scheduler scheduler, boolean flushes) {
+    this.scheduler = scheduler;
+    this.flushes = flushes;
+    run = HexFormat.of().toHexDigits(scheduler.randomLong());
+  }
+
+  /** Finishes what the last entry's writer may have left undone. */
+  OutputFolder.Head settle(OutputFolder folder) throws IOException {
+    OutputFolder.Head head = folder.head();
+    SortedMap<String, String> manifests = head.entry().manifests();
+    // Publishing uses a draft up, and this one is published last.
+    if (!manifests.isEmpty() && folder.draft(manifests.lastEntry().getValue()).status() != null) {
+      carryOut(folder, head.entry());
+    }
+    return head;
+  }
+
+  /** What fails while another writer is changing the folder is looked at again. */
+  <R> R look(OutputFolder folder, Look<R> look) throws IOException {
+    while (true) {
+      OutputFolder.Head head = settle(folder);
+      try {
+        return look.at(head);
+      } catch (IOException | PermacodeException e) {
+        if (!folder.hasEntryAfter(head.number())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Appends the entry that the look gives, and looks again if another writer came first. */
+  void change(OutputFolder folder, Audience audience, Look<LogEntry> look) throws IOException {
+    record Attempt(long after, LogEntry entry) {}
+    folder.make(audience);
+    Attempt attempt;
+    do {
+      attempt = look(folder, head -> new Attempt(head.number(), look.at(head)));
+    } while (!append(folder, attempt.after, attempt.entry, audience));
+  }
+
+  /** Returns the draft's name. Any process could write it, as it changes nothing yet. */
+  String draft(OutputFolder folder, String file, Audience audience, Location.Contents contents)
+      throws IOException {
+    String name = OutputFolder.draftName(run, draftsNamed.getAndIncrement());
+    // An empty manifest would stop every command in the folder, so one is always flushed.
+    boolean durable = flushes || ManifestName.isManifest(file);
+    looseDrafts.add(folder.draft(name));
+    folder.location().resolve(file).draft(folder.draft(name), audience, durable, contents);
+    return name;
+  }
+
+  String draft(OutputFolder folder, ManifestName name, Manifest manifest, Audience audience)
+      throws IOException {
+    return draft(
+        folder, name.toString(), audience, out -> out.write(manifest.text(name.besideJson())));
+  }
+
+  /**
+   * Creates the entry after that number and carries it out, or else returns false. Only an entry
+   * with a manifest may touch files.
+   */
+  boolean append(OutputFolder folder, long after, LogEntry entry, Audience audience)
+      throws IOException {
+    List<Location> drafts = entry.drafts().map(folder::draft).toList();
+    if (flushes) {
+      folder.flushDrafts();
+    }
+    // If the answer is lost, others may be publishing them.
+    drafts.forEach(looseDrafts::remove);
+    if (!folder.createEntryAfter(after, entry, audience)) {
+      looseDrafts.addAll(drafts);
+      return false;
+    }
+    carryOut(folder, entry);
+    return true;
+  }
+
+  private void carryOut(OutputFolder folder, LogEntry entry) throws IOException {
+    Location location = folder.location();
+    flush(folder, OutputFolder::flushLog);
+    if (!entry.retire().isEmpty()) {
+      forEach(entry.retire(), folder::retire);
+      flush(folder, OutputFolder::flushRetired);
+    }
+    forEach(entry.discard(), draft -> folder.draft(draft).discard());
+    forEach(entry.delete(), name -> location.resolve(name).delete());
+    forEach(
+        entry.files().entrySet(),
+        file -> location.resolve(file.getKey()).publish(folder.draft(file.getValue())));
+    flush(location, Location::flush);
+    for (var manifest : entry.manifests().entrySet()) {
+      location.resolve(manifest.getKey()).publish(folder.draft(manifest.getValue()));
+    }
+    flush(location, Location::flush);
+  }
+
+  void discardLooseDrafts() throws IOException {
+    forEach(looseDrafts, Location::discard);
+    looseDrafts.clear();
+  }
+
+  <T> void flush(T folder, Step<T> flush) throws IOException {
+    if (flushes) {
+      flush.run(folder);
+    }
+  }
+
+  <T> void forEach(Collection<T> items, Step<T> step) throws IOException {
+    forEach(items, AT_ONCE, step);
+  }
+
+  /** Starts the items in their order. */
+  <T> void forEach(Collection<T> items, int atOnce, Step<T> step) throws IOException {
+    List<T> list = List.copyOf(items);
+    try {
+      scheduler.parallel(
+          list.size(),
+          atOnce,
+          index -> {
+            try {
+              step.run(list.get(index));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw Objects.requireNonNull(e.getCause());
+    }
+  }
+}

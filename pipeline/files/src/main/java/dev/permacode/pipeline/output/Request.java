@@ -1,0 +1,36 @@
+package dev.permacode.pipeline.output;
+
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.manifest.Revision;
+import java.util.Set;
+
+/** What a command line says about its output folder. */
+public record Request(String command, Revision revision, Part part, Set<Option> options) {
+  public enum Option {
+    /** The files need not outlast a power failure. */
+    NO_SYNC,
+    /** The revision is of this id's files alone, and other ids' stay. */
+    APPEND,
+    /** It may remove more than a restatement usually does, and other programs' files. */
+    OVERWRITE
+  }
+
+  /** With no id, at the first revision. */
+  public static Request of(String command, Option... options) {
+    return new Request(command, new Revision("", 1), Part.WHOLE, Set.of(options));
+  }
+
+  boolean has(Option option) {
+    return options.contains(option);
+  }
+
+  /** Whether its files keep their names, and each run takes the next revision by itself. */
+  boolean sumsUp() {
+    return Job.sumsUp(command);
+  }
+
+  Request at(long number) {
+    return new Request(command, new Revision(revision.id(), number), part, options);
+  }
+}

@@ -1,0 +1,222 @@
+package dev.permacode.pipeline.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.permacode.client.Mark;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.SpareCores;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Note;
+import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.pipeline.output.LoadLine.Row;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A store, the runs of the real writer and reader in it, and a record of what became of each. */
+final class Lake {
+  static final List<String> FOLDERS = List.of("out", "out/eu", "out/us");
+  private static final int WAIT_FOR_PARTS = 40;
+
+  /** One process of a command line. */
+  static final class Run {
+    LoadLine line;
+    final int part;
+    Actors.Actor actor;
+
+    /** When it had left its first note. */
+    long began = -1;
+
+    boolean hasCommitted;
+
+    /** Whether it has begun to delete notes, as it does once it is done or has been refused. */
+    boolean isLeaving;
+
+    /** Null until it ends, and empty if it ends well. */
+    String error;
+
+    private Run(LoadLine line, int part) {
+      this.line = line;
+      this.part = part;
+    }
+
+    boolean succeeded() {
+      return "".equals(error);
+    }
+
+    @Override
+    public String toString() {
+      return "%s, part %d, from %d: %s".formatted(line, part, began, error);
+    }
+  }
+
+  /** A file as Spark would find it, and the command line that wrote it. */
+  record Written(Row row, LoadLine by) {}
+
+  final Actors actors;
+  final List<Run> runs = new ArrayList<>();
+
+  /** Those that have left a note, in that order. */
+  final List<LoadLine> begun = new ArrayList<>();
+
+  double outageRate;
+  Actors.Body afterChange = () -> {};
+
+  private final Location root;
+  private final Map<LoadLine, Set<Integer>> joined = new HashMap<>();
+  private static final ThreadLocal<Run> CURRENT = new ThreadLocal<>();
+
+  Lake(Location root, long seed) {
+    this.root = root;
+    actors = new Actors(seed);
+    actors.watcher = this::saw;
+  }
+
+  private void saw(String method, Location target) {
+    if (method.equals("delete") && Note.parse(target.name()) != null && CURRENT.get() != null) {
+      CURRENT.get().isLeaving = true;
+    } else if (method.matches("delete|publish") && target.name().endsWith(".txt")) {
+      assertThatCode(afterChange::run).doesNotThrowAnyException();
+    }
+  }
+
+  Location at(String name) {
+    return actors.stepped(root.resolve(name));
+  }
+
+  List<Run> start(LoadLine line) {
+    return IntStream.range(0, line.parts()).mapToObj(part -> start(line, part)).toList();
+  }
+
+  Run start(LoadLine line, int part) {
+    Run run = new Run(line, part);
+    runs.add(run);
+    run.actor = actors.start(true, () -> carryOut(run));
+    return run;
+  }
+
+  /** Runs all of its parts to their ends. Returns their errors, so nothing if all went well. */
+  String alone(LoadLine line) {
+    List<Run> parts = start(line);
+    actors.finish();
+    return parts.stream().map(part -> part.error).distinct().collect(Collectors.joining());
+  }
+
+  private void carryOut(Run run) throws Exception {
+    CURRENT.set(run);
+    Request request = run.line.request(run.part);
+    try (FolderOutlet outlet = FolderOutlet.begin(at(run.line.out()), request, List.of(), actors)) {
+      LoadLine line =
+          run.line.with(outlet.request.revision().number(), run.line.parts(), run.line.rows());
+      run.line = line;
+      run.began = actors.time;
+      if (!begun.contains(line)) {
+        begun.add(line);
+      }
+      List<Row> rows = line.rowsOf(run.part);
+      int author = begun.indexOf(line);
+      try (Output output = outlet.open(line.plan(run.part), new SpareCores(actors, 0))) {
+        output.write(
+            output.commit(() -> commit(run)),
+            (file, to) -> {
+              to.out().write("%s %03d".formatted(rows.get(file).bytes(), author).getBytes(UTF_8));
+              return 1;
+            });
+      }
+      run.error = "";
+    } catch (PermacodeException e) {
+      assertThat(e.kind()).as(e.getMessage()).isNotEqualTo(PermacodeException.Kind.DAMAGED);
+      run.error = e.getMessage();
+    }
+    afterChange.run();
+  }
+
+  private Mark commit(Run run) {
+    if (actors.random.nextDouble() < outageRate) {
+      throw PermacodeException.unavailable("The cluster is down.");
+    }
+    Set<Integer> parts = joined.computeIfAbsent(run.line, _ -> new HashSet<>());
+    parts.add(run.part);
+    for (int waits = 0; parts.size() < run.line.parts(); waits++) {
+      if (waits == WAIT_FOR_PARTS) {
+        throw PermacodeException.unavailable("A part never came.");
+      }
+      actors.sleep(Duration.ofNanos(20));
+    }
+    run.hasCommitted = true;
+    return LoadLine.MARK;
+  }
+
+  /** The lines of which every part has exited with 0. */
+  Set<LoadLine> confirmed() {
+    Map<LoadLine, Set<Integer>> done = new HashMap<>();
+    runs.stream()
+        .filter(Run::succeeded)
+        .forEach(run -> done.computeIfAbsent(run.line, _ -> new HashSet<>()).add(run.part));
+    done.entrySet().removeIf(line -> line.getValue().size() < line.getKey().parts());
+    return done.keySet();
+  }
+
+  /** What a program that knows nothing of manifests sees at this moment. */
+  List<Written> plainFiles() throws IOException {
+    List<Written> files = new ArrayList<>();
+    for (String folder : FOLDERS) {
+      for (String name : root.resolve(folder).names()) {
+        if (name.endsWith(".txt")) {
+          String[] text = textOf(root.resolve(folder).resolve(name).open());
+          files.add(
+              new Written(rowOf(folder + "/" + name, text), begun.get(Integer.parseInt(text[1]))));
+        }
+      }
+    }
+    return files;
+  }
+
+  /** What {@code bitmap} would read. It fails if that would be refused. */
+  List<Row> read(String top) throws IOException {
+    List<Row> rows = new ArrayList<>();
+    for (InputFile file : Inputs.ofCodes(Selection.of(at(top))).files()) {
+      if (file.listed() != null && !file.listed().matches(file.source())) {
+        throw PermacodeException.invalid(file.name() + " was changed.");
+      }
+      rows.add(rowOf(top + "/" + file.name(), textOf(file.source().open())));
+    }
+    return rows.stream().sorted().toList();
+  }
+
+  private static Row rowOf(String path, String[] text) {
+    int slash = path.lastIndexOf('/');
+    return new Row(path.substring(0, slash), path.substring(slash + 1, slash + 2), text[0]);
+  }
+
+  private static String[] textOf(SeekableByteChannel file) throws IOException {
+    try (InputStream in = Channels.newInputStream(file)) {
+      return new String(in.readAllBytes(), UTF_8).split(" ", -1);
+    }
+  }
+
+  /** The files of all notes, or of all drafts. */
+  List<Location> records(String area) throws IOException {
+    List<Location> files = new ArrayList<>();
+    for (String folder : FOLDERS) {
+      String path = folder + "/" + OutputFolder.RECORDS + "/" + area;
+      root.resolve(path).names().forEach(name -> files.add(at(path + "/" + name)));
+    }
+    return files;
+  }
+}

@@ -1,0 +1,274 @@
+package dev.permacode.pipeline.output;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.pipeline.output.LoadLine.Row;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Random command lines overlap, stall, die and are retried, while readers look on. The real writer
+ * and reader must keep the {@link Promises}. {@code -Doutputs.seeds=N} runs more of them, and
+ * {@code -Doutputs.first=S} starts at another.
+ */
+final class OverlappingRunsTest {
+  private static final int SEEDS = Integer.getInteger("outputs.seeds", 200);
+  private static final int FIRST = Integer.getInteger("outputs.first", 0);
+
+  private int reads;
+  private int refusals;
+  private int successes;
+
+  @Test
+  void inAnObjectStore() {
+    for (int seed = FIRST; seed < FIRST + SEEDS; seed++) {
+      trial(new Lake(new ObjectStore().at("/lake"), seed), seed);
+    }
+    // Writers or readers that always refused would keep every promise.
+    assertThat(List.of(reads, refusals, successes)).allMatch(count -> count > SEEDS);
+  }
+
+  @Test
+  void inALocalFolder(@TempDir Path folder) throws IOException {
+    for (int seed = FIRST; seed < FIRST + Math.ceilDiv(SEEDS, 10); seed++) {
+      trial(new Lake(new LocalFile(folder.toRealPath().resolve("" + seed)), seed), seed);
+    }
+  }
+
+  @Test
+  void aStoreThatCreatesAFileTwiceIsFoundOut() {
+    assertFoundOut(
+        _ ->
+            (method, target, _) -> {
+              if (method.equals("create")) {
+                target.delete();
+              }
+            });
+  }
+
+  @Test
+  void aStoreThatPublishesADraftTwiceIsFoundOut() {
+    assertFoundOut(
+        store -> {
+          Map<String, byte[]> copies = new HashMap<>();
+          return (method, _, _) -> {
+            if (method.equals("publish")) {
+              copies.putAll(store.uploads);
+              store.uploads.putAll(copies);
+            }
+          };
+        });
+  }
+
+  private void assertFoundOut(Function<ObjectStore, Actors.Fault> fault) {
+    assertThatThrownBy(
+            () -> {
+              for (int seed = 0; seed < 5_000; seed++) {
+                ObjectStore store = new ObjectStore();
+                Lake lake = new Lake(store.at("/lake"), seed);
+                lake.actors.fault = fault.apply(store);
+                trial(lake, seed);
+              }
+            })
+        .hasMessageFindingMatch("KEPT|GONE|UNMIXED|SERIAL|MISSED|MENDS");
+  }
+
+  /** Too rare at random: it needs a pause at one request, and a death at another. */
+  @Test
+  void aRunWithLateFilesIsOvertakenByAReplayAndDies() {
+    onVirtualThread(OverlappingRunsTest::overtakeAtEveryStep);
+  }
+
+  private static void overtakeAtEveryStep() {
+    LoadLine replay = LoadLine.of("eu/a us/b");
+    for (int pause = 0, more = 1; more > 0; pause += 7) {
+      more = 0;
+      for (int death = 0; ; death += 11) {
+        Lake lake = new Lake(new ObjectStore().at("/lake"), pause);
+        Promises promises = new Promises(lake);
+        assertThat(lake.alone(replay)).isEmpty();
+        Actors.Actor late = lake.start(LoadLine.of("eu/a us/b eu/c us/d"), 0).actor;
+        more |= late.step(pause) ? 1 : 0;
+        late.pause();
+        var _ = lake.alone(replay);
+        boolean lives = late.step(death);
+        late.kill();
+        var _ = promises.read("out");
+        if (!lives) {
+          break;
+        }
+      }
+    }
+  }
+
+  private void trial(Lake lake, int seed) {
+    try {
+      onVirtualThread(() -> play(lake));
+    } catch (AssertionError broken) {
+      String runs = lake.runs.stream().map(Object::toString).collect(Collectors.joining("\n"));
+      throw new AssertionError(
+          "Seed %d: %s%n%s".formatted(seed, broken.getMessage(), runs), broken);
+    } finally {
+      lake.actors.killAll();
+    }
+  }
+
+  /** Turns pass between virtual threads without the kernel, which is slow on a busy machine. */
+  private static void onVirtualThread(Actors.Body body) {
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              body.run();
+              return true;
+            });
+    Thread.startVirtualThread(task);
+    try {
+      var _ = task.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw e.getCause() instanceof AssertionError broken ? broken : new AssertionError(e);
+    }
+  }
+
+  private void play(Lake lake) throws IOException {
+    Actors actors = lake.actors;
+    Random random = actors.random;
+    Promises promises = new Promises(lake);
+    boolean bitmaps = random.nextInt(10) == 0;
+    boolean isLone = random.nextInt(10) == 0;
+    boolean forgets = random.nextInt(6) == 0;
+    double appending = any(random, 0.0, 0.1, 0.4, 0.9);
+    List<String> folders = bitmaps || random.nextInt(5) < 2 ? List.of("out") : Lake.FOLDERS;
+    actors.killRate = any(random, 0.0, 0.002, 0.008);
+    actors.pauseRate = any(random, 0.0, 0.005, 0.02);
+    lake.outageRate = any(random, 0.0, 0.15);
+    List<LoadLine> lines = new ArrayList<>();
+    for (int left = 3 + random.nextInt(8); left > 0; left--) {
+      if (lines.isEmpty() || (!isLone && lines.size() < 5 && random.nextDouble() < 0.55)) {
+        lines.add(bitmaps ? bitmap(random) : next(random, lines, folders, appending));
+        var _ = lake.start(lines.getLast());
+      } else if (random.nextBoolean()) {
+        var _ = lake.start(any(random, lines));
+      } else {
+        LoadLine line = any(random, lines);
+        var _ = lake.start(line, random.nextInt(line.parts()));
+      }
+      for (int look = 0; look < 2; look++) {
+        actors.advance(any(random, 10, 60, 200, 600));
+        String top = random.nextBoolean() ? "out" : any(random, folders);
+        var _ = actors.start(false, () -> promises.read(top));
+      }
+      if (forgets && !lake.records("open").isEmpty()) {
+        promises.hasForgotten = true;
+        Location note = any(random, lake.records("open"));
+        var _ = actors.start(true, () -> forget(actors, note));
+      }
+    }
+    actors.finish();
+    var _ = promises.read("out");
+    successes += (int) lake.runs.stream().filter(Lake.Run::succeeded).count();
+    actors.killRate = 0;
+    actors.pauseRate = 0;
+    lake.outageRate = 0;
+    LoadLine last =
+        isLone || bitmaps ? lines.getFirst() : LoadLine.of("a=z --revision 99 --overwrite");
+    String mends = "MENDS: a lone retry succeeds, and a higher revision mends any folder";
+    assertThat(lake.alone(last)).as(mends).isEmpty();
+    assertThat(promises.read("out")).as(mends).isEqualTo(List.copyOf(last.rows()));
+    assertThat(lake.records("open")).as(mends).isEmpty();
+    assertThat(lake.records("drafts")).as(mends).isEmpty();
+    reads += promises.reads;
+    refusals += promises.refusals;
+  }
+
+  private static void forget(Actors actors, Location note) throws IOException {
+    try {
+      var _ = new Forgetting(actors).run(note);
+    } catch (PermacodeException refused) {
+      assertThat(refused).hasMessageContaining("has begun to publish");
+    }
+  }
+
+  private static LoadLine bitmap(Random random) {
+    return new LoadLine("out", "", 0, false, true, true, 1, export(random, List.of("out"), "out"));
+  }
+
+  /** A new export, a late file, another hour or a restatement. Revisions are often misused. */
+  private static LoadLine next(
+      Random random, List<LoadLine> lines, List<String> folders, double appending) {
+    String out = random.nextInt(5) == 0 ? any(random, folders) : "out";
+    SortedSet<Row> rows = export(random, folders, out);
+    long top = lines.stream().mapToLong(LoadLine::revision).max().orElse(1);
+    boolean appends = random.nextDouble() < appending;
+    String id = appends ? any(random, "h1", "h2") : any(random, "", "", "h1");
+    LoadLine line =
+        new LoadLine(out, id, any(random, 1L, top, top, top + 1), appends, true, false, 1, rows);
+    if (appending == 0) {
+      // Only defaults, and inputs that grow: the runs that are most like each other.
+      lines.forEach(earlier -> addAll(rows, earlier.rows(), out));
+      line = new LoadLine(out, "", 1, false, true, false, 1, rows);
+    } else if (!lines.isEmpty() && random.nextBoolean()) {
+      LoadLine earlier = any(random, lines);
+      SortedSet<Row> others = export(random, folders, earlier.out());
+      boolean grows = random.nextBoolean();
+      addAll(others, grows ? earlier.rows() : Set.of(), earlier.out());
+      line = earlier.with(grows ? earlier.revision() : top + 1, 1, others);
+    }
+    // The dictionary holds a load of parts to one number of parts, and to one listing.
+    for (LoadLine twin : lines) {
+      if (!line.id().isEmpty()
+          && twin.id().equals(line.id())
+          && twin.revision() == line.revision()) {
+        return twin.parts() > 1 ? twin : line;
+      }
+    }
+    boolean splits = !line.id().isEmpty() && random.nextInt(4) == 0;
+    return line.with(line.revision(), splits ? 2 : 1, line.rows());
+  }
+
+  private static SortedSet<Row> export(Random random, List<String> folders, String out) {
+    List<String> places = folders.stream().filter(each -> LoadLine.isUnder(each, out)).toList();
+    SortedSet<Row> rows = new TreeSet<>();
+    for (int left = any(random, 0, 1, 2, 2, 3); left > 0; left--) {
+      Row row =
+          new Row(any(random, places), any(random, "a", "b", "c"), any(random, "x", "x", "y"));
+      addAll(rows, Set.of(row), out);
+    }
+    return rows;
+  }
+
+  private static void addAll(SortedSet<Row> rows, Set<Row> others, String out) {
+    for (Row row : others) {
+      if (LoadLine.isUnder(row.folder(), out)) {
+        rows.removeIf(row::isAt);
+        rows.add(row);
+      }
+    }
+  }
+
+  private static <T> T any(Random random, List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  @SafeVarargs
+  private static <T> T any(Random random, T... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

@@ -1,0 +1,179 @@
+package dev.permacode.pipeline.output;
+
+import static dev.permacode.pipeline.output.LoadLine.isUnder;
+import static java.util.stream.Collectors.toSet;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.pipeline.output.Lake.Run;
+import dev.permacode.pipeline.output.Lake.Written;
+import dev.permacode.pipeline.output.LoadLine.Row;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The rule as the manual gives it, one whole command at a time. It shares no code with writers. */
+final class Promises {
+  private record Held(Row row, String id, long revision) {}
+
+  private record State(Set<Held> files, Set<LoadLine> done) {}
+
+  private final Lake lake;
+
+  /** Once a user has given up a run, readers need not miss it. */
+  boolean hasForgotten;
+
+  int reads;
+  int refusals;
+
+  Promises(Lake lake) {
+    this.lake = lake;
+    lake.afterChange = this::checkPlainFiles;
+  }
+
+  private static void require(boolean holds, String promise, Object evidence) {
+    if (!holds) {
+      throw new AssertionError(promise + ": " + evidence);
+    }
+  }
+
+  private void checkPlainFiles() throws IOException {
+    List<Written> files = lake.plainFiles();
+    Set<Row> rows = files.stream().map(Written::row).collect(toSet());
+    for (LoadLine line : lake.confirmed()) {
+      for (Written file : files) {
+        require(
+            !outranks(line, file) || !isUnder(line.out(), file.by().out()),
+            "GONE: after exit 0, no file that the run outranks is seen",
+            file);
+      }
+      // Bitmaps reuse names, so a stalled deletion can take one. Checked readers then refuse.
+      for (Row row : line.isBitmap() ? Set.<Row>of() : line.rows()) {
+        require(
+            rows.contains(row) || lake.begun.stream().anyMatch(other -> mayTake(other, line, row)),
+            "KEPT: after exit 0, the run's files stay until a higher revision begins",
+            row);
+      }
+    }
+    for (Written one : files) {
+      for (Written other : files) {
+        require(
+            one.by().isBitmap()
+                || !one.row().folder().equals(other.row().folder())
+                || !outranks(one.by(), other),
+            "UNMIXED: no file lies beside one that outranks it",
+            other);
+      }
+    }
+  }
+
+  private static boolean outranks(LoadLine line, Written file) {
+    return line.outranks(file.row().folder(), file.by().id(), file.by().revision());
+  }
+
+  private static boolean mayTake(LoadLine later, LoadLine line, Row row) {
+    return isUnder(row.folder(), later.out())
+        && later.revision() > line.revision()
+        && (!(line.appends() && later.appends()) || later.id().equals(line.id()));
+  }
+
+  /** Reads as {@code bitmap} does. Returns the rows, or null for a refusal. */
+  List<Row> read(String top) {
+    Set<LoadLine> confirmed = lake.confirmed();
+    List<Run> owed =
+        lake.runs.stream().filter(run -> run.began >= 0 && isUnder(run.line.out(), top)).toList();
+    List<Row> rows;
+    try {
+      rows = lake.read(top);
+      reads++;
+    } catch (PermacodeException | IOException refused) {
+      refusals++;
+      return null;
+    }
+    require(
+        isSerial(rows, top, confirmed),
+        "SERIAL: a read shows whole commands in some order, with all that had exited 0",
+        top + " has " + rows);
+    for (Run run : owed) {
+      require(
+          hasForgotten || run.isLeaving || isMadeGood(run),
+          "MISSED: a read is refused until a run that failed is made good",
+          run);
+    }
+    return rows;
+  }
+
+  private boolean isMadeGood(Run failed) {
+    LoadLine line = failed.line;
+    return lake.begun.stream()
+            .anyMatch(other -> other.outranks(line.out(), line.id(), line.revision()))
+        || lake.runs.stream()
+            .anyMatch(
+                retry ->
+                    retry.hasCommitted
+                        && retry.isLeaving
+                        && retry.began > failed.began
+                        && retry.part == failed.part
+                        && retry.line.id().equals(line.id())
+                        && retry.line.revision() == line.revision());
+  }
+
+  private boolean isSerial(List<Row> rows, String top, Set<LoadLine> confirmed) {
+    List<LoadLine> lines =
+        lake.begun.stream()
+            .filter(line -> isUnder(top, line.out()) || isUnder(line.out(), top))
+            .toList();
+    List<LoadLine> needed = lines.stream().filter(confirmed::contains).toList();
+    Deque<State> open = new ArrayDeque<>(List.of(new State(Set.of(), Set.of())));
+    Set<State> seen = new HashSet<>();
+    while (!open.isEmpty()) {
+      State state = open.pop();
+      if (state.done.containsAll(needed)
+          && state.files.stream().map(Held::row).sorted().toList().equals(rows)) {
+        return true;
+      }
+      for (LoadLine line : lines) {
+        State next = after(state, line, top);
+        if (next != null && seen.add(next)) {
+          open.push(next);
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Null if the command is refused. */
+  private static State after(State state, LoadLine line, String top) {
+    List<Row> rows = line.rows().stream().filter(row -> isUnder(row.folder(), top)).toList();
+    for (LoadLine done : state.done) {
+      if (done.out().equals(line.out())
+          && rows.stream()
+              .anyMatch(row -> done.outranks(row.folder(), line.id(), line.revision()))) {
+        return null;
+      }
+    }
+    Set<Held> files = new HashSet<>(state.files);
+    files.removeIf(file -> line.outranks(file.row.folder(), file.id, file.revision));
+    Set<Row> added = new HashSet<>(rows);
+    for (Held file : files) {
+      if (isUnder(file.row.folder(), line.out())
+          && (!line.appends() || file.id.equals(line.id()))) {
+        if (file.revision > line.revision() || !rows.contains(file.row)) {
+          return null;
+        }
+        added.remove(file.row);
+      }
+    }
+    if (files.stream()
+        .anyMatch(
+            file -> file.revision == line.revision() && added.stream().anyMatch(file.row::isAt))) {
+      return null;
+    }
+    added.forEach(row -> files.add(new Held(row, line.id(), line.revision())));
+    Set<LoadLine> done = new HashSet<>(state.done);
+    done.add(line);
+    return new State(files, done);
+  }
+}

@@ -37,6 +37,7 @@ final class GatewayCommand implements Callable<Integer> {
   @Option(names = "--memory", paramLabel = "SIZE", description = "This process's whole budget.")
   @Nullable Size memory;
 
+  @Mixin final HttpNames httpNames = new HttpNames();
   @Mixin final ClusterOptions cluster = new ClusterOptions();
   @Mixin final PortSecurityOptions ports = new PortSecurityOptions();
 
@@ -55,6 +56,7 @@ final class GatewayCommand implements Callable<Integer> {
             ports.security(),
             flight,
             http,
+            httpNames.with(flight),
             calls,
             idleLimit);
     Gateway.run(settings, System.out::println, exit::awaitSignal);

@@ -67,6 +67,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Mixin final WitnessOption witness = new WitnessOption();
 
+  @Mixin final HttpNames httpNames = new HttpNames();
   @Mixin final NodeTimings timings = new NodeTimings();
 
   @Mixin final PortSecurityOptions ports = new PortSecurityOptions();
@@ -92,6 +93,8 @@ final class NodeCommand implements Callable<Integer> {
         "This node is a seed that keeps the catalog, and needs --memory "
             + LEAST_FOR_VOTER
             + " or more.");
+    UsageException.check(http != null || httpNames.given.isEmpty(), "--http-name needs --http.");
+    List<String> names = httpNames.with(options.address());
     Logger.getLogger("").setLevel(Level.INFO);
     if (options.isVoter()) {
       long heap = options.memoryBytes();
@@ -105,7 +108,7 @@ final class NodeCommand implements Callable<Integer> {
                 rack == null ? options : options.withRack(rack),
                 security,
                 witness.open(folder, security.resolve(options.address()), seeds.getFirst()));
-        var _ = http == null ? null : Monitor.start(http, security, process.node())) {
+        var _ = http == null ? null : Monitor.start(http, names, security, process.node())) {
       // As wrong usage, which no supervisor should retry: a copy would wait for the original's
       // place.
       exit.awaitSignalOr(

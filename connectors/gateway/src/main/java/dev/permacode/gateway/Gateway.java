@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Meter;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.security.Credential;
 import dev.permacode.gateway.flight.BulkCalls;
 import dev.permacode.gateway.flight.FlightPort;
 import dev.permacode.gateway.json.JsonCalls;
@@ -61,17 +63,38 @@ public final class Gateway {
       BulkCalls bulkCalls = new BulkCalls(dictionaries, budget, options, meter);
       List<Route> routes = new ArrayList<>(new JsonCalls(dictionaries, meter).routes(jsonTurns));
       routes.addAll(new Vitals(settings.security(), meter, flightTurns, jsonTurns).routes(cluster));
-      try (WebServer web = WebServer.start(settings.http(), settings.security(), routes);
+      try (WebServer web =
+              WebServer.start(settings.http(), settings.httpNames(), settings.security(), routes);
           FlightPort flight = new FlightPort(settings, budget, bulkCalls, flightTurns)) {
         announce.accept(
             "Serving Flight at %s and JSON at %s, %d calls at once, in batches of up to %d MiB."
                 .formatted(flight.url(), web.url(), budget.calls(), budget.messageBytes() >> 20));
+        settings
+            .security()
+            .credential()
+            .ifPresent(own -> clock.execute(() -> logExpiry(own, clock)));
         awaitStop.run();
         Deadline end = new Deadline(clock, TIME_TO_FINISH);
         flight.refuseNewCalls();
         web.finish(end.left());
         flight.awaitRunningCalls(end.left());
       }
+    }
+  }
+
+  /** Callers then fail in their handshakes, of which the gateway hears nothing. */
+  private static void logExpiry(Credential own, Scheduler clock) {
+    try {
+      while (true) {
+        own.checkUsable();
+        clock.sleep(Duration.ofSeconds(1));
+      }
+    } catch (PermacodeException expired) {
+      System.getLogger(Gateway.class.getName())
+          .log(
+              System.Logger.Level.ERROR,
+              expired.getMessage()
+                  + " Nobody can use this gateway until it is restarted with that.");
     }
   }
 }

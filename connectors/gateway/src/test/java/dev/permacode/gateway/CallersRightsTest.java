@@ -11,6 +11,7 @@ import dev.permacode.core.security.Role;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
 import io.grpc.Status;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -65,6 +66,15 @@ final class CallersRightsTest {
           .isIn(Status.Code.PERMISSION_DENIED, Status.Code.UNAVAILABLE);
     }
     assertThat(cli.run("versions", "expiring", "--json").json()).hasSize(1);
+  }
+
+  @Test
+  void aGatewaySaysWhenItsOwnCredentialHasExpired() throws Exception {
+    credentials.issue("fading", Role.NODE, List.of(), Duration.ofSeconds(15));
+    try (var process =
+        TestGateway.start(cli, "--credential", credentials.file("fading")).process()) {
+      Cli.waitUntil(() -> Files.readString(process.err()).contains("'fading' expired at"));
+    }
   }
 
   @Test

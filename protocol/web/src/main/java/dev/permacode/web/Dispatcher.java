@@ -59,9 +59,9 @@ final class Dispatcher implements HttpHandler {
     String method =
         exchange.getRequestMethod().equals("HEAD") ? "GET" : exchange.getRequestMethod();
     security.checkUser(exchange.getLocalAddress(), exchange.getRemoteAddress());
-    guard.check(method, exchange.getRequestHeaders());
+    guard.checkOrigin(method, exchange.getRequestHeaders());
+    Route route = routeFor(exchange);
     Role caller = roleOf(exchange);
-    Route route = routes.get(exchange.getRequestURI().getPath());
     if (route == null) {
       String paths = String.join(", ", routes.keySet());
       refuse(exchange, 404, Kind.NOT_FOUND, "There is nothing at this path. Try " + paths + ".");
@@ -88,6 +88,14 @@ final class Dispatcher implements HttpHandler {
           Kind.INVALID,
           "The body is over this path's limit of " + route.maxBodyBytes() + " bytes.");
     }
+  }
+
+  private @Nullable Route routeFor(HttpExchange exchange) {
+    Route route = routes.get(exchange.getRequestURI().getPath());
+    if (guard.knowsName(exchange.getRequestHeaders())) {
+      return route;
+    }
+    return Checks.underAnyName(route).orElseThrow(SiteGuard::unknownName);
   }
 
   private Role roleOf(HttpExchange exchange) {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps out pages from other sites. A browser lends them its place on the network, and its client
@@ -39,22 +41,29 @@ final class SiteGuard {
    * A site can point its own name at this server (DNS rebinding), and would then be of the same
    * origin. So only addresses, and names that no site controls, will do.
    */
-  static SiteGuard forPlainText(String ownName) {
+  static SiteGuard forPlainText(Stream<String> ownNames) {
     return new SiteGuard(
-        "http://", "localhost|[0-9]+(?:\\.[0-9]+){3}|\\[[0-9a-f:.]+]|" + Pattern.quote(ownName));
+        "http://",
+        "localhost|[0-9]+(?:\\.[0-9]+){3}|\\[[0-9a-f:.]+]|"
+            + ownNames.map(Pattern::quote).collect(Collectors.joining("|")));
   }
 
-  void check(String method, Headers headers) {
+  boolean knowsName(Headers headers) {
     List<String> named = Objects.requireNonNullElse(headers.get("Host"), List.of());
-    if (named.size() != 1 || !hosts.matcher(named.get(0)).matches()) {
-      throw PermacodeException.denied(
-          "Without TLS, ask for this server by its IP address, or by the name that it listens on.");
-    }
+    return named.size() == 1 && hosts.matcher(named.getFirst()).matches();
+  }
+
+  static PermacodeException unknownName() {
+    return PermacodeException.denied(
+        "Send a Host header. Without TLS it must have an IP address, a name that this server listens on, or one that it was given with --http-name.");
+  }
+
+  void checkOrigin(String method, Headers headers) {
     String origin = headers.getFirst("Origin");
     String site = headers.getFirst("Sec-Fetch-Site");
     boolean followsLink =
         method.equals("GET") && "document".equals(headers.getFirst("Sec-Fetch-Dest"));
-    if ((origin != null && !origin.equalsIgnoreCase(scheme + named.get(0)))
+    if ((origin != null && !origin.equalsIgnoreCase(scheme + headers.getFirst("Host")))
         || (site != null && !site.equals("same-origin") && !followsLink)) {
       throw PermacodeException.denied("A page on another site may not use this server.");
     }

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 
@@ -68,7 +69,8 @@ public final class WebServer implements AutoCloseable {
    * For a port that must answer whoever else connects, in a process that has better uses for its
    * memory. The limits on connections hold for every server of this process, if none has started.
    */
-  public static WebServer startFrugal(Address address, PortSecurity security, List<Route> routes) {
+  public static WebServer startFrugal(
+      Address address, List<String> names, PortSecurity security, List<Route> routes) {
     long heap = Runtime.getRuntime().maxMemory();
     int requests = (int) Math.min(heap / HEAP_BYTES_PER_REQUEST, MOST_CONNECTIONS);
     long descriptors =
@@ -80,16 +82,25 @@ public final class WebServer implements AutoCloseable {
     System.getProperties().replace(MAX_CONNECTIONS, USUAL_CONNECTIONS, String.valueOf(connections));
     int share = (int) Math.min(requests, connections / 4);
     System.getProperties().replace(MAX_IDLE_CONNECTIONS, USUAL_CONNECTIONS, String.valueOf(share));
-    return start(address, security, routes, new Workers(share));
+    return start(address, names, security, routes, new Workers(share));
   }
 
-  /** Answers each connection's request at once. Costly routes belong behind a {@link Gate}. */
-  public static WebServer start(Address address, PortSecurity security, List<Route> routes) {
-    return start(address, security, routes, new Workers(Integer.MAX_VALUE));
+  /**
+   * Answers each connection's request at once. Costly routes belong behind a {@link Gate}.
+   *
+   * @param names by which it may also be called without TLS
+   */
+  public static WebServer start(
+      Address address, List<String> names, PortSecurity security, List<Route> routes) {
+    return start(address, names, security, routes, new Workers(Integer.MAX_VALUE));
   }
 
   private static WebServer start(
-      Address address, PortSecurity security, List<Route> routes, Workers workers) {
+      Address address,
+      List<String> names,
+      PortSecurity security,
+      List<Route> routes,
+      Workers workers) {
     MetricsPage.preload();
     InetSocketAddress local = security.resolve(address);
     Credential credential = security.credential().orElse(null);
@@ -97,7 +108,9 @@ public final class WebServer implements AutoCloseable {
       HttpServer server =
           credential == null ? HttpServer.create(local, 0) : https(local, credential.sslContext());
       SiteGuard guard =
-          credential == null ? SiteGuard.forPlainText(address.host()) : SiteGuard.forTls();
+          credential == null
+              ? SiteGuard.forPlainText(Stream.concat(Stream.of(address.host()), names.stream()))
+              : SiteGuard.forTls();
       server.createContext("/", new Dispatcher(routes, guard, security, workers));
       return new WebServer(server, address.host(), workers);
     } catch (IOException e) {

@@ -34,6 +34,8 @@ class WebServerTest {
   private final AtomicInteger loads = new AtomicInteger();
   private final List<Route> routes =
       List.of(
+          Checks.health(),
+          Checks.ready(() -> "a secret"),
           Route.get("/d/a", Role.READ, _ -> WebResponse.text(200, "é")),
           Route.get(
               "/missing",
@@ -52,7 +54,7 @@ class WebServerTest {
               }));
 
   private WebServer start(PortSecurity security) {
-    return WebServer.start(new Address("127.0.0.1", 0), security, routes);
+    return WebServer.start(new Address("127.0.0.1", 0), List.of("codes.example"), security, routes);
   }
 
   /** The whole answer, or nothing if the connection failed. */
@@ -111,7 +113,8 @@ class WebServerTest {
       assertThat(ask(PLAIN, server, "POST /load", "[12]", HOST, JSON)).endsWith("[12]");
       assertThat(ask(PLAIN, server, "POST /load", "[123]", HOST, JSON)).contains(" 413 ");
       assertThat(ask(PLAIN, server, "GET /load", "", HOST)).contains(" 405 ", "Allow: POST");
-      assertThat(ask(PLAIN, server, "GET /d/a/b", "", HOST)).contains(" 404 ", "/d/a, /load");
+      assertThat(ask(PLAIN, server, "GET /d/a/b", "", HOST))
+          .contains(" 404 ", "/d/a, /health, /load");
       assertThat(ask(PLAIN, server, "POST /load?version=1", "[]", HOST, JSON)).contains(" 400 ");
       assertThat(ask(PLAIN, server, "GET /missing", "", HOST))
           .contains(" 404 ", "NOT_FOUND", "No such thing.");
@@ -128,6 +131,8 @@ class WebServerTest {
         "Host: other.example:1234\r\nOrigin: http://other.example:1234",
         "Host: 127.0.0.1.other.example",
         "Host: localhost.other.example",
+        "Host: codes.example.other.example",
+        "Host: codes-example",
         "Accept: */*",
         HOST + "\r\nOrigin: http://other.example",
         HOST + "\r\nOrigin: http://localhost:1235",
@@ -140,6 +145,27 @@ class WebServerTest {
       assertThat(ask(PLAIN, server, "GET /d/a", "", headers)).contains(" 403 ");
       assertThat(ask(PLAIN, server, "POST /load", "1", headers, JSON)).contains(" 403 ");
       assertThat(loads).hasValue(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Accept: */*", "Host: backends"})
+  void aBalancerIsToldTheStatusAloneWhateverNameItSends(String headers) {
+    try (WebServer server = start(PortSecurity.LOOPBACK_ONLY)) {
+      assertThat(ask(PLAIN, server, "GET /health", "", headers)).contains(" 200 ");
+      assertThat(ask(PLAIN, server, "GET /ready", "", headers))
+          .contains(" 503 ")
+          .doesNotContain("secret");
+      assertThat(ask(PLAIN, server, "GET /ready", "", HOST)).contains(" 503 ", "a secret");
+      assertThat(ask(PLAIN, server, "GET /nothing", "", headers)).contains(" 403 ", "--http-name");
+    }
+  }
+
+  @Test
+  void aNameThatWasGivenIsServed() {
+    try (WebServer server = start(PortSecurity.LOOPBACK_ONLY)) {
+      assertThat(ask(PLAIN, server, "POST /load", "1", "Host: Codes.Example:80", JSON))
+          .contains(" 200 ");
     }
   }
 
@@ -160,7 +186,9 @@ class WebServerTest {
   @Test
   void refusesToListenOffLoopbackWithoutTls() {
     assertThatThrownBy(
-            () -> WebServer.start(new Address("0.0.0.0", 0), PortSecurity.LOOPBACK_ONLY, routes))
+            () ->
+                WebServer.start(
+                    new Address("0.0.0.0", 0), List.of(), PortSecurity.LOOPBACK_ONLY, routes))
         .hasMessageContainingAll("--credential", "--insecure");
   }
 

@@ -29,7 +29,8 @@ public final class Monitor {
 
   private Monitor() {}
 
-  public static WebServer start(Address address, PortSecurity security, Node node) {
+  public static WebServer start(
+      Address address, List<String> names, PortSecurity security, Node node) {
     Recent<WebResponse> page =
         new Recent<>(
             new SystemScheduler(),
@@ -48,6 +49,7 @@ public final class Monitor {
         };
     return WebServer.startFrugal(
         address,
+        names,
         security,
         List.of(
             Route.get("/", Role.READ, _ -> page.get()),

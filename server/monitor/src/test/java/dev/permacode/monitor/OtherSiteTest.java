@@ -48,7 +48,7 @@ class OtherSiteTest {
     List<Route> routes =
         List.of(Route.get("/read", Role.READ, counted), Route.post("/load", Role.LOAD, 9, counted));
     HttpServer otherSite = HttpServer.create(new InetSocketAddress(ANY_PORT.host(), 0), 0);
-    try (WebServer web = WebServer.start(ANY_PORT, PortSecurity.LOOPBACK_ONLY, routes);
+    try (WebServer web = WebServer.start(ANY_PORT, List.of(), PortSecurity.LOOPBACK_ONLY, routes);
         NettyTransport transport = new NettyTransport(1);
         Browser browser = new Browser()) {
       Address node =

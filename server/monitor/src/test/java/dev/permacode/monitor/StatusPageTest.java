@@ -32,6 +32,7 @@ class StatusPageTest {
     WebResponse page = WebResponse.html(StatusPage.render(status));
     return WebServer.start(
         new Address("127.0.0.1", 0),
+        List.of(),
         PortSecurity.LOOPBACK_ONLY,
         List.of(Route.get("/", Role.READ, _ -> page)));
   }

@@ -8,6 +8,7 @@ import dev.permacode.simulator.faults.Nemesis;
 import dev.permacode.simulator.workload.AlterDrill;
 import dev.permacode.simulator.workload.AmnesiaDrill;
 import dev.permacode.simulator.workload.DeadFileDrill;
+import dev.permacode.simulator.workload.FailedNodesDrill;
 import dev.permacode.simulator.workload.FlippedBitDrill;
 import dev.permacode.simulator.workload.MinorityDrill;
 import dev.permacode.simulator.workload.OddReplicaDrill;
@@ -21,6 +22,7 @@ import dev.permacode.simulator.world.DiskSpeed;
 import dev.permacode.simulator.world.Violation;
 import dev.permacode.simulator.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,6 +42,7 @@ final class Simulation {
   final Cluster cluster;
   final Checks checks;
   final Workload workload;
+  private final List<Workload> workloads = new ArrayList<>();
   private final Chance chance;
   private final Nemesis nemesis;
 
@@ -50,6 +53,7 @@ final class Simulation {
     cluster = new Cluster(world, settings.apply(chance));
     checks = Checks.watch(cluster);
     workload = new Workload(cluster, checks);
+    workloads.add(workload);
     nemesis = new Nemesis(cluster);
     world.log("setup", cluster.settings::toString);
   }
@@ -89,15 +93,42 @@ final class Simulation {
       cluster.runDisksAt(DiskSpeed.choose(chance, cluster.settings.hashBits() < Long.SIZE));
     }
     workload.createDictionary();
+    for (int more = chance.oneIn(5) ? chance.between(1, 3) : 0; more > 0; more--) {
+      workloads.add(workload.inAnotherDictionary());
+    }
     for (int storms = chance.between(1, 3); storms > 0; storms--) {
-      nemesis.lull();
-      Duration span = chance.millis(20, 4_000);
-      workload.start(span);
-      nemesis.startStorm(span);
-      world.runFor(span);
-      world.runUntil(workload::isFinished, chance.millis(1_000, 20_000));
+      storm();
       heal();
     }
+    if (chance.oneIn(6)) {
+      FailedNodesDrill.run(workloads);
+      heal();
+    }
+    // They take every file for the first dictionary's.
+    if (workloads.size() == 1) {
+      drill();
+    }
+    nemesis.echoMinutesLater();
+  }
+
+  private void storm() {
+    nemesis.lull();
+    Duration span = chance.millis(20, 4_000);
+    workloads.forEach(each -> each.start(span));
+    nemesis.startStorm(span);
+    boolean lasts = cluster.hosts().size() > cluster.settings.replicas() && chance.oneIn(6);
+    if (lasts) {
+      nemesis.failNeighbours(span);
+      // So that loads race with the rebuilding too.
+      world.runFor(Duration.ofSeconds(10));
+      workloads.forEach(each -> each.start(span));
+    }
+    world.runFor(span);
+    world.runUntil(
+        () -> workloads.stream().allMatch(Workload::isFinished), chance.millis(1_000, 20_000));
+  }
+
+  private void drill() {
     if (chance.oneIn(8)) {
       MinorityDrill.run(workload);
       heal();
@@ -131,12 +162,13 @@ final class Simulation {
     } else if (cluster.settings.hasWitness() && chance.oneIn(4) && cluster.ledger.latest() > 0) {
       SnapshotDrill.run(workload, nemesis::echo);
     }
-    nemesis.echoMinutesLater();
   }
 
   void heal() {
     nemesis.endStorm();
-    checks.recovery().await(workload::unfinished);
+    checks
+        .recovery()
+        .await(() -> workloads.stream().flatMap(each -> each.unfinished().stream()).toList());
     checks.recovery().awaitWholeness();
   }
 }

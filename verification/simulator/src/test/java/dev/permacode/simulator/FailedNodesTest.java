@@ -42,7 +42,7 @@ class FailedNodesTest {
       cluster = run.cluster;
       run.workload.createDictionary();
       assertThat(loadsWithin(SOON)).isTrue();
-      run.heal();
+      pass(Duration.ofSeconds(2));
       before = layout();
     }
 
@@ -149,7 +149,8 @@ class FailedNodesTest {
 
           failed.forEach(host -> host.drive().mend());
           stage.pass(SOON);
-          assertThat(stage.replicasOn(failed)).isEqualTo(12);
+          // An even share is six, and placement comes within one of that.
+failed.forEach(host -> assertThat(stage.replicasOn(List.of(host))).isBetween(5, 7));
         });
   }
 

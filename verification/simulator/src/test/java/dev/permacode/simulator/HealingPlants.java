@@ -3,7 +3,7 @@ package dev.permacode.simulator;
 import dev.permacode.simulator.Plant.Edit;
 import java.util.List;
 
-/** Bugs in what follows a restore or an absence, each with the scripted test that must catch it. */
+/** Bugs in what follows a restore, an absence or a failed disk. Most need a scripted test. */
 final class HealingPlants {
   private static final String LATE_NODE =
       "test LatestTest aNodeThatStartsSecondsAfterTheRestIsHeard";
@@ -12,6 +12,44 @@ final class HealingPlants {
 
   static final List<Plant> ALL =
       List.of(
+          new Plant(
+              "a node keeps its replicas for as long as it answers",
+              new Edit(
+                  "server.leader.Outages",
+                  "diskFails(health.get()) || shortOfRoom.contains(node)",
+                  "false")),
+          new Plant(
+              "only the first dictionary is repaired",
+              new Edit(
+                  "server.leader.Movers",
+                  "long dictionary : open",
+                  "long dictionary : open.stream().limit(1).toList()")),
+          new Plant(
+              "R9 a rescue doesn't wait for its copy",
+              new Edit(
+                  "server.leader.Mover",
+                  "!health.isBehind(dictionary, move.shard())",
+                  "rescuing || !health.isBehind(dictionary, move.shard())"),
+              new Edit(
+                  "server.leader.Mover",
+                  "!proved.contains(move)",
+                  "!proved.contains(move) && !(rescuing && copied.contains(move))")),
+          new Plant(
+              "nodes that are late after a cold start are replaced at once",
+              "test FailedNodesTest nodesThatAreLateAfterAColdStartGetTheirFullTime",
+              new Edit(
+                  "server.leader.Outages",
+                  "heardInFull.contains(node) || pulses.isPastColdStart()",
+                  "true")),
+          new Plant(
+              "a new leader takes an election for a cold start",
+              "test FailedNodesTest loadsGoOnWhenTheLeaderAndItsNeighbourDie",
+              new Edit("server.leader.Outages", "Reply.Health::pastColdStart", "_ -> false")),
+          new Plant(
+              "each dictionary's repair waits for the dead nodes",
+              "test ManyDictionariesTest theyGetTheirMajoritiesBackTogether",
+              new Edit(
+                  "server.replica.Membership", "Arrays.binarySearch(failing, node) >= 0", "false")),
           new Plant(
               "R11 latest is told before the nodes have started",
               LATE_NODE,

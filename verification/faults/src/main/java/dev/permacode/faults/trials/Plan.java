@@ -44,7 +44,10 @@ public record Plan(
             general().stream().map(Plan::withColdStarts),
             ofDisksAndMessages().stream(),
             ofOperators().stream().map(Plan::withColdStarts),
-            Stream.of(new Plan("steady-loads", 5, HASTY, Maintenance::moveUnderSteadyLoads)))
+            Stream.of(
+                new Plan("steady-loads", 5, HASTY, Maintenance::moveUnderSteadyLoads),
+                new Plan("failed-disks", 5, Duration.ofSeconds(20), FailedNodes::failDisks),
+                new Plan("dead-neighbours", 5, NEVER, FailedNodes::killNeighbours)))
         .flatMap(plans -> plans)
         .toList();
   }

@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
@@ -77,15 +78,18 @@ public final class AllIsWell extends Check {
 
   /** Returns what the operator is told is wrong. If nothing is, that is put to the test. */
   private String audit(Permacode client) {
-    int version = ledger.latest();
+    Map<Ledger, Integer> versions = new LinkedHashMap<>();
+    cluster.truth.ledgers().forEach(each -> versions.put(each, each.latest()));
     int harms = cluster.harms();
     long revision = cluster.truth.catalog().topology().revision();
     ClusterStatus status;
     try {
-      Verification found = client.dictionary(Cluster.DICTIONARY).verify(version);
-      long replicas = (long) cluster.settings.shards() * cluster.settings.replicas();
-      if (!found.problems().isEmpty() || found.replicasChecked() != replicas) {
-        return "verify says " + found;
+      for (Map.Entry<Ledger, Integer> each : versions.entrySet()) {
+        Verification found = client.dictionary(each.getKey().dictionary).verify(each.getValue());
+        long replicas = (long) cluster.settings.shards() * cluster.settings.replicas();
+        if (!found.problems().isEmpty() || found.replicasChecked() != replicas) {
+          return "verify says " + found;
+        }
       }
       status = client.status();
     } catch (PermacodeException e) {
@@ -93,7 +97,7 @@ public final class AllIsWell extends Check {
     }
     boolean nodeIsGone = hasLostAMember();
     if (!status.ready()
-        || status.dictionaries().getFirst().shardsDegraded() > 0
+        || status.dictionaries().stream().anyMatch(each -> each.shardsDegraded() > 0)
         || status.problems().stream().anyMatch(problem -> problem.contains("catalog"))
         || status.nodes().stream().anyMatch(node -> node.voter() && !node.up())
         || !(status.problems().isEmpty() || nodeIsGone)) {
@@ -105,11 +109,11 @@ public final class AllIsWell extends Check {
     }
     Map<Address, Drive.Image> disks = new LinkedHashMap<>();
     cluster.hosts().forEach(host -> disks.put(host.address(), host.drive().imageAfterPowerLoss()));
-    checkReplicas(disks.values(), version);
+    versions.forEach((of, version) -> checkReplicas(disks.values(), of, version));
     if (status.problems().isEmpty()) {
       // In an event of its own, since another world can't run inside a fiber.
       List<Host> expendable = cluster.hosts().stream().filter(this::isExpendable).toList();
-      cluster.world.after(Duration.ZERO, () -> startCold(disks, expendable, version));
+      cluster.world.after(Duration.ZERO, () -> startCold(disks, expendable, versions));
     }
     return "";
   }
@@ -127,9 +131,10 @@ public final class AllIsWell extends Check {
     return cluster.settings.replicas() > 1 && (!host.isVoter() || cluster.voters() > 1);
   }
 
-  private void checkReplicas(Collection<Drive.Image> images, int version) {
-    List<Autopsy> disks = images.stream().map(image -> new Autopsy(cluster.truth, image)).toList();
-    Layout layout = cluster.truth.layout();
+  private void checkReplicas(Collection<Drive.Image> images, Ledger of, int version) {
+    List<Autopsy> disks =
+        images.stream().map(image -> new Autopsy(cluster.truth, of, image)).toList();
+    Layout layout = cluster.truth.layout(of);
     for (int holder : layout.nodes()) {
       for (int shard : layout.shardsOf(holder)) {
         require(
@@ -142,21 +147,23 @@ public final class AllIsWell extends Check {
     }
   }
 
-  private void startCold(Map<Address, Drive.Image> disks, List<Host> expendable, int version) {
+  private void startCold(
+      Map<Address, Drive.Image> disks, List<Host> expendable, Map<Ledger, Integer> versions) {
     if (expendable.isEmpty()) {
-      readAfterColdStart("with every disk", disks, version);
+      readAfterColdStart("with every disk", disks, versions);
     }
     for (Host wiped : expendable) {
       Map<Address, Drive.Image> others = new LinkedHashMap<>(disks);
       others.put(wiped.address(), Drive.Image.EMPTY);
-      readAfterColdStart("without the disk of " + wiped.name(), others, version);
+      readAfterColdStart("without the disk of " + wiped.name(), others, versions);
       cluster.coverage.reach(Case.COLD_START_WITH_A_DISK_WIPED);
     }
   }
 
-  private void readAfterColdStart(String how, Map<Address, Drive.Image> disks, int version) {
+  private void readAfterColdStart(
+      String how, Map<Address, Drive.Image> disks, Map<Ledger, Integer> versions) {
     cluster.world.log("CHECK", () -> "a cold start " + how);
-    String failure = new ColdStart(cluster, disks).failureToRead(version);
+    String failure = new ColdStart(cluster, disks).failureToRead(versions);
     require(
         failure.isEmpty(),
         () -> "all is said to be well, but after a cold start " + how + ", " + failure);

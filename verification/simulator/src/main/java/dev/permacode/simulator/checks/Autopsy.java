@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.records.NodeIdentity;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.cluster.Truth;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
@@ -25,22 +26,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** What a node would find if it started on a disk image, with no other node to copy from. */
+/**
+ * What a node would find of one dictionary if it started on a disk image, with no other node to
+ * copy from.
+ */
 final class Autopsy {
 
   static final String IDENTITY = "identity";
 
-  private final Truth truth;
+  private final List<Change> changes;
   private final Holdings holdings;
   private final int member;
   private final boolean hasMerged;
 
-  Autopsy(Truth truth, Drive.Image image) {
-    this.truth = truth;
+  Autopsy(Truth truth, Ledger ledger, Drive.Image image) {
+    this.changes = ledger.changes;
     SimProcess examiner = new SimProcess(new World(0, null), "examiner");
     Disk disk = mount(examiner, image);
     member = memberIn(image, IDENTITY);
-    DictionarySpec spec = truth.layout().spec();
+    DictionarySpec spec = truth.layout(ledger).spec();
     holdings = Holdings.open(examiner, disk, spec, IntStream.range(0, spec.shards()).toArray());
     hasMerged = !holdings.unconfirmed().isEmpty();
     // A merged slab that the catalog would disown fails to link with the steps around it.
@@ -89,14 +93,14 @@ final class Autopsy {
 
   /** Whether the disk has every committed string of the shard, with the catalog's digests. */
   boolean holdsAllOf(int shard) {
-    return holds(shard, truth.changes().size());
+    return holds(shard, changes.size());
   }
 
   private boolean holds(int shard, int version) {
-    Head empty = truth.layout().spec().emptyHead();
+    Head empty = holdings.spec().emptyHead();
     List<Step> steps = new ArrayList<>();
     Head parent = empty;
-    for (Change change : truth.changes().subList(0, version)) {
+    for (Change change : changes.subList(0, version)) {
       for (Change.Segment segment : change.segments()) {
         if (segment.shard() == shard) {
           steps.add(new Step(parent, change.head(), change.staging(), segment));
@@ -133,11 +137,11 @@ final class Autopsy {
 
   /** Of a shard that is not whole. Each later version that added to it is here as it was staged. */
   int newestLacking(int shard) {
-    int version = truth.changes().size();
-    while (version > 0 && !lacks(shard, truth.changes().get(version - 1))) {
+    int version = changes.size();
+    while (version > 0 && !lacks(shard, changes.get(version - 1))) {
       version--;
     }
-    return version > 0 ? version : truth.changes().size();
+    return version > 0 ? version : changes.size();
   }
 
   private boolean lacks(int shard, Change change) {

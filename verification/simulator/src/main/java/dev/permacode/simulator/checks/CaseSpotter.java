@@ -159,6 +159,9 @@ final class CaseSpotter implements Observer {
     Attempt attempt = attempt(entry.commit().attempt());
     attempt.committed = true;
     justCommitted = true;
+    if (!cluster.ledger.endsWith(entry)) {
+      return;
+    }
     long parent = entry.commit().parent().version();
     boolean overlapped =
         attempt.lowestBase < parent
@@ -192,8 +195,15 @@ final class CaseSpotter implements Observer {
           coverage.reachIf(
               cluster.truth.layout().moves().stream().anyMatch(move -> move.to() == node),
               Case.NODE_DRAINED_WHILE_IT_COPIES);
-      case Command.Place _ ->
-          coverage.reachIf(cluster.truth.layout().epoch() > 1, Case.R9_HOLDERS_CHANGED);
+      case Command.Place _ -> {
+        coverage.reachIf(cluster.truth.layout().epoch() > 1, Case.R9_HOLDERS_CHANGED);
+        coverage.reachIf(
+            cluster.truth.catalog().topology().layouts().stream()
+                    .filter(it -> !it.moves().isEmpty())
+                    .count()
+                > 1,
+            Case.DICTIONARIES_MOVE_TOGETHER);
+      }
       default -> {}
     }
     justCommitted = false;
@@ -212,7 +222,10 @@ final class CaseSpotter implements Observer {
       // A node that never repaired has no other way to come by a merged slab.
       cluster
           .host(process.name())
-          .filter(host -> new Autopsy(cluster.truth, host.drive().durableImage()).hasMerged())
+          .filter(
+              host ->
+                  new Autopsy(cluster.truth, cluster.ledger, host.drive().durableImage())
+                      .hasMerged())
           .ifPresent(_ -> coverage.reach(Case.R8_COMPACTION));
     }
   }

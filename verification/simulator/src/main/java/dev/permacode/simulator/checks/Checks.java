@@ -1,6 +1,7 @@
 package dev.permacode.simulator.checks;
 
 import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Ledger;
 import java.util.List;
 
 /** The checks that workloads report to. Those and the rest also watch the cluster by themselves. */
@@ -13,25 +14,34 @@ public record Checks(
     ToldOnlyOnceWitnessed told) {
   public static Checks watch(Cluster cluster) {
     AllIsWell allIsWell = new AllIsWell(cluster);
+    Checks checks = watch(cluster, cluster.ledger, new Recovery(cluster, allIsWell), allIsWell);
+    List.of(new OneIdentityEach(cluster), checks.recovery, new CaseSpotter(cluster))
+        .forEach(cluster::observe);
+    return checks;
+  }
+
+  /** The same for a further dictionary. */
+  public Checks watchToo(Cluster cluster, Ledger ledger) {
+    return watch(cluster, ledger, recovery, allIsWell);
+  }
+
+  private static Checks watch(
+      Cluster cluster, Ledger ledger, Recovery recovery, AllIsWell allIsWell) {
     Checks checks =
         new Checks(
-            new OneCodeEach(cluster),
-            new PinnedReads(cluster),
-            new WholeLoads(cluster),
-            new Recovery(cluster, allIsWell),
+            new OneCodeEach(cluster, ledger),
+            new PinnedReads(cluster, ledger),
+            new WholeLoads(cluster, ledger),
+            recovery,
             allIsWell,
-            new ToldOnlyOnceWitnessed(cluster));
+ new ToldOnlyOnceWitnessed(cluster, ledger));
     List.of(
-            new DenseCodes(cluster),
+            new DenseCodes(cluster, ledger),
             checks.loads,
-            new DurableOnAMajority(cluster),
-            new DeletesOnlyTheNeedless(cluster),
-            new OneIdentityEach(cluster),
-            new DrainsAreFinal(cluster),
-            checks.codes,
-            checks.recovery,
-            checks.told,
-            new CaseSpotter(cluster))
+            new DurableOnAMajority(cluster, ledger),
+            new DeletesOnlyTheNeedless(cluster, ledger),
+            new DrainsAreFinal(cluster, ledger),
+            checks.codes, checks.told)
         .forEach(cluster::observe);
     return checks;
   }

@@ -16,6 +16,7 @@ import dev.permacode.simulator.world.Violation;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -23,23 +24,24 @@ import java.util.stream.LongStream;
 final class ColdStart {
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
-  private final Ledger ledger;
   private final Cluster copy;
   private String failure = "no read returns";
 
   ColdStart(Cluster original, Map<Address, Drive.Image> disks) {
-    this.ledger = original.ledger;
     this.copy = original.coldCopy(original.world.apart("cold"), disks);
   }
 
-  /** Reads every string of the version both ways. Returns what went wrong, if anything did. */
-  String failureToRead(int version) {
+  /** Reads every string of the versions both ways. Returns what went wrong, if anything did. */
+  String failureToRead(Map<Ledger, Integer> versions) {
     SimProcess reader = copy.newClient("reader");
     reader.execute(
         () -> {
           try (Permacode client =
               copy.connect(reader, ClientOptions.defaults().withTimeout(LIMIT.dividedBy(2)))) {
-            failure = read(client.dictionary(Cluster.DICTIONARY), version);
+            failure =
+                versions.entrySet().stream()
+                    .map(each -> read(client, each.getKey(), each.getValue()))
+                    .collect(Collectors.joining());
           } catch (PermacodeException e) {
             failure = e.getMessage();
           }
@@ -53,7 +55,8 @@ final class ColdStart {
     }
   }
 
-  private String read(Dictionary dictionary, int version) {
+  private String read(Permacode client, Ledger ledger, int version) {
+    Dictionary dictionary = client.dictionary(ledger.dictionary);
     if (dictionary.latest().version() < version) {
       return "version " + version + " is gone";
     }

@@ -5,6 +5,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
@@ -27,8 +28,8 @@ final class DeletesOnlyTheNeedless extends Check {
   /** The files that had no room to be rewritten when their node heard of another's copy. */
   private final Set<Deletion> tooLarge = new HashSet<>();
 
-  DeletesOnlyTheNeedless(Cluster cluster) {
-    super(cluster);
+  DeletesOnlyTheNeedless(Cluster cluster, Ledger ledger) {
+    super(cluster, ledger);
   }
 
   @Override
@@ -52,7 +53,7 @@ final class DeletesOnlyTheNeedless extends Check {
 
   @Override
   public void disk(SimProcess process, String operation, String file) {
-    if (!operation.equals("delete") || !file.contains(PackFile.SUFFIX)) {
+    if (!exists() || !operation.equals("delete") || !file.contains(PackFile.SUFFIX)) {
       return;
     }
     deletions.add(new Deletion(process, file));
@@ -66,13 +67,12 @@ final class DeletesOnlyTheNeedless extends Check {
     if (without.files().remove(file) == null) {
       return;
     }
-    Autopsy after = new Autopsy(cluster.truth, without);
+    Autopsy after = examine(without);
     if (cluster.harmed.contains(after.member())) {
       return;
     }
-    for (int shard : cluster.truth.layout().shardsOf(after.member())) {
-      if (after.holdsAllOf(shard)
-          || !new Autopsy(cluster.truth, with).readsAllOf(shard, ledger.latest())) {
+    for (int shard : layout().shardsOf(after.member())) {
+      if (after.holdsAllOf(shard) || !examine(with).readsAllOf(shard, ledger.latest())) {
         continue;
       }
       String deed = process.name() + " deletes " + file + ", which its shard " + shard + " needs";
@@ -86,9 +86,9 @@ final class DeletesOnlyTheNeedless extends Check {
 
   private long otherHoldersThatRead(int shard, int version, int deleter) {
     return cluster.hosts().stream()
-        .map(host -> new Autopsy(cluster.truth, host.drive().durableImage()))
+        .map(host -> examine(host.drive().durableImage()))
         .filter(disk -> disk.member() != deleter)
-        .filter(disk -> cluster.truth.layout().holds(disk.member(), shard))
+        .filter(disk -> layout().holds(disk.member(), shard))
         .filter(disk -> disk.readsAllOf(shard, version))
         .map(Autopsy::member)
         .distinct()

@@ -4,6 +4,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Ledger;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;
@@ -16,8 +17,8 @@ final class DrainsAreFinal extends Check {
 
   private @Nullable Layout before;
 
-  DrainsAreFinal(Cluster cluster) {
-    super(cluster);
+  DrainsAreFinal(Cluster cluster, Ledger ledger) {
+    super(cluster, ledger);
   }
 
   @Override
@@ -35,7 +36,7 @@ final class DrainsAreFinal extends Check {
       require(topology.member(node).draining(), () -> "the drain of member " + node + " ended");
     }
     Layout earlier = before;
-    before = topology.layouts().isEmpty() ? null : cluster.truth.layout();
+    before = exists() ? layout() : null;
     if (earlier != null && before != null) {
       for (int node : drained) {
         require(

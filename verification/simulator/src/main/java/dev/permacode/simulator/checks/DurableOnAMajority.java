@@ -5,6 +5,7 @@ import dev.permacode.core.protocol.Topology;
 import dev.permacode.records.Command;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.world.SimProcess;
 import java.util.Arrays;
 import java.util.List;
@@ -16,8 +17,8 @@ import java.util.List;
 final class DurableOnAMajority extends Check {
   private boolean mayHaveDeleted;
 
-  DurableOnAMajority(Cluster cluster) {
-    super(cluster);
+  DurableOnAMajority(Cluster cluster, Ledger ledger) {
+    super(cluster, ledger);
     cluster.world.afterEachEvent(
         () -> {
           if (mayHaveDeleted) {
@@ -43,12 +44,12 @@ final class DurableOnAMajority extends Check {
     if (ledger.latest() == 0) {
       return;
     }
-    Layout layout = cluster.truth.layout();
+    Layout layout = layout();
     Topology topology = cluster.truth.catalog().topology();
     List<Autopsy> disks =
         cluster.hosts().stream()
             .map(Host::drive)
-            .map(drive -> new Autopsy(cluster.truth, drive.durableImage()))
+            .map(drive -> examine(drive.durableImage()))
             .toList();
     for (int each = 0; each < layout.spec().shards(); each++) {
       int shard = each;

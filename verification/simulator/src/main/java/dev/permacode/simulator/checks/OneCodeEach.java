@@ -9,6 +9,7 @@ import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.world.SimProcess;
 import java.util.HashSet;
 import java.util.List;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class OneCodeEach extends Check {
   private final Set<String> mayBeMissed = new HashSet<>();
 
-  OneCodeEach(Cluster cluster) {
-    super(cluster);
+  OneCodeEach(Cluster cluster, Ledger ledger) {
+    super(cluster, ledger);
   }
 
   /** An offer's miss is only the first search's word, so a fault that is aimed at it may show. */
@@ -33,7 +34,9 @@ public final class OneCodeEach extends Check {
 
   @Override
   public void reply(SimProcess from, SimProcess to, Request<?> request, Reply reply) {
-    if (reply instanceof Reply.Blocks(List<byte[]> answers)) {
+    if (reply instanceof Reply.Blocks(List<byte[]> answers)
+        && request instanceof NodeRequest.Scoped<?> scoped
+        && is(scoped.dictionary())) {
       switch (request) {
         case NodeRequest.Offer offer ->
             checkBlocks(

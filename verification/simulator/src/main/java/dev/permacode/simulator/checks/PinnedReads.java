@@ -5,11 +5,12 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Ledger;
 
 /** Promise 4. A snapshot is all of its version and nothing later, and "latest" is never stale. */
 public final class PinnedReads extends Check {
-  PinnedReads(Cluster cluster) {
-    super(cluster);
+  PinnedReads(Cluster cluster, Ledger ledger) {
+    super(cluster, ledger);
   }
 
   /** {@code atLeast} is the version that was asked for, or was the newest when it was asked. */

@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
 import java.util.Arrays;
@@ -64,7 +65,7 @@ public final class Recovery extends Check {
   /** The operator asks first: once the disks are whole, no word of verify's could be false. */
   public void awaitWholeness() {
     allIsWell.await();
-    await(this::flaws);
+    await(() -> cluster.truth.ledgers().stream().flatMap(it -> flaws(it).stream()).toList());
     cluster.harmed.clear();
   }
 
@@ -72,7 +73,7 @@ public final class Recovery extends Check {
   public void awaitRepairOf(Host host) {
     await(
         () -> {
-          Autopsy disk = new Autopsy(cluster.truth, host.drive().durableImage());
+          Autopsy disk = examine(host.drive().durableImage());
           return Arrays.stream(cluster.truth.layout().shardsOf(disk.member()))
               .filter(shard -> !disk.readsAllOf(shard, ledger.latest()))
               .mapToObj(shard -> host.name() + " with damage in shard " + shard)
@@ -83,13 +84,16 @@ public final class Recovery extends Check {
   public void awaitNoAbortedLoadOn(Host host) {
     await(
         () ->
-            hasAbortedLoad(new Autopsy(cluster.truth, host.drive().durableImage()))
+            hasAbortedLoad(examine(host.drive().durableImage()))
                 ? List.of(host.name() + " with an aborted load among " + host.drive().names())
                 : List.of());
   }
 
   private boolean hasAbortedLoad(Autopsy disk) {
-    cluster.truth.changes().stream().map(Change::staging).forEach(uncommitted::remove);
+    cluster.truth.ledgers().stream()
+        .flatMap(it -> it.changes.stream())
+        .map(Change::staging)
+        .forEach(uncommitted::remove);
     return uncommitted.stream().anyMatch(disk::hasStaged);
   }
 
@@ -109,8 +113,8 @@ public final class Recovery extends Check {
   }
 
   /** What the catalog and the disks themselves show to be unfinished. */
-  private List<String> flaws() {
-    Layout layout = cluster.truth.layout();
+  private List<String> flaws(Ledger of) {
+    Layout layout = cluster.truth.layout(of);
     if (!cluster.truth.catalog().attempts().isEmpty() || !layout.moves().isEmpty()) {
       return List.of(cluster.truth.catalog().attempts() + " open and " + layout.moves());
     }
@@ -120,11 +124,12 @@ public final class Recovery extends Check {
         return List.of("replicas on the departed " + member);
       }
     }
-    return cluster.hosts().stream().flatMap(host -> flaw(host, layout).stream()).toList();
+    return cluster.hosts().stream().flatMap(host -> flaw(host, of).stream()).toList();
   }
 
-  private Optional<String> flaw(Host host, Layout layout) {
-    Autopsy disk = new Autopsy(cluster.truth, host.drive().durableImage());
+  private Optional<String> flaw(Host host, Ledger of) {
+    Layout layout = cluster.truth.layout(of);
+    Autopsy disk = new Autopsy(cluster.truth, of, host.drive().durableImage());
     int[] shards = layout.shardsOf(disk.member());
     if (cluster.memberAt(host).filter(member -> member.id() == disk.member()).isEmpty()) {
       return Optional.of(host.name() + " outside the cluster");
@@ -139,7 +144,10 @@ public final class Recovery extends Check {
             || host.drive().names().stream()
                 .anyMatch(
                     name ->
-                        name.endsWith(".tmp") || (shards.length == 0 && name.endsWith(".pack")));
+                        name.endsWith(".tmp")
+                            || (shards.length == 0
+                                && name.startsWith(layout.spec().identity())
+                                && name.endsWith(".pack")));
     return litter
         ? Optional.of(host.name() + " with needless files among " + host.drive().names())
         : Optional.empty();

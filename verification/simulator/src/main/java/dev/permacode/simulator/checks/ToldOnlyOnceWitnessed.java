@@ -11,24 +11,34 @@ import dev.permacode.simulator.world.SimProcess;
 public final class ToldOnlyOnceWitnessed extends Check {
   private long newestTold;
 
-  ToldOnlyOnceWitnessed(Cluster cluster) {
-    super(cluster);
+  ToldOnlyOnceWitnessed(Cluster cluster, Ledger ledger) {
+    super(cluster, ledger);
   }
 
   @Override
   public void reply(SimProcess from, SimProcess to, Request<?> request, Reply reply) {
     if (reply instanceof LoadState.Committed load) {
-      note(load.version().version());
-    } else if (request instanceof CatalogRequest.Latest && reply instanceof Reply.Versions latest) {
-      note(latest.lineage().head().version());
+      note(dictionaryOf(request), load.version().version());
+    } else if (request instanceof CatalogRequest.Latest asked && reply instanceof Reply.Versions latest) {
+      note(asked.dictionary(), latest.lineage().head().version());
     }
   }
 
-  private void note(long version) {
-    if (cluster.settings.hasWitness() && !cluster.truth.isFrozen()) {
+  private static long dictionaryOf(Request<?> ofALoad) {
+    return switch (ofALoad) {
+      case CatalogRequest.Begin begin -> begin.dictionary();
+      case CatalogRequest.Report report -> report.writer().dictionary();
+      case CatalogRequest.Reports reports -> dictionaryOf(reports.reports().getFirst());
+      case CatalogRequest.Withdraw withdraw -> withdraw.writer().dictionary();
+      default -> throw new IllegalArgumentException("A load's state answers " + ofALoad);
+    };
+  }
+
+  private void note(long dictionary, long version) {
+    if (cluster.settings.hasWitness() && !cluster.truth.isFrozen() && is(dictionary)) {
       newestTold = Math.max(newestTold, version);
       require(
-          version <= cluster.witness.newestVersion(),
+          version <= cluster.witness.newestVersion(dictionary),
           () -> "version " + version + " was told of before the witness had it");
     }
   }

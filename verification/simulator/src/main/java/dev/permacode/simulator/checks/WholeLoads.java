@@ -15,12 +15,15 @@ import java.util.List;
 public final class WholeLoads extends Check {
   private final List<Ledger.Input> refused = new ArrayList<>();
 
-  WholeLoads(Cluster cluster) {
-    super(cluster);
+  WholeLoads(Cluster cluster, Ledger ledger) {
+    super(cluster, ledger);
   }
 
   @Override
   public void committed(Ledger.Entry entry) {
+    if (!ledger.endsWith(entry)) {
+      return;
+    }
     String id = entry.recorded().loadId();
     require(
         ledger.find(id).orElseThrow().recorded().equals(entry.recorded()),

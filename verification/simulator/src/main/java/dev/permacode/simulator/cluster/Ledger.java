@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.records.Command;
@@ -18,8 +19,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reference model. From nothing but the order of commits and the writers' inputs it predicts
- * every code, sharing none of the product's hashing, sorting or numbering.
+ * The reference model of one dictionary. From nothing but the order of commits and the writers'
+ * inputs it predicts every code, sharing none of the product's hashing, sorting or numbering.
  */
 public final class Ledger {
   /** What one writer was given. */
@@ -30,13 +31,19 @@ public final class Ledger {
   public record Entry(
       Version recorded, Command.Commit commit, List<Input> inputs, List<String> added, long size) {}
 
+  public final String dictionary;
+
+  /** What each version added to every shard, in the catalog's words. */
+  public final List<Change> changes = new ArrayList<>();
+
   private final Settings settings;
   private final Hasher64 hasher;
   private final List<Entry> entries = new ArrayList<>();
   private final List<String> byCode = new ArrayList<>();
   private final Map<String, Long> codes = new HashMap<>();
 
-  Ledger(Settings settings) {
+  Ledger(String dictionary, Settings settings) {
+    this.dictionary = dictionary;
     this.settings = settings;
     this.hasher = Hashing.polymurHash2_0(0, settings.hashSeed());
   }
@@ -71,6 +78,10 @@ public final class Ledger {
 
   public List<Entry> entries() {
     return entries;
+  }
+
+  public boolean endsWith(Entry entry) {
+    return !entries.isEmpty() && entries.getLast().equals(entry);
   }
 
   public int latest() {

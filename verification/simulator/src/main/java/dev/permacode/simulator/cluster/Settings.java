@@ -52,6 +52,9 @@ public record Settings(
   /** No scrub falls within a run, so only readers and verify can find damage. */
   public static final Duration SELDOM = Duration.ofDays(1);
 
+  /** So long a wait before a repair that a shard with no majority is rescued first. */
+  public static final Duration PATIENT = Duration.ofSeconds(30);
+
   public static Settings choose(Chance chance) {
     int nodes = chance.pickOf(3, 3, 3, 4, 4, 5, 6);
     return new Settings(
@@ -63,7 +66,7 @@ public record Settings(
         chance.pickOf(2, 6, 64, 64),
         chance.oneIn(4) ? (1L << 32) - chance.below(100) : 1,
         chance.pickOf(2 << 10, 64 << 10, 1 << 30),
-        chance.millis(1_000, 10_000),
+        chance.oneIn(4) ? PATIENT : chance.millis(1_000, 10_000),
         chance.millis(2_000, 8_000),
         chance.oneIn(2) ? OFTEN : SELDOM,
         chance.oneIn(2));

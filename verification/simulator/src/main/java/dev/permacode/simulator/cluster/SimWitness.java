@@ -61,11 +61,12 @@ public final class SimWitness {
   }
 
   /** The newest version of any dictionary that it tells of. */
-  public long newestVersion() {
+  public long newestVersion(long of) {
     return files.entrySet().stream()
         .filter(file -> file.getKey().endsWith(".entry"))
         .map(file -> Frame.decode(WitnessEntry.class, file.getValue(), file.getKey()))
         .flatMap(entry -> entry.dictionaries().stream())
+        .filter(dictionary -> dictionary.id() == of)
         .mapToLong(dictionary -> dictionary.head().version())
         .max()
         .orElse(0);

@@ -3,7 +3,6 @@ package dev.permacode.simulator.cluster;
 import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
-import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Request;
@@ -31,7 +30,7 @@ public final class Truth implements Observer {
   private final Ledger ledger;
   private final List<Observer> observers;
   private final Catalog catalog;
-  private final List<Change> changes = new ArrayList<>();
+  private final List<Ledger> ledgers = new ArrayList<>();
   private final Map<String, Ledger.Input> inputByWriter = new HashMap<>();
   private final Map<Long, Ledger.Input> inputByRun = new HashMap<>();
 
@@ -44,6 +43,7 @@ public final class Truth implements Observer {
   Truth(World world, Ledger ledger, List<Observer> observers) {
     this.world = world;
     this.ledger = ledger;
+    ledgers.add(ledger);
     this.observers = observers;
     SimProcess nobody = new SimProcess(world, "truth");
     catalog =
@@ -55,17 +55,27 @@ public final class Truth implements Observer {
     return catalog;
   }
 
+  Ledger follow(Ledger another) {
+    ledgers.add(another);
+    return another;
+  }
+
+  /** Those whose dictionaries exist. */
+  public List<Ledger> ledgers() {
+    return ledgers.stream().filter(it -> catalog.layout(it.dictionary).isPresent()).toList();
+  }
+
+  /** Of the first dictionary. */
   public Layout layout() {
-    return catalog.topology().layouts().getFirst();
+    return layout(ledger);
+  }
+
+  public Layout layout(Ledger of) {
+    return catalog.layout(of.dictionary).orElseThrow();
   }
 
   public Head head() {
     return catalog.head(layout().spec().id());
-  }
-
-  /** What each version added to every shard. */
-  public List<Change> changes() {
-    return changes;
   }
 
   /** The log has lost history. What was true until now stays true. */
@@ -115,23 +125,26 @@ public final class Truth implements Observer {
       return;
     }
     catalog.apply(bytes);
-    if (command instanceof Command.Commit commit && head().version() > ledger.latest()) {
-      Ledger.Entry entry = enter(commit);
-      world.log("catalog", () -> "COMMITTED " + TraceText.describe(entry.recorded()));
-      observers.forEach(observer -> observer.committed(entry));
+    for (Ledger each : ledgers()) {
+      if (command instanceof Command.Commit commit
+          && catalog.head(layout(each).spec().id()).version() > each.latest()) {
+        Ledger.Entry entry = enter(each, commit);
+        world.log("catalog", () -> "COMMITTED " + TraceText.describe(entry.recorded()));
+        observers.forEach(observer -> observer.committed(entry));
+      }
     }
     observers.forEach(observer -> observer.logged(command));
   }
 
-  private Ledger.Entry enter(Command.Commit commit) {
+  private Ledger.Entry enter(Ledger into, Command.Commit commit) {
     Facts facts = new Facts(catalog);
-    long dictionary = layout().spec().id();
-    int[] shards = IntStream.range(0, layout().spec().shards()).toArray();
-    long[] version = {head().version()};
-    changes.addAll(
+    long dictionary = layout(into).spec().id();
+    int[] shards = IntStream.range(0, layout(into).spec().shards()).toArray();
+    long[] version = {catalog.head(dictionary).version()};
+    into.changes.addAll(
         facts.history(new CatalogRequest.History(dictionary, version, shards)).changes());
     Version recorded = facts.latest(dictionary, false).versions().getFirst();
-    return ledger.append(
+    return into.append(
         recorded,
         commit,
         Arrays.stream(commit.runs())

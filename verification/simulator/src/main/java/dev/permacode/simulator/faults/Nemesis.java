@@ -105,6 +105,22 @@ public final class Nemesis {
     }
   }
 
+  /** Adds to a storm: neighbours fail within the span, and one may return as it is replaced. */
+  public void failNeighbours(Duration span) {
+    List<Host> hosts = LastingFault.neighbours(cluster);
+    for (Host host : hosts) {
+      within(span, () -> chance.pick(List.of(LastingFault.values())).befall(cluster, host));
+    }
+    if (!hosts.isEmpty() && chance.oneIn(2)) {
+      Runnable returns =
+          () -> {
+            hosts.getFirst().drive().mend();
+            hosts.getFirst().startIfDown();
+          };
+      after(chance.within(span).plusSeconds(10), returns);
+    }
+  }
+
   /** Only one of these to a storm: together they could take a shard's last copy. */
   private void planUpheaval(Duration span, List<Fault> kinds) {
     Host host = chance.pick(cluster.hosts());
@@ -217,9 +233,13 @@ public final class Nemesis {
   }
 
   private void within(Duration span, Runnable action) {
+    after(chance.within(span), action);
+  }
+
+  private void after(Duration delay, Runnable action) {
     int storm = stormsEnded;
     cluster.world.after(
-        chance.within(span),
+        delay,
         () -> {
           if (storm == stormsEnded) {
             action.run();

@@ -107,12 +107,12 @@ final class LoadJob {
     try (Permacode client = workload.connect(writer);
         Load load =
             client
-                .dictionary(Cluster.DICTIONARY)
+                .dictionary(workload.ledger.dictionary)
                 .begin(new LoadOptions(id, input.part(), parts, wantCodes))) {
       int cut = chance.below(input.rows().size() + 1);
       List<List<@Nullable String>> files =
           List.of(input.rows().subList(0, cut), input.rows().subList(cut, input.rows().size()));
-      Dictionary dictionary = client.dictionary(Cluster.DICTIONARY);
+      Dictionary dictionary = client.dictionary(workload.ledger.dictionary);
       Ticket ticket = load.ticket();
       FickleCrew crew =
           chance.oneIn(4)

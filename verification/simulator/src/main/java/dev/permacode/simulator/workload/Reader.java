@@ -35,7 +35,7 @@ final class Reader {
     this.cluster = workload.cluster;
     this.chance = cluster.chance;
     this.checks = workload.checks;
-    this.ledger = cluster.ledger;
+    this.ledger = workload.ledger;
     this.process = cluster.newClient("reader");
   }
 
@@ -48,7 +48,7 @@ final class Reader {
             while (cluster.world.nanos() < end) {
               try {
                 if (pinned.isEmpty() || chance.oneIn(2)) {
-                  pinned.add(open(client.dictionary(Cluster.DICTIONARY)));
+                  pinned.add(open(client.dictionary(ledger.dictionary)));
                 }
                 read(chance.oneIn(2) ? pinned.getLast() : chance.pick(pinned));
               } catch (PermacodeException failure) {

@@ -9,6 +9,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.checks.Checks;
 import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.world.Chance;
 import dev.permacode.simulator.world.SimProcess;
@@ -20,9 +21,10 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The clients of one run. All of them use the production library. */
+/** The clients of one dictionary. All of them use the production library. */
 public final class Workload {
   final Cluster cluster;
+  final Ledger ledger;
   final Chance chance;
   final Checks checks;
   final Values values;
@@ -30,10 +32,23 @@ public final class Workload {
   private final List<LoadJob> jobs = new ArrayList<>();
 
   public Workload(Cluster cluster, Checks checks) {
+    this(cluster, cluster.ledger, checks, new Values(cluster.chance));
+  }
+
+  private Workload(Cluster cluster, Ledger ledger, Checks checks, Values values) {
     this.cluster = cluster;
+    this.ledger = ledger;
     this.chance = cluster.chance;
     this.checks = checks;
-    this.values = new Values(chance);
+    this.values = values;
+  }
+
+  /** Creates a further dictionary. It has the same strings and load ids, so that a mix-up shows. */
+  public Workload inAnotherDictionary() {
+    Ledger its = cluster.addLedger();
+    Workload another = new Workload(cluster, its, checks.watchToo(cluster, its), values);
+    another.createDictionary();
+    return another;
   }
 
   public void createDictionary() {
@@ -51,7 +66,7 @@ public final class Workload {
         () -> {
           try (Permacode client = cluster.connect(operator, ClientOptions.defaults())) {
             client.create(
-                Cluster.DICTIONARY,
+                ledger.dictionary,
                 DictionaryOptions.defaults()
                     .withShards(settings.shards())
                     .withReplicas(settings.replicas())

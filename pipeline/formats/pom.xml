@@ -96,12 +96,11 @@
       <scope>test</scope>
     </dependency>
 
-    <!-- An independent writer and reader of bitmaps. -->
+    <!-- Reads Roaring64Bitmap's own form. In tests, an independent writer and reader of the rest. -->
     <dependency>
       <groupId>org.roaringbitmap</groupId>
       <artifactId>RoaringBitmap</artifactId>
       <version>1.6.30</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -141,7 +141,7 @@ public enum BitmapFormat {
     if (source.sizeBytes() > Bitmap.MOST_BYTES) {
       throw source.invalid("it has over 2 GB, which is more than a bitmap may have.");
     }
-    for (Layout layout : format.layouts()) {
+    for (Layout layout : format.layouts(source)) {
       try (InputStream file = Channels.newInputStream(source.open())) {
         FileBytes in = new FileBytes(file, source.sizeBytes());
         Pieces pieces = new Pieces(pieceLength, taker);
@@ -168,9 +168,14 @@ public enum BitmapFormat {
   }
 
   /** The one that is written, and then others that files with this ending have. */
-  private List<Layout> layouts() {
+  private List<Layout> layouts(Source source) {
     return switch (this) {
-      case ROARING -> List.of(BitmapFormat::readPortable, Buckets::readLows, Buckets::readOldJava);
+      case ROARING ->
+          List.of(
+              BitmapFormat::readPortable,
+              Buckets::readLows,
+              Buckets::readOldJava,
+              (in, into) -> readPortable(JavaTree.toPortable(in, source), into));
       case DORIS, STARROCKS -> List.of(BitmapFormat::readDoris);
       case CLICKHOUSE -> List.of(BitmapFormat::readClickHouse);
     };

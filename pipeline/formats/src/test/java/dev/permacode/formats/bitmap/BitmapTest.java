@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 final class BitmapTest {
@@ -173,6 +174,45 @@ final class BitmapTest {
       byte[] set = HexFormat.of().parseHex(start + "0000000001000000" + "0700000000000000");
       assertThat(read(set, BitmapFormat.DORIS).members()).containsExactly(7L, 1L << 32);
       assertThat(read(set, BitmapFormat.STARROCKS).members()).containsExactly(7L, 1L << 32);
+    }
+  }
+
+  private static byte[] asJavaTree(long[] numbers) throws IOException {
+    Roaring64Bitmap bitmap = Roaring64Bitmap.bitmapOf(numbers);
+    bitmap.runOptimize();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bitmap.serialize(new DataOutputStream(bytes));
+    return bytes.toByteArray();
+  }
+
+  @Test
+  void javasTreeOfKeysIsReadUnlessItIsEmpty() throws IOException {
+    Random random = new Random(3);
+    for (int trial = 0; trial < 100; trial++) {
+      long[] numbers =
+          distinct(LongStream.concat(LongStream.of(7), LongStream.of(numbers(random, 20_000))));
+      assertThat(read(asJavaTree(numbers), BitmapFormat.ROARING).members().toArray())
+          .isEqualTo(numbers);
+    }
+    assertThatThrownBy(() -> read(asJavaTree(new long[0]), BitmapFormat.ROARING))
+        .hasMessageContainingAll("empty Roaring64Bitmap", "serializePortable");
+  }
+
+  /** It has no checksum, so a changed member can't show. A changed size must cost no memory. */
+  @Test
+  void aDamagedTreeIsRefusedOrKeepsItsCount() throws IOException {
+    long[] numbers = LongStream.range(1, 7).map(n -> n << 17 | n).toArray();
+    byte[] whole = asJavaTree(numbers);
+    for (int at = 0; at < whole.length; at++) {
+      byte[] cut = Arrays.copyOf(whole, at);
+      assertThatThrownBy(() -> read(cut, BitmapFormat.ROARING)).hasMessageContaining("damaged");
+      byte[] changed = whole.clone();
+      changed[at] ^= 0x7F;
+      try {
+        assertThat(read(changed, BitmapFormat.ROARING).count()).isEqualTo(numbers.length);
+      } catch (PermacodeException refused) {
+        assertThat(refused).hasMessageContaining("damaged");
+      }
     }
   }
 

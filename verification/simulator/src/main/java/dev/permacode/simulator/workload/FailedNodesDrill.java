@@ -53,7 +53,8 @@ public final class FailedNodesDrill {
     }
     Duration took = Duration.ofNanos(cluster.world.nanos() - start);
     cluster.coverage.reachIf(
-        cluster.truth.layout().epoch() > epoch && took.compareTo(cluster.settings.repairAfter()) < 0,
+        cluster.truth.layout().epoch() > epoch
+            && took.compareTo(cluster.settings.repairAfter()) < 0,
         Case.SHARD_RESCUED_BEFORE_ITS_REPAIR);
 
     if (others >= cluster.settings.replicas()) {

@@ -150,7 +150,7 @@ class FailedNodesTest {
           failed.forEach(host -> host.drive().mend());
           stage.pass(SOON);
           // An even share is six, and placement comes within one of that.
-failed.forEach(host -> assertThat(stage.replicasOn(List.of(host))).isBetween(5, 7));
+          failed.forEach(host -> assertThat(stage.replicasOn(List.of(host))).isBetween(5, 7));
         });
   }
 

@@ -34,14 +34,15 @@ public record Checks(
             new WholeLoads(cluster, ledger),
             recovery,
             allIsWell,
- new ToldOnlyOnceWitnessed(cluster, ledger));
+            new ToldOnlyOnceWitnessed(cluster, ledger));
     List.of(
             new DenseCodes(cluster, ledger),
             checks.loads,
             new DurableOnAMajority(cluster, ledger),
             new DeletesOnlyTheNeedless(cluster, ledger),
             new DrainsAreFinal(cluster, ledger),
-            checks.codes, checks.told)
+            checks.codes,
+            checks.told)
         .forEach(cluster::observe);
     return checks;
   }

@@ -5,6 +5,7 @@ import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.world.SimProcess;
 
 /** No load is confirmed, and no version is called the latest, before the witness has it. */
@@ -19,7 +20,8 @@ public final class ToldOnlyOnceWitnessed extends Check {
   public void reply(SimProcess from, SimProcess to, Request<?> request, Reply reply) {
     if (reply instanceof LoadState.Committed load) {
       note(dictionaryOf(request), load.version().version());
-    } else if (request instanceof CatalogRequest.Latest asked && reply instanceof Reply.Versions latest) {
+    } else if (request instanceof CatalogRequest.Latest asked
+        && reply instanceof Reply.Versions latest) {
       note(asked.dictionary(), latest.lineage().head().version());
     }
   }

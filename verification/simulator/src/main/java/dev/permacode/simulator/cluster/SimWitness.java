@@ -66,7 +66,7 @@ public final class SimWitness {
         .filter(file -> file.getKey().endsWith(".entry"))
         .map(file -> Frame.decode(WitnessEntry.class, file.getValue(), file.getKey()))
         .flatMap(entry -> entry.dictionaries().stream())
-        .filter(dictionary -> dictionary.id() == of)
+        .filter(reached -> reached.dictionary() == of)
         .mapToLong(dictionary -> dictionary.head().version())
         .max()
         .orElse(0);

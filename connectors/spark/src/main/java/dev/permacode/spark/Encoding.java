@@ -7,14 +7,10 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
-import dev.permacode.spark.plan.Addition;
-import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.DataTypes;
-import org.apache.spark.sql.types.Metadata;
 
 /** Codes, found by asking the shards about each window's strings. */
 record Encoding(Target target, Mark mark, Rule rule, Reading reading, OnMiss onMiss)
-    implements Addition {
+    implements MarkedCodes {
   static final int WINDOW_ROWS = 1 << 16;
 
   /** What to do about a value that is not in the version. */
@@ -30,16 +26,6 @@ record Encoding(Target target, Mark mark, Rule rule, Reading reading, OnMiss onM
     OnMiss(String advice) {
       this.advice = advice;
     }
-  }
-
-  @Override
-  public DataType type() {
-    return DataTypes.LongType;
-  }
-
-  @Override
-  public Metadata metadata() {
-    return Marks.asMetadata(mark);
   }
 
   @Override

@@ -2,24 +2,10 @@ package dev.permacode.spark;
 
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
-import dev.permacode.spark.plan.Addition;
 import dev.permacode.spark.plan.Provenance;
-import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.DataTypes;
-import org.apache.spark.sql.types.Metadata;
 
 /** The same codes, with the mark of the version that the user says they are of. */
-record Vouching(Target target, Mark mark) implements Addition {
-  @Override
-  public DataType type() {
-    return DataTypes.LongType;
-  }
-
-  @Override
-  public Metadata metadata() {
-    return Marks.asMetadata(mark);
-  }
-
+record Vouching(Target target, Mark mark) implements MarkedCodes {
   /** The user's word settles doubts, but not what the marks disprove. */
   @Override
   public void inspect(Provenance column) {

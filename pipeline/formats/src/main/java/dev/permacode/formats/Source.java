@@ -23,6 +23,7 @@ public final class Source {
   private final String name;
   private final Location.Status firstSeen;
   private final Blocks blocks;
+  private final TableFolders tables;
 
   public Source(Path path) {
     this(new LocalFile(path), path.toString());
@@ -30,11 +31,13 @@ public final class Source {
 
   /** Its format and its messages go by the name, which need not be the location's. */
   public Source(Location location, String name) {
-    this(location, name, null);
+    this(location, name, null, new TableFolders());
   }
 
   /** With what a listing has said of it, if one has. */
-  public Source(Location location, String name, Location.@Nullable Status listed) {
+  public Source(
+      Location location, String name, Location.@Nullable Status listed, TableFolders tables) {
+    this.tables = tables;
     this.location = location;
     this.name = name;
     firstSeen = listed == null ? status() : listed;
@@ -50,6 +53,15 @@ public final class Source {
 
   public String name() {
     return name;
+  }
+
+  /** Whether it is below the log of a table that gives one mark to all of its files. */
+  public boolean isInATable() {
+    try {
+      return tables.include(location.real().parent());
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
   }
 
   public long sizeBytes() {

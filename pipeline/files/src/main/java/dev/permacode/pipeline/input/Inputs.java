@@ -4,6 +4,7 @@ import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Source;
+import dev.permacode.formats.TableFolders;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.store.Location;
@@ -94,8 +95,9 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
                 .flatMap(search -> search.files.stream())
                 .allMatch(file -> FileNames.hasKnownEnding(file.name()));
     Inputs inputs = new Inputs(selection, new ArrayList<>(), new HashSet<>());
+    TableFolders tables = new TableFolders();
     for (Search search : searches) {
-      List<InputFile> found = inputs.filesOf(search, outputs, overrules);
+      List<InputFile> found = inputs.filesOf(search, outputs, overrules, tables);
       boolean empty =
           found.isEmpty() && !search.folders.isEmpty() && !outputs.hasManifestIn(search);
       if (codes && empty && !selection.allowIncomplete()) {
@@ -113,8 +115,8 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     return inputs.folders.isEmpty() ? inputs.requireFiles() : inputs;
   }
 
-  private List<InputFile> filesOf(Search search, Outputs outputs, boolean overrules)
-      throws IOException {
+  private List<InputFile> filesOf(
+      Search search, Outputs outputs, boolean overrules, TableFolders tables) throws IOException {
     SortedMap<String, Search.Found> byName = new TreeMap<>();
     for (String name : outputs.namesBelow(search)) {
       Location file = search.path.resolve(name);
@@ -130,7 +132,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     }
     List<InputFile> found = new ArrayList<>();
     for (var file : byName.entrySet()) {
-      InputFile input = inputFile(file.getValue(), outputs, overrules);
+      InputFile input = inputFile(file.getValue(), outputs, overrules, tables);
       // An output that was put aside has its manifest with it.
       Listed listed = input.listed();
       if (listed != null
@@ -168,7 +170,8 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
   }
 
   /** A name that gains an ending keeps it in the output, so that later commands can read that. */
-  private InputFile inputFile(Search.Found found, Outputs outputs, boolean overrules)
+  private InputFile inputFile(
+      Search.Found found, Outputs outputs, boolean overrules, TableFolders tables)
       throws IOException {
     String name = found.name();
     Location file = found.location();
@@ -179,7 +182,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
             && !name.toLowerCase(Locale.ROOT).endsWith(ending.toLowerCase(Locale.ROOT));
     return new InputFile(
         renamed ? Formats.stem(name) + ending : name,
-        new Source(file, file + (renamed ? " as " + ending : ""), found.status()),
+        new Source(file, file + (renamed ? " as " + ending : ""), found.status(), tables),
         outputs.realOf(file),
         outputs.listingOf(file));
   }

@@ -2,9 +2,6 @@ package dev.permacode.formats.parquet;
 
 import dev.permacode.core.MarkKeys;
 import dev.permacode.formats.Source;
-import dev.permacode.store.Location;
-import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,30 +53,10 @@ final class FooterMarks {
     Map<String, String> stored = StoredSchemas.asMap(footer.metadata().key_value_metadata);
     Map<String, List<String>> onlyInSchemas = read(footer);
     onlyInSchemas.keySet().removeIf(column -> stored.containsKey(MarkKeys.inTable(column)));
-    if (!onlyInSchemas.isEmpty() && isInATable(source)) {
+    if (!onlyInSchemas.isEmpty() && source.isInATable()) {
       onlyInSchemas.forEach(
           (column, marks) ->
               write(footer.metadata(), column, marks.getFirst().split(":", 2)[0] + ":0:0"));
-    }
-  }
-
-  private static boolean isInATable(Source source) {
-    try {
-      for (Location above = source.location().real().parent();
-          above != null;
-          above = above.parent()) {
-        for (String log : MarkKeys.LOGS_OF_TABLES) {
-          if (above.resolve(log).status() != null) {
-            return true;
-          }
-        }
-      }
-      return false;
-    } catch (AccessDeniedException aboveThisUsersFolders) {
-      // A table's readers can read its log.
-      return false;
-    } catch (IOException e) {
-      throw source.unreadable(e);
     }
   }
 

@@ -12,6 +12,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Milestone;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
@@ -29,7 +30,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -113,13 +113,19 @@ class SeenVersionsTest {
     long dictionary = ((NodeRequest.Rebase) firstRebase.join().request()).dictionary();
     Progress lost = new Progress(dictionary, new Head(9, 99, 7), 0, new long[0], false);
     CompletableFuture<Void> heeded = new CompletableFuture<>();
+    CompletableFuture<Milestone.Verdict> trusted = new CompletableFuture<>();
     node.listener =
         message -> {
+          if (Envelope.decode(message).request() instanceof NodeRequest.Pulse real
+              && real.verdict().current().isPresent()) {
+            trusted.complete(real.verdict());
+          }
           if (Envelope.decode(message).request() instanceof CatalogRequest.History asked
               && LongStream.of(asked.versions()).anyMatch(version -> version == 9)) {
             heeded.complete(null);
           }
         };
+    LocalNodes.await(trusted::isDone);
     Tree flat = new Tree(Tree.FAN_OUT, new int[0]);
     LocalNodes.await(
         () -> {
@@ -129,7 +135,7 @@ class SeenVersionsTest {
                   List.of(lost),
                   flat,
                   List.of(),
-                  Optional.empty(),
+                  trusted.join(),
                   false,
                   new int[0]));
           return heeded.isDone();

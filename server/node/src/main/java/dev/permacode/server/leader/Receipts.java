@@ -116,7 +116,6 @@ final class Receipts {
     }
   }
 
-  /** A node of an earlier release keeps none, and is not waited for. */
   private boolean isKeptByMost(Milestone wanted) {
     List<Reply.Health> running =
         office.catalog.topology().members().stream()
@@ -124,10 +123,8 @@ final class Receipts {
             .toList();
     long keeping =
         running.stream()
-            .filter(
-                health ->
-                    health.testimony().stream()
-                        .allMatch(it -> it.saved() && reaches(it.milestone(), wanted)))
+            .map(Reply.Health::testimony)
+            .filter(it -> it.saved() && reaches(it.milestone(), wanted))
             .count();
     return 2 * keeping > running.size();
   }

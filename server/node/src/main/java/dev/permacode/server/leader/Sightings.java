@@ -40,8 +40,7 @@ final class Sightings {
   void hear(int node, Reply.Health health) {
     try {
       List<Sighting> unknown = lostOf(node, health.sightings());
-      Milestone seen =
-          health.testimony().map(Milestone.Testimony::milestone).orElse(Milestone.NONE);
+      Milestone seen = health.testimony().milestone();
       boolean isOld =
           milestones.isLost(node, seen)
               || (unknown.stream().anyMatch(this::isNews) && !milestones.isResumedSince(seen));

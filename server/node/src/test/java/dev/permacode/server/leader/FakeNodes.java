@@ -9,6 +9,7 @@ import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Milestone;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.wire.Codec;
@@ -60,7 +61,7 @@ final class FakeNodes {
         0,
         FormatLevel.newest(),
         Reply.Start.DONE,
-        Optional.empty(),
+        new Milestone.Testimony(Milestone.NONE, true),
         full,
         full,
         Optional.empty(),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Milestone;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.records.Command;
 import dev.permacode.server.ManualClock;
@@ -59,7 +60,7 @@ class ShardRoomTest {
             0,
             0,
             Reply.Start.DONE,
-            Optional.empty(),
+            new Milestone.Testimony(Milestone.NONE, true),
             false,
             false,
             Optional.empty(),

@@ -10,6 +10,7 @@ import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Member;
+import dev.permacode.core.protocol.Milestone;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.wire.FormatLevel;
@@ -85,7 +86,7 @@ class StatusReportTest {
         0,
         0,
         Reply.Start.DONE,
-        Optional.empty(),
+        new Milestone.Testimony(Milestone.NONE, true),
         false,
         false,
         Optional.empty(),

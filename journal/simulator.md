@@ -157,3 +157,19 @@ planted bugs, which showed only because they named a check that had nothing to d
 
 Two planted bugs, against R1's check of the head and the unreadable file, were not caught in 300 seeds once the real log ran here. Each got a drill,
 which catches it within 30.
+
+## Reads that take time
+
+Reads took no time, so no thread ever ran in the middle of a search, a rebase or a merge, and the code for a cold disk never ran at all.
+Now a drive has one queue, with caps on operations and bytes, under a cache of pages. A page that is read again comes from the device, rot included.
+
+Four places read a pack file in a monitor: a rebase, an adoption, a slab's first check, and taking in slabs that had been unreadable or had left. The first three now hold
+a `Permits`. The last reads first, and then takes the slabs in only if nothing has changed. A run that listed all such reads found one more, the catalog's spilled
+version records. Those reads still take no time, and any other in a monitor fails the run.
+
+| Tried | Outcome |
+|---|---|
+| A small cache in any seed | 92,000 events a seed, and one of 300 failed: with 2 bits of hash each lookup reads most of its shard, and `verify` of 444 strings took over a minute. No real hash does that. |
+| A small cache only with the whole hash | 64,000 to 69,000 events a seed, against about 47,000 in 16 seeds with no such disk. Chosen. |
+
+The guess was that these schedules would expose an old bug in storage. In 800 seeds they did not. Ten failed, in two ways that were both the snapshot drill's own.

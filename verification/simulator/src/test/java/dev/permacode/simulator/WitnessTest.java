@@ -198,6 +198,27 @@ class WitnessTest {
   }
 
   @Test
+  void aLeaderThatAloneHasLostItHandsOverAndIsNamed() {
+    Host blind = cluster.leader().orElseThrow();
+    witness.unmountOn(blind);
+    scene.world.runFor(Scene.LIMIT.multipliedBy(2));
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    assertThat(call(Permacode::status).problems())
+        .singleElement()
+        .asString()
+        .contains(blind.address() + ": Its witness /witness is not the cluster's");
+  }
+
+  /** The next could not say what is latest. */
+  @ParameterizedTest
+  @EnumSource(names = {"FAILING", "HANGING", "UNMOUNTED"})
+  void noLeaderHandsOverWhileAllHaveLostIt(Health health) {
+    witness.setHealth(health);
+    scene.world.runFor(Scene.LIMIT.multipliedBy(2));
+    assertThat(latest()).isEqualTo(1);
+  }
+
+  @Test
   void repairGoesOnWithoutIt() {
     witness.setHealth(Health.FAILING);
     Host holder =

@@ -32,6 +32,9 @@ final class WitnessKeeper {
   /** A history that another has left behind stops calling its head the latest after this. */
   private static final Duration LONGEST_IDLE = Duration.ofSeconds(30);
 
+  /** Time for every voter to look for itself, and to give up waiting for an answer. */
+  private static final Duration UNTIL_ALL_KNOW = Duration.ofSeconds(25);
+
   /** How the round that served the requests up to this one ended. */
   private record Outcome(long request, WitnessState state, String trouble) {}
 
@@ -43,6 +46,9 @@ final class WitnessKeeper {
   private final Signal news;
   private final AtomicLong requests = new AtomicLong(1);
   private volatile Outcome last = new Outcome(0, WitnessState.DOWN, "");
+
+  /** Passes once no round has succeeded for long, though they were due. */
+  private volatile Optional<Deadline> away = Optional.empty();
 
   /** Of the round that runs. Once it has passed, no request waits for that. */
   private volatile Optional<Deadline> roundDue = Optional.empty();
@@ -80,12 +86,14 @@ final class WitnessKeeper {
   }
 
   private void serve(long request) {
+    away = away.or(() -> Optional.of(new Deadline(office.scheduler, UNTIL_ALL_KNOW)));
     roundDue = Optional.of(new Deadline(office.scheduler, PATIENCE));
     try {
       boolean vouches =
           round.run(
               held -> {
                 records = Optional.of(held);
+                away = Optional.empty();
                 end(new Outcome(request, WitnessState.UP, ""));
               });
       if (!vouches) {
@@ -137,6 +145,10 @@ final class WitnessKeeper {
     return !hangs() && news.await(() -> last.request() >= request, PATIENCE)
         ? last
         : new Outcome(request, WitnessState.DOWN, silence());
+  }
+
+  boolean isLongAway() {
+    return !isUnused() && away.filter(Deadline::passed).isPresent();
   }
 
   private boolean hangs() {

@@ -32,6 +32,7 @@ public final class SimWitness {
   private final SortedMap<String, byte[]> underTheMount = new TreeMap<>();
   private Health health = Health.SOUND;
   private CompletableFuture<Boolean> changed = new CompletableFuture<>();
+  private final Set<String> unmountedOn = new TreeSet<>();
   private int writes;
 
   public SimWitness(World world) {
@@ -50,6 +51,10 @@ public final class SimWitness {
     CompletableFuture<Boolean> awaited = changed;
     changed = new CompletableFuture<>();
     awaited.complete(true);
+  }
+
+  public void unmountOn(Host host) {
+    unmountedOn.add(host.name());
   }
 
   public SortedMap<String, byte[]> files() {
@@ -72,12 +77,14 @@ public final class SimWitness {
         .orElse(0);
   }
 
-  private SortedMap<String, byte[]> inSight() {
-    return health == Health.UNMOUNTED ? underTheMount : files;
-  }
-
   public WitnessStore seenBy(SimProcess process) {
     return new WitnessStore() {
+      private SortedMap<String, byte[]> inSight() {
+        return health == Health.UNMOUNTED || unmountedOn.contains(process.host())
+            ? underTheMount
+            : files;
+      }
+
       // One way, there or back.
       private void travel() {
         process.sleep(world.chance().micros(50, 10_000));

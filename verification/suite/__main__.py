@@ -3,7 +3,6 @@
 import argparse
 import fcntl
 import os
-import re
 import shutil
 import signal
 import sys
@@ -11,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from changes import Changes, changed_files
-from jobs import Job, Scheduler, usable_cores
+from jobs import Scheduler
 from modules import Module, TestClass, read_modules
 from plan import PLANTS, SIMULATOR, Plan
 from report import Report
@@ -28,20 +27,19 @@ class BuildFailed(Exception):
 
 
 class Suite:
-    def __init__(self) -> None:
-        self.cores = usable_cores()
+    def __init__(self, cores: int) -> None:
+        self.cores = cores
         self.times = read_times()
         self.plan = Plan(CHECKOUT, OUTPUT, self.cores, self.times)
         self.report = Report()
         self.scheduler = Scheduler(self.cores, self.report.note)
+        self.launcher = self.plan.launcher()
 
     def run_all(self) -> None:
         plan = self.plan
-        build, launcher = plan.build("-Dquick"), plan.launcher()
-        self.scheduler.add([build, launcher, plan.script_linters(), plan.own_tests()])
-        self.scheduler.add([plan.java_linters(), *plan.models()])
-        self.scheduler.add(plan.tests(_classes(self._await(build)), launcher))
-        self.scheduler.run()
+        self.scheduler.add([self.launcher, plan.script_linters(), plan.own_tests()])
+        self.scheduler.add([*plan.models(), plan.java_linters()])
+        self._run(_classes(self._build("-Dquick")))
 
     def run_named(self, names: list[str]) -> None:
         classes = _classes(self._build("-Dquick"))
@@ -60,37 +58,37 @@ class Suite:
             self.scheduler.add([plan.own_tests()])
         if changes.are_under("verification/model"):
             self.scheduler.add(plan.models())
+        if not changes.need_caches:
+            os.environ["PERMACODE_AOT"] = "off"
+        if changes.alter_the_product:
+            self.scheduler.add([self.launcher])
         modules = {module.name: module for module in self._build(*_lint_only(changes.to_lint))}
         classes = {test.name: test for test in _classes(list(modules.values()))}
         plants = classes.pop(PLANTS)
         chosen, left_out = changes.choose(classes.values(), self.times, self.cores)
-        if changes.reach(modules["cli"]) and classes[ONE_REAL_LOAD] not in chosen:
+        if changes.alter_the_product and classes[ONE_REAL_LOAD] not in chosen:
             chosen.append(classes[ONE_REAL_LOAD])
         if changes.reach(modules[SIMULATOR]) or changes.are_under(SIMULATOR):
             self.scheduler.add([plan.seeds(modules[SIMULATOR], QUICK_SEEDS)])
             chosen.append(plants)
         if names := [test.name for test in left_out if test not in chosen]:
-            print("Related tests that don't fit in the time:\n  bin/test", *names)
-        if not any(re.search("AOT|aot", test.text) for test in chosen):
-            os.environ.setdefault("PERMACODE_AOT", "off")
+            print(f"{len(names)} related tests don't fit in the time. The nearest:")
+            print("  bin/test", *names[:15])
         self._run(chosen, "-Dplants.in=" + ",".join(file.stem for file in changes.java))
 
     def _build(self, *options: str) -> list[Module]:
         build = self.plan.build(*options)
         self.scheduler.add([build])
-        return self._await(build)
-
-    def _await(self, build: Job) -> list[Module]:
         self.scheduler.run(until=build)
         if build.status != 0:
             raise BuildFailed
         return read_modules(CHECKOUT, self.plan.description)
 
     def _run(self, classes: list[TestClass], *properties: str) -> None:
-        launcher = self.plan.launcher()
-        if any(test.module.starts_commands for test in classes):
-            self.scheduler.add([launcher])
-        self.scheduler.add(self.plan.tests(classes, launcher, properties))
+        jobs = list(self.plan.tests(classes, self.launcher, properties))
+        if any(job.after for job in jobs):
+            self.scheduler.add([self.launcher])
+        self.scheduler.add(jobs)
         self.scheduler.run()
 
 
@@ -128,6 +126,7 @@ def main() -> int:
         description=__doc__,
         epilog="Other options go to Maven: bin/test -pl cli -am -Dtest=InputTest",
     )
+    parser.add_argument("--cores", type=int, default=1, help="plan for this many (default: all)")
     choice = parser.add_mutually_exclusive_group()
     choice.add_argument("names", nargs="*", default=[], help="only these classes or modules")
     choice.add_argument(
@@ -154,7 +153,7 @@ def main() -> int:
         OUTPUT.mkdir()
         for ending in (signal.SIGTERM, signal.SIGHUP):
             signal.signal(ending, signal.default_int_handler)
-        suite = Suite()
+        suite = Suite(max(1, options.cores))
         finished = False
         try:
             with suppress(BuildFailed, KeyboardInterrupt):

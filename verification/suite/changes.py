@@ -11,6 +11,8 @@ from times import Times
 
 # With the builds and the seeds, this fills under three minutes.
 CORE_SECONDS_FOR_EACH_CORE = 45
+CACHES = re.compile(r"AOT|\.aot")
+PRODUCT = re.compile(r"bin/(permacode|lib/)|(?!bench|verification).*(/src/main/|pom\.xml)")
 
 
 def changed_files(checkout: Path, base: str) -> list[Path]:
@@ -37,6 +39,16 @@ class Changes:
 
     def are_under(self, folder: str) -> bool:
         return any(file.is_relative_to(self._checkout / folder) for file in self.files)
+
+    @property
+    def alter_the_product(self) -> bool:
+        names = (str(file.relative_to(self._checkout)) for file in self.files)
+        return any(PRODUCT.match(name) for name in names)
+
+    @property
+    def need_caches(self) -> bool:
+        """Training the launcher's caches takes longer than it saves, so only their tests get it."""
+        return any(CACHES.search(file.read_text()) for file in self.java if file.exists())
 
     def reach(self, module: Module) -> bool:
         """Whether the product's source has changed in that module, or in one that it uses."""
@@ -72,7 +84,7 @@ class Changes:
         chosen, left_out = [], []
         budget: float = CORE_SECONDS_FOR_EACH_CORE * cores
         for test in sorted(related, key=lambda test: (related[test], costs[test])):
-            if related[test] == 0 or costs[test] <= budget:
+            if related[test] == 0 or (costs[test] <= budget and not CACHES.search(test.text)):
                 chosen.append(test)
                 budget -= costs[test]
             else:

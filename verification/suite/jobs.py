@@ -11,14 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
-GIB_PER_CORE = 3
 PR_SET_CHILD_SUBREAPER = 36
-
-
-def usable_cores() -> int:
-    """The cores that this process may use, or fewer if memory would run out first."""
-    memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return max(1, min(len(os.sched_getaffinity(0)), memory // (GIB_PER_CORE << 30)))
 
 
 def _children() -> list[int]:
@@ -71,7 +64,7 @@ class Scheduler:
         return time.monotonic() - self._began
 
     def add(self, jobs: Iterable[Job]) -> None:
-        self.jobs += jobs
+        self.jobs += [job for job in jobs if job not in self.jobs]
 
     def run(self, until: Job | None = None) -> None:
         """Returns once that job has ended, or else all of them."""

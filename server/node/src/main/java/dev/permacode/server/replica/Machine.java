@@ -54,7 +54,7 @@ record Machine(
         disk,
         membership,
         seenVersions,
-        new Throttle(scheduler),
+        new Throttle(scheduler, membership::isFailing),
         memoryBytes,
         new Budget(memoryBytes / 5),
         new Budget(memoryBytes / 16),

@@ -130,3 +130,22 @@ What is left is a file that is copied out of a table which 0.4.0, or a session w
 
 The root is that Spark's schema carries the mark, and every writer copies a schema. We thought of a writer of our own that puts the mark only under the footer's own key, which Spark never
 copies. But either all that Spark has written so far would need a vouch, or the first guard would be needed anyway. It was not built.
+
+### What it costs
+
+One run of PySpark 4.1.2 on four cores of a machine that was overloaded and lost about half of its CPU to its host, in a barely warm JVM. So these are rough, and 0.4.0 was not timed beside them.
+
+| | Jobs | The driver's process |
+|---|---|---|
+| Tracing a union of 21 scans, called from Python | 0 | 1.1 ms on the clock |
+| `decode` of one file | 2 | 0.56 core-s |
+| `decode` of 1,000 files of 100 rows | 2 | 8.8 core-s |
+| A plain scan of those files | 1 | 3.5 core-s |
+| A write of 300 columns of integers that are no codes | 1 | 0.89 core-s |
+
+The walk is nothing beside the job over the footers, which 0.4.0 ran too: about 5 core-ms a file at most. A `decode` or `vouch` runs one for each scan, and so does a write for each column that
+shows a mark or is named `…_code`. Other queries and checkpoints are no longer looked at. The connector lost about 600 lines, where we had hoped for 1,000: `vouch`, the tables' logs and
+the words of a refusal are new.
+
+Of the scripts that showed earlier bugs, two need the new step. The sound Delta table decodes all 200 rows after `OPTIMIZE` in a copy that vouches. The one for long values decodes computed
+codes, and no longer finishes as it is. `ValueChecks` has the same check with a vouch.

@@ -184,7 +184,7 @@ final class Outputs {
 
   /** Whether no log has grown since it was read, and no folder has come. */
   boolean isUnchanged() throws IOException {
-    if (heads.values().stream().allMatch(head -> head == 0) && unfinished.isEmpty()) {
+    if (outputFolders.isEmpty() && heads.values().stream().allMatch(head -> head == 0)) {
       return true;
     }
     for (var head : heads.entrySet()) {

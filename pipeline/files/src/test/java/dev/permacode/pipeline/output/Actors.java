@@ -88,6 +88,16 @@ final class Actors implements Scheduler {
       return living.contains(this);
     }
 
+    /** The same, whether or not it sleeps meanwhile. */
+    boolean stepThroughSleeps(int requests) {
+      long end = time + requests;
+      boolean lives = living.contains(this);
+      while (lives && time < end) {
+        lives = step((int) (end - time));
+      }
+      return lives;
+    }
+
     void kill() {
       isKilled = true;
       var _ = step(0);

@@ -19,7 +19,6 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,8 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
  * {@code -Doutputs.first=S} starts at another.
  */
 final class OverlappingRunsTest {
-  private static final int SEEDS = Integer.getInteger("outputs.seeds", 200);
+  private static final int SEEDS = Integer.getInteger("outputs.seeds", 300);
   private static final int FIRST = Integer.getInteger("outputs.first", 0);
+  private static final String PROMISES = "KEPT|GONE|UNMIXED|SERIAL|MISSED|MENDS";
 
   private int reads;
   private int refusals;
@@ -54,41 +54,71 @@ final class OverlappingRunsTest {
   }
 
   @Test
+  void eachRunOfAPairIsOvertakenByTheOtherAtEveryStep() {
+    onVirtualThread(() -> overtakeInPairs((_, _, _) -> {}));
+  }
+
+  @Test
   void aStoreThatCreatesAFileTwiceIsFoundOut() {
-    assertFoundOut(
-        _ ->
-            (method, target, _) -> {
-              if (method.equals("create")) {
-                target.delete();
-              }
-            });
+    Actors.Fault replaces =
+        (method, target, _) -> {
+          if (method.equals("create")) {
+            target.delete();
+          }
+        };
+    assertThatThrownBy(() -> onVirtualThread(() -> overtakeInPairs(replaces)))
+        .hasMessageFindingMatch(PROMISES);
+  }
+
+  private static void overtakeInPairs(Actors.Fault fault) {
+    for (List<String> pair :
+        List.of(
+            List.of("a", "b"),
+            List.of("a --id h1", "b --id h2"),
+            List.of("a --id h1 --append", "b --id h2"),
+            List.of("a --id h1 --append", "a=y --id h2 --append"),
+            List.of("a --id h1 --append", "b --revision 2 --overwrite"),
+            List.of("eu/a", "b --revision 2 --out out/eu"))) {
+      overtake(LoadLine.of(pair.getFirst()), LoadLine.of(pair.getLast()), fault);
+      overtake(LoadLine.of(pair.getLast()), LoadLine.of(pair.getFirst()), fault);
+    }
+  }
+
+  private static void overtake(LoadLine slow, LoadLine quick, Actors.Fault fault) {
+    boolean lives = true;
+    for (int pause = 0; lives; pause++) {
+      Lake lake = new Lake(new ObjectStore().at("/lake"), pause);
+      lake.actors.fault = fault;
+      Promises promises = new Promises(lake);
+      Actors.Actor paused = lake.start(slow, 0).actor;
+      lives = paused.step(pause);
+      paused.pause();
+      var _ = lake.alone(quick);
+      assertThat(paused.stepThroughSleeps(100_000)).isFalse();
+      var _ = promises.read("out");
+      assertThat(lake.confirmed()).as("MENDS: one of two runs succeeds").isNotEmpty();
+    }
   }
 
   @Test
   void aStoreThatPublishesADraftTwiceIsFoundOut() {
-    assertFoundOut(
-        store -> {
-          Map<String, byte[]> copies = new HashMap<>();
-          return (method, _, _) -> {
-            if (method.equals("publish")) {
-              copies.putAll(store.uploads);
-              store.uploads.putAll(copies);
-            }
-          };
-        });
-  }
-
-  private void assertFoundOut(Function<ObjectStore, Actors.Fault> fault) {
     assertThatThrownBy(
             () -> {
-              for (int seed = 0; seed < 5_000; seed++) {
+              for (int seed = 0; seed < 1_000; seed++) {
                 ObjectStore store = new ObjectStore();
                 Lake lake = new Lake(store.at("/lake"), seed);
-                lake.actors.fault = fault.apply(store);
+                Map<String, byte[]> copies = new HashMap<>();
+                lake.actors.fault =
+                    (method, _, _) -> {
+                      if (method.equals("publish")) {
+                        copies.putAll(store.uploads);
+                        store.uploads.putAll(copies);
+                      }
+                    };
                 trial(lake, seed);
               }
             })
-        .hasMessageFindingMatch("KEPT|GONE|UNMIXED|SERIAL|MISSED|MENDS");
+        .hasMessageFindingMatch(PROMISES);
   }
 
   /** Too rare at random: it needs a pause at one request, and a death at another. */
@@ -99,9 +129,9 @@ final class OverlappingRunsTest {
 
   private static void overtakeAtEveryStep() {
     LoadLine replay = LoadLine.of("eu/a us/b");
-    for (int pause = 0, more = 1; more > 0; pause += 7) {
+    for (int pause = 0, more = 1; more > 0; pause += 5) {
       more = 0;
-      for (int death = 0; ; death += 11) {
+      for (int death = 0; ; death += 7) {
         Lake lake = new Lake(new ObjectStore().at("/lake"), pause);
         Promises promises = new Promises(lake);
         assertThat(lake.alone(replay)).isEmpty();
@@ -109,12 +139,32 @@ final class OverlappingRunsTest {
         more |= late.step(pause) ? 1 : 0;
         late.pause();
         var _ = lake.alone(replay);
-        boolean lives = late.step(death);
+        boolean lives = late.stepThroughSleeps(death);
         late.kill();
         var _ = promises.read("out");
         if (!lives) {
           break;
         }
+      }
+    }
+  }
+
+  @Test
+  void aReaderIsOvertakenByAFirstRunAtEveryStep() throws IOException {
+    for (int pause = 0; ; pause++) {
+      Lake lake = new Lake(new ObjectStore().at("/lake"), pause);
+      Promises promises = new Promises(lake);
+      Actors.Actor writer = lake.start(LoadLine.of("a eu/b"), 0).actor;
+      while (!lake.at("out").isFolder()) {
+        assertThat(writer.step(1)).isTrue();
+      }
+      writer.pause();
+      Actors.Actor reader = lake.actors.start(false, () -> promises.read("out"));
+      boolean lives = reader.step(pause);
+      assertThat(writer.step(Integer.MAX_VALUE)).isFalse();
+      assertThat(reader.step(Integer.MAX_VALUE)).isFalse();
+      if (!lives) {
+        break;
       }
     }
   }

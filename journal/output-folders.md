@@ -1,9 +1,78 @@
 # Output folders
 
-**Problem.** No output may replace another load's or part's file, and a clash should be refused before the commit, since a load can't be
-undone. Parts run on different machines and often have inputs of the same name. And nothing may pass for a whole output that isn't one.
+**Problem.** No output may replace another load's or part's file, a clash should be refused before the commit, and nothing may pass for a whole output that isn't one.
+And no retry, however late, may undo a restatement.
 
-Release 0.1.0 kept the first half with locks, and missed the second. Its readers listed a folder and glanced at the manifests' sizes. Eleven
+## Revisions
+
+Up to 0.4.0 (c2d82069) a run worked out whether it was a retry, a replay, a late file or a restatement from paths, sizes, times and fingerprints. That took 6,024 lines in `output` and
+`manifest`, and never converged: three known issues and seven limits were left, and many of the pages in [bugs/](bugs/) are regressions of the fix before. The cause is that a
+retry of a failed export and the next export can be the same bytes under the same command. Only the caller knows which it is.
+
+| Option | |
+|---|---|
+| More evidence: stamps, shapes, corrected options | What 0.4.0 did. [The rest of this page](#reserving-names) has how it got there. |
+| Require an `--id` on every run | Orders nothing: the retry of a run that left no trace still looks new. |
+| The dictionary's version as the order | A failed load commits when it is retried, after its successor. |
+| A table log that readers must follow, as Iceberg has | Spark and DuckDB must be able to read the folder as it is. |
+| **The command gives a number** | A revision is only added to, a higher one replaces it, and a lower one is refused. The default is 1, so a first load, its retry and a late file need no option. |
+
+### The mechanism
+
+A store has no locks, and a run may stall at any request for any time. So each folder has a log, whose next entry is created only if it is absent. A run judges the folder, writes drafts, and
+creates the entry that lists what to delete and publish. Whoever comes next carries that entry out first. Three things make a stalled helper harmless:
+
+- Publishing uses a draft up, so it can't happen twice.
+- Deleted names are never used again. Revision 2 writes `a.r2.csv`, and a name that an appended id loses is retired. Bitmaps keep their names, so a stalled deletion can take a newer one; `count` then refuses the folder.
+- Notes are only listed, and a run deletes only those that it had seen when it judged. Each survey leaves a fresh one, so a run that goes on after its rival has finished is still missed if it dies.
+
+The design began as a Python model. The code departs from it here:
+
+| The model | The code | Why |
+|---|---|---|
+| One manifest for each id, rewritten by each part, and emptied but never deleted | One for each id, revision and part, with all three in its name | 250 parts would rewrite a growing manifest 250 times. Parts that wrote on separate machines can still be gathered into one folder. An id's revision is known from a listing, and a name that is never reused can be deleted. |
+| A file `last` says which entry was carried out | The last entry is done once its last draft has gone | One file, and the only unconditional write, less. The log is listed, which costs S3 a request for each 1,000 entries. |
+| After a lost race, all folders again | DIR's entry fixes the set of folders, and each of those then retries alone | A run's codes can be read only once, so it can't write a used draft again. |
+| A run whose drafts were discarded fails | It succeeds if the folder has its files from the same inputs | A stalled writer and its replacement both exit with 0, as before. |
+| A refusal stands | It is judged again if the log has grown | A folder is in pieces while an entry is carried out. |
+| Readers look only at and below their PATH | A first note also speaks for the folders below, until its run has said where it writes | `lake/hour=*` must not pass over a load into `lake` that met no cluster. |
+| A deleted partition is simply gone | `forget` leaves a log there, one revision higher | Otherwise the same command writes the day back. |
+
+Every file in `_permacode/` starts with `_`. Spark filters hidden names only below the paths that a glob gives it, so `out/*` would otherwise read `log/1` as rows. That is from reading Spark's listing code, and was not tried.
+
+**Room for what is planned.** A worker needs only a draft's name, and hands back a size and a checksum: it touches no log. Each of `code_columns` has its own dictionary and mark, and an entry has a mark for each dictionary's
+name, so a job of several dictionaries adds one optional list of marks and sizes to format 2.
+
+**The output as a witness.** Each entry carries the latest mark for each dictionary's name, so a load checks a folder of any size with one read, and asks the cluster only if it finds one. It asks after it has read the folder.
+A new folder for each hour gives no such evidence.
+
+### What it gave up
+
+- Two parts with a file of one name learn that after the commit, since a note has no names. The loser exits with 3, and passes once its input is renamed.
+- A partition that is deleted whole, or that a copy left out, is not missed.
+- A failed replay of a finished hour stops readers until it is run again. Excusing it would take the guess that it had no late file.
+- Parts take turns at the log. A load on resident workers would have one entry for each folder.
+- The aim was 1,000 lines. The rule itself (`Change`, `FolderOutput`, `LogWriter`, `Notes`, `Destinations`) has 1,200, and the two packages 3,600, with `adopt`, `forget` and the reading of earlier manifests.
+
+### Tests
+
+`OverlappingRunsTest` runs the real writer and reader, one request at a time under a seed, on an object store in memory and on a local folder. `Promises` has the rule for whole commands, and shares no code with them.
+It also pauses one run of a pair, or a reader, at each request in turn, while the other finishes.
+
+- **Found:** at seed 229 a reader took a DIR's files without its partitions'. It had paused while the folder had no log, and skipped its second look for that reason. Three planted bugs all "failing" at that one seed gave it away.
+- **Planted in the source, and caught:** an entry left undone (seed 137), an id's revision ignored (23), an input that lacks files (0), names compared without bytes (10), any name taken (10), names reused (25), publishing before
+  deleting (0), and the folders below passed over (0). The test itself plants a store that creates a file twice, and one that publishes a draft twice.
+- **Not shown:** that it catches an ignored floor, another id added without `--append`, or bugs in notes. Only 300 seeds have been run, where the model had 100,000.
+- **Not measured:** the time of a load against 0.4.0, and of many parts in one folder. By count, an appended hour makes the same requests however many came before, and lists its folder once, where 0.4.0 did four times.
+  Each partition now has its own entry, manifest and flushes, made eight folders at a time.
+
+The case encode-brings-back-a-forgotten-day passes unchanged. Its form in which the day had a command of its own would need `--append --id`, and was not run.
+
+The rest of this page is how the earlier releases worked. What it says of reading, of the manifest's name and of flushing still holds.
+
+## Before revisions
+
+Release 0.1.0 kept writers apart with locks, but let a part pass for the whole. Its readers listed a folder and glanced at the manifests' sizes. Eleven
 scripts against real processes each got a wrong answer or a false refusal: `count` beside a finishing writer printed 102 for 30,000; two days
 copied into one folder passed, because dense bitmaps have equal sizes; a second `load` turned an incomplete folder into a complete one; a Parquet
 file swapped for one of the same size and time gave all 1,000 rows another string's code.

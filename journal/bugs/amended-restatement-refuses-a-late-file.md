@@ -17,3 +17,5 @@ Without the last step the file is loaded.
 **Fix.** None was tried. The manifest would have to record when it was first written, by the clock of its store, and keep that through each amendment. Until then, load the late file with an `--id`.
 
 **Test.** `RestatingTest.aFileThatCameAfterARestatementIsNotTakenForAStagedOne`, whose amended case is expected to fail.
+
+**Since 0.4.0**, [revisions](../output-folders.md#revisions) have replaced the rules on this page.

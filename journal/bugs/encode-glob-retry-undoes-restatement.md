@@ -16,3 +16,5 @@ Another command that itself restates is not held to those paths, just as it isn'
 **Test.** `RestatingTest`: `aFailedEncodesGlobWithOneMoreFileDoesNotUndoARestatement`, `anEncodeDoesNotUndoARestatementAfterItsDayWasAwayForAnHour` and, for the bounds, `theNextExportToAFailedEncodesPathsIsNoRetry` and `aFailedNightOfARestatingEncodeStopsNoWiderWindow`.
 
 **Cost.** `encode` and `mark` read the manifests of their folders' restatements. Withdrawn files that are fetched again get new times, so under other words they still pass for the next export. So does a glob with one more file and `--replace-partitions`.
+
+**Since 0.4.0**, [revisions](../output-folders.md#revisions) have replaced the rules on this page.

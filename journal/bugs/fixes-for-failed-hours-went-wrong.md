@@ -21,3 +21,5 @@
 **Cost.** A file that comes late to a folder which was restated after the command's failure needs an `--id`. A killed restatement with no id whose old files are fetched again to the same paths can undo the next night's, as a failed one's can.
 
 **Not fixed.** A refused replay still leaves word of a late raw file in the restated day, even if the restatement has its rows under another name. Nothing tells those from new rows, so it takes `forget`. `RestatingTest.aRefusedReplayLeavesNoWordOfALateFileWhoseRowsTheRestatementHas` is expected to fail.
+
+**Since 0.4.0**, [revisions](../output-folders.md#revisions) have replaced the rules on this page.

@@ -39,3 +39,5 @@ The good run is the next export of a table that is replaced each day, with no id
 
 **A fault of the model.** In seeds 6326 and 7843 of `SequencesTest` the folder was right. A load with an id went back with `--overwrite`, and `Expectations` left it its old place in the order. So it wanted another job's replay
 to remove that file, which would undo a later command. There, no rerun removes such a file now.
+
+**Since 0.4.0**, [revisions](../output-folders.md#revisions) have replaced the rules on this page.

@@ -26,3 +26,5 @@ It took a restating job's own retry for a restatement (own-retry-counts-as-a-res
 
 **`SequencesTest`** had deleted a refused load's claim unseen if any of its files was empty or came from another PATH. Without that allowance 3 of 400 seeds failed. In two, a file of no bytes left word, which it no longer does.
 In the third, known rows came from another PATH under another name, and so are other rows by the manual. The test now checks which files the claim lists. It must have each file whose rows never had that PATH or name, and none that is empty or whose rows always had one of them.
+
+**Since 0.4.0**, [revisions](../output-folders.md#revisions) have replaced the rules on this page.

@@ -8,3 +8,5 @@
 - **Meanwhile:** Use a new folder for each day or month.
 - **Fix to try:** An index of the manifests by output name and folder, which can be rebuilt from them. Not tried, since the bug costs only time.
 - **Test:** None, since tests assert no speeds.
+
+**Since 0.4.0**, [revisions](../output-folders.md#revisions) have replaced the rules on this page.

@@ -20,3 +20,5 @@ A PATH that ended in `/.` hid its link, so `current/.` could be pointed at a new
 
 **No fix** for a restatement from another PATH, a glob's included, under new names. The good run is the same command with the same files, where those are the hour's late rows or the next hour's. Only their user knows which, and
 to refuse both would stop every hourly load into a shared folder. `RestatingTest.anInputThatHasGoneFromThePathMayBeRestatedOrAddedTo` ends with that run. A shell that has changed into a link passes on only where it leads, so there `.` is another PATH too.
+
+**Since 0.4.0**, [revisions](../output-folders.md#revisions) have replaced the rules on this page.

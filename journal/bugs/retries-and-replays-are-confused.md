@@ -14,3 +14,5 @@ The third test replaces one that set a changed file's time back, and expected it
 
 **Cost.** The claim of a job with no id has 19 more bytes for each input, and takes one more look at each. A job that always has `--overwrite` and fetches its input to a new folder needs `forget` after a failed rerun of a finished hour.
 A new export with the very sizes and times of the old one still passes for it.
+
+**Since 0.4.0**, [revisions](../output-folders.md#revisions) have replaced the rules on this page.

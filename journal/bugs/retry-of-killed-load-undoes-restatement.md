@@ -35,3 +35,5 @@ Writing forgotten files again needs `--overwrite`. A load with no id whose claim
 
 **No fix** for a run that is killed before its first claim, or that can't write one. It has not yet called the cluster either, so nothing anywhere differs from a story in which it was never started. There its retry is the first
 run of a new restatement, which must be done (`TwinsTest`). The claim is the first thing that a command writes. Only the scheduler knows that there was an earlier try.
+
+**Since 0.4.0**, [revisions](../output-folders.md#revisions) have replaced the rules on this page.

@@ -24,3 +24,5 @@ Claims and tombstones have optional fields.
 
 **No fix** where all of the staged files are written after the restatement, and a glob gives the retry other words. The failed run knew no name, size or bytes of theirs, so they look just like the next export to that folder, which must be let in
 (`aStagedNightDoesNotStopAGlobOverFreshExports`).
+
+**Since 0.4.0**, [revisions](../output-folders.md#revisions) have replaced the rules on this page.

@@ -51,7 +51,7 @@ final class CodesTest extends Workbench {
     }
     List<Running> racing = new ArrayList<>();
     for (int load = 0; load < 8; load++) {
-      racing.add(start("load", load + ".txt", "--id", load, "--out", "out"));
+      racing.add(start("load", load + ".txt", "--append", "--id", load, "--out", "out"));
     }
     for (Running load : racing) {
       load.await().succeeded();

@@ -86,7 +86,7 @@ final class HistoryTest extends Workbench {
 
   @Test
   void aCommandThatHasSeenMoreRefusesARestoredCluster() throws Exception {
-    try (TestCluster cluster = TestCluster.of(1)) {
+    try (TestCluster cluster = TestCluster.of(1, "--witness", "none")) {
       create(cluster, new Model(), "--replicas", 1);
       cluster.stop().succeeded();
       inFolderOf(cluster, "cp -a node-0 copy");
@@ -150,7 +150,7 @@ final class HistoryTest extends Workbench {
 
   @Test
   void norDoesItVouchForARestoreThatLacksAWholeDictionary() throws Exception {
-    try (TestCluster cluster = TestCluster.of(1)) {
+    try (TestCluster cluster = TestCluster.of(1, "--witness", "none")) {
       create(cluster, new Model(), "--replicas", 1);
       cluster.stop().succeeded();
       inFolderOf(cluster, "cp -a node-0 copy");

@@ -31,12 +31,19 @@ The leader's `WitnessRound` lists the folder, judges each entry by its content, 
 - **The catalog adopts a witness** by a random identity, which is also a file's name there. Zero means that it has none, which covers a new cluster, format 3 and `none` alike. A folder without
   that file is *missing*: loads wait, since a mount may only be late. Nodes that each have a folder of their own can't take turns unnoticed, and each voter reads the witness so that `status` says so before it has to lead.
 - **Lost heads are carried** from entry to entry until they are given up. Otherwise the `resume` of one dictionary would erase what another has lost. A lost dictionary is kept by its name.
+- **A leader that alone can't read it hands over** after 25 s. It doesn't if any other voter is in trouble too, since a new leader that has never reached the witness can't even say what is latest.
 - **A stopped catalog writes nothing,** so the newest folders can be put back.
 - **The witness never clears the doubt about a copied log.** It could, and a copy to new disks would need no command. But a backup that took the witness along would then pass, which today's rule catches.
 - **The default on loopback** is never adopted, so it only adds doubt. Refusing `init` wherever it has an entry would break every script that makes a test cluster on fixed ports. All of the nodes are on one
   machine, so it links to their folders, and knows a cluster only while one exists.
 
 A `resume` is still a choice between histories. If both ran, the chosen one may hold a version that it never confirmed, with codes that the other did. Marks tell them apart.
+
+## Cost
+
+A commit waits for two listings and one new file, which in a folder is two syncs. They run beside the nodes' own writing down of the version, and the delete comes afterwards. Commits that wait together
+share a round: in the simulator, twelve loads at once take at most six. An idle leader writes every 30 s and for each `status`, and each voter lists every 10 s, or every second while loads commit.
+These are counts. The time that they add on real disks has not been measured.
 
 ## Checks
 
@@ -46,5 +53,6 @@ simulator's seeds have a witness that fails, hangs and is unmounted, and some en
 ## Wrong guesses
 
 - The first `resume` after a whole dictionary was lost stopped everything again: the round that was to record the `resume` found the dictionary still missing. A leader now remembers that it has stopped for it.
+- That fix still missed a restart between the new entry and the delete of the old, whose head differed from the carried one. Lost dictionaries are now matched by their identity alone.
 - A writer hears of the head when its load opens. With the witness down, "latest" was then older than what that client had seen, which it takes for lost history. It now names what it has seen, and waits. This was found by reading.
 - A request that asked for a round, and then waited for one, cost two writes for each commit. Requests now only wake the task, which writes if the catalog is ahead.

@@ -122,7 +122,7 @@ public final class Cluster implements Closeable {
    * on the one that is wiped.
    */
   public Cluster copyWithout(Node wiped, Path home) throws IOException {
-    Set<Feature> kept = EnumSet.of(Feature.TLS, Feature.RELAYS);
+    Set<Feature> kept = EnumSet.of(Feature.TLS, Feature.RELAYS, Feature.NO_WITNESS);
     kept.retainAll(features);
     Cluster copy =
         new Cluster(
@@ -136,6 +136,7 @@ public final class Cluster implements Closeable {
             network.twin());
     nodes.forEach(Node::freeze);
     try {
+      Folders.copy(witness(), copy.witness());
       for (Node node : nodes) {
         Node twin = copy.addNode(node.index);
         if (!node.equals(wiped)) {
@@ -146,6 +147,10 @@ public final class Cluster implements Closeable {
       nodes.forEach(Node::thaw);
     }
     return copy;
+  }
+
+  private Path witness() {
+    return folder.resolve("witness");
   }
 
   public boolean has(Feature feature) {
@@ -184,7 +189,7 @@ public final class Cluster implements Closeable {
             "--listen=" + network.address(index),
             "--http=" + network.sidePort(index, 1),
             "--seeds=" + addresses(),
-            "--witness=" + folder.resolve("witness"),
+            "--witness=" + (has(Feature.NO_WITNESS) ? "none" : witness()),
             "--memory=256m",
             "--repair-after=" + repairAfter.toSeconds(),
             "--abandon-after=4",

@@ -32,6 +32,7 @@ The leader's `WitnessRound` lists the folder, judges each entry by its content, 
   that file is *missing*: loads wait, since a mount may only be late. Nodes that each have a folder of their own can't take turns unnoticed, and each voter reads the witness so that `status` says so before it has to lead.
 - **Lost heads are carried** from entry to entry until they are given up. Otherwise the `resume` of one dictionary would erase what another has lost. A lost dictionary is kept by its name.
 - **A leader that alone can't read it hands over** after 25 s. It doesn't if any other voter is in trouble too, since a new leader that has never reached the witness can't even say what is latest.
+- **A move stays one history.** Entries name the catalog's origin, and a leader also judges those of its kin at other addresses. A staging copy on the same witness would then stop its original, so two that are seen to run at once are noted as apart.
 - **A stopped catalog writes nothing,** so the newest folders can be put back.
 - **The witness never clears the doubt about a copied log.** It could, and a copy to new disks would need no command. But a backup that took the witness along would then pass, which today's rule catches.
 - **The default on loopback** is never adopted, so it only adds doubt. Refusing `init` wherever it has an entry would break every script that makes a test cluster on fixed ports. All of the nodes are on one
@@ -54,5 +55,6 @@ simulator's seeds have a witness that fails, hangs and is unmounted, and some en
 
 - The first `resume` after a whole dictionary was lost stopped everything again: the round that was to record the `resume` found the dictionary still missing. A leader now remembers that it has stopped for it.
 - That fix still missed a restart between the new entry and the delete of the old, whose head differed from the carried one. Lost dictionaries are now matched by their identity alone.
+- Other clusters' entries were first read only by a cluster with none of its own, and only for dictionaries that it knew. An independent tester gave a code twice in both gaps: by a restore elsewhere from before a `create`, and by a backup from before a move, at its old addresses.
 - A writer hears of the head when its load opens. With the witness down, "latest" was then older than what that client had seen, which it takes for lost history. It now names what it has seen, and waits. This was found by reading.
 - A request that asked for a round, and then waited for one, cost two writes for each commit. Requests now only wake the task, which writes if the catalog is ahead.

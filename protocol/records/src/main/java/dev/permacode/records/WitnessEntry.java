@@ -8,8 +8,10 @@ import java.util.List;
  *
  * @param lost what earlier entries said, and the catalog lacks. It is carried on until an operator
  *     has given it up.
+ * @param apart copies or originals of this cluster that have run beside it, and so go their own way
  */
-public record WitnessEntry(@Tag(1) List<Reached> dictionaries, @Tag(2) List<Reached> lost) {
+public record WitnessEntry(
+    @Tag(1) List<Reached> dictionaries, @Tag(2) List<Reached> lost, @Tag(3) long[] apart) {
   /**
    * A dictionary's newest version and rule.
    *

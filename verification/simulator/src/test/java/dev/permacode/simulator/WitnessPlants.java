@@ -30,11 +30,11 @@ final class WitnessPlants {
           new Plant(
               "the witness is not read again after a write",
               "test WitnessTest ofTwoHistoriesThatBothRunOnlyOneConfirmsACode",
-              new Edit(ROUND, "files.read(cluster).names().equals(expected)", "true")),
+              new Edit(ROUND, "files.read(cluster, 0).names().equals(expected)", "true")),
           new Plant(
               "an entry forgets what another dictionary has lost",
               "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
-              new Edit(ROUND, "(standing.ofAll(), lost)", "(standing.ofAll(), List.of())")),
+              new Edit(ROUND, "(standing.ofAll(), lost,", "(standing.ofAll(), List.of(),")),
           new Plant(
               "an earlier resume excuses a lost version",
               "test WitnessTest aLostVersionThatAddedNoCodeIsStillLost",

@@ -270,15 +270,61 @@ class WitnessTest {
     List<Drive.Image> old = scene.copyDisks();
     load(IDS, "banana");
     cluster.hosts().forEach(Host::retire);
-    List<Address> moved = IntStream.range(0, 4).mapToObj(n -> new Address("m" + n, 7000)).toList();
-    IntStream.range(0, 4)
-        .forEach(n -> cluster.addHost(moved.get(n), old.get(n), moved.subList(0, 3)));
-    scene.world.runFor(A_WHILE);
-    Scene.Client operator = scene.new Client(moved);
+    Scene.Client operator = startAt("m", old);
     assertThat(scene.finish(operator.start(Permacode::resumeWithNothingLost)).exceptionNow())
         .hasMessageContaining("up to 2");
     operator.call(it -> it.resume(IDS, 2));
     assertThat(operator.<Long>call(it -> load(it, IDS, "cherry"))).isEqualTo(3);
+  }
+
+  /** Starts the disks at the addresses of these names, and returns a client of theirs. */
+  private Scene.Client startAt(String prefix, List<Drive.Image> disks) {
+    List<Address> at = IntStream.range(0, 4).mapToObj(n -> new Address(prefix + n, 7000)).toList();
+    IntStream.range(0, 4).forEach(n -> cluster.addHost(at.get(n), disks.get(n), at.subList(0, 3)));
+    scene.world.runFor(A_WHILE);
+    return scene.new Client(at);
+  }
+
+  @Test
+  void andToADictionaryThatItLacksWhole() {
+    List<Drive.Image> old = scene.copyDisks();
+    create("lost");
+    load("lost", "banana");
+    cluster.hosts().forEach(Host::retire);
+    Scene.Client operator = startAt("m", old);
+    assertThat(scene.finish(operator.start(Permacode::resumeWithNothingLost)).exceptionNow())
+        .hasMessageContaining("'lost'");
+    operator.call(it -> it.resume(IDS, 1));
+    operator.call(it -> it.create("lost", DictionaryOptions.defaults().withShards(1)));
+    assertThat(scene.finish(operator.start(it -> load(it, "lost", "cherry"))).exceptionNow())
+        .hasMessageContaining("codes up to 1");
+  }
+
+  @Test
+  void aBackupFromBeforeAMoveIsHeldToWhatFollowedIt() {
+    List<Drive.Image> old = scene.copyDisks();
+    cluster.hosts().forEach(Host::retire);
+    Scene.Client moved = startAt("m", old);
+    moved.call(Permacode::resumeWithNothingLost);
+    assertThat(moved.<Long>call(it -> load(it, IDS, "banana"))).isEqualTo(2);
+    cluster.hosts().forEach(Host::retire);
+    startAt("n", old);
+    failure(Kind.HALTED, it -> load(it, IDS, "cherry"));
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("up to 2");
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+  }
+
+  @Test
+  void aCopyBesideItsRunningOriginalNeverStopsIt() {
+    Scene.Client copy = startAt("m", scene.copyDisks());
+    copy.call(Permacode::resumeWithNothingLost);
+    for (long code = 2; code <= 3; code++) {
+      String value = "value-" + code;
+      assertThat(copy.<Long>call(it -> load(it, IDS, "copy-" + value))).isEqualTo(code);
+      assertThat(load(IDS, value)).isEqualTo(code);
+      restore(scene.copyDisks());
+    }
   }
 
   /** The other history's own disks all say that it is the only one. */

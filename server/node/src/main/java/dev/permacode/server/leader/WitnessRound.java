@@ -6,6 +6,7 @@ import dev.permacode.records.Command;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.witness.Kin;
 import dev.permacode.server.witness.Standing;
 import dev.permacode.server.witness.Witness;
 import dev.permacode.server.witness.WitnessFiles;
@@ -36,6 +37,7 @@ final class WitnessRound {
   private final Standing standing;
   private final Optional<WitnessFiles> place;
 
+  private final Kin kin = new Kin();
   private final Set<Long> missed = new HashSet<>();
 
   /** What has come to light as lost, and stands in the way of a word that nothing is. */
@@ -61,8 +63,10 @@ final class WitnessRound {
     WitnessFiles files = place.get();
     long cluster = office.consensus.identity();
     long identity = catalog.witness();
-    for (Contents before = files.read(cluster); ; before = files.read(cluster)) {
-      List<Reached> lost = judge(files, before);
+    long origin = witness.isNamed() ? catalog.origin() : 0;
+    while (true) {
+      Contents before = files.read(cluster, origin);
+      List<Reached> lost = judge(before);
       if (identity != 0 && !(witness.isNamed() && before.vouchesAs(identity))) {
         return false;
       } else if (!catalog.isAnyOpen() && !catalog.topology().layouts().isEmpty()) {
@@ -70,18 +74,19 @@ final class WitnessRound {
         tell.accept(standing.furthestHeld(before.reached()));
         return true;
       }
-      WitnessEntry entry = new WitnessEntry(standing.ofAll(), lost);
+      WitnessEntry entry = new WitnessEntry(standing.ofAll(), lost, kin.apart());
       if (!office.isHeld()) {
         // A state that is being rebuilt is old, and the lead is given up before that begins.
         throw PermacodeException.unavailable("This node no longer leads the catalog.");
       }
-      String own = files.add(cluster, office.scheduler.randomLong(), entry);
+      String own = files.add(cluster, origin, office.scheduler.randomLong(), entry);
       Set<String> expected = new TreeSet<>(before.names());
       expected.add(own);
-      if (files.read(cluster).names().equals(expected)) {
+      if (files.read(cluster, 0).names().equals(expected)) {
         if (identity == 0 && witness.isNamed()) {
           adopt(files, cluster);
         }
+        kin.noteLeadingBeside(before);
         tell.accept(standing.furthestHeld(entry.dictionaries()));
         files.deleteEntriesOf(before);
         return true;
@@ -98,14 +103,9 @@ final class WitnessRound {
   }
 
   /** Stops what could give a code again. Returns what the next entry must carry on. */
-  private List<Reached> judge(WitnessFiles files, Contents contents) {
+  private List<Reached> judge(Contents contents) {
     List<Reached> seen = new ArrayList<>(contents.reached());
-    if (contents.entries().isEmpty() && witness.isNamed()) {
-      // A restore at new addresses is another cluster, with the same dictionaries.
-      files.readOthersThan(contents.cluster()).stream()
-          .filter(each -> catalog.has(each.dictionary()))
-          .forEach(seen::add);
-    }
+    seen.addAll(kin.toAnswerFor(contents, catalog.isAnyOpen()));
     if (seen.stream().anyMatch(standing::lacks)) {
       // It may only be from a later leader.
       office.barrier();

@@ -6,25 +6,26 @@ import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * A witness's files, none of which is ever changed. CLUSTER-ID.entry is a {@link WitnessEntry}, and
- * the empty CLUSTER-ID.witness gives the witness the identity by which the catalog knows it.
+ * A witness's files, none of which is ever changed. CLUSTER-ID-ORIGIN.entry is a {@link
+ * WitnessEntry}, and the empty CLUSTER-ID.witness gives the witness the identity by which the
+ * catalog knows it.
  */
 public final class WitnessFiles {
   private static final String ENTRY = ".entry";
   private static final String LABEL = ".witness";
   private static final Pattern NAME =
-      Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}\\.(entry|witness)");
+      Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16}){1,2}\\.(entry|witness)");
 
   private final WitnessStore store;
   private final Map<String, WitnessEntry> known = new HashMap<>();
@@ -34,8 +35,14 @@ public final class WitnessFiles {
    *
    * @param names of all of its files
    * @param entries those that can be read, by name
+   * @param kin the entries of other clusters with its origin: those that it was copied or moved
+   *     from or to
    */
-  public record Contents(long cluster, Set<String> names, SortedMap<String, WitnessEntry> entries) {
+  public record Contents(
+      long cluster,
+      Set<String> names,
+      SortedMap<String, WitnessEntry> entries,
+      SortedMap<String, WitnessEntry> kin) {
     /** Whether it is the witness of that identity, and whole. An empty one proves nothing. */
     public boolean vouchesAs(long identity) {
       return names.contains(name(cluster, identity, LABEL))
@@ -57,39 +64,44 @@ public final class WitnessFiles {
     return NAME.matcher(name).matches();
   }
 
-  private static String prefix(long cluster) {
-    return "%016x-".formatted(cluster);
-  }
-
   private static String name(long cluster, long id, String ending) {
-    return prefix(cluster) + "%016x".formatted(id) + ending;
+    return "%016x-%016x%s".formatted(cluster, id, ending);
   }
 
-  private static List<Reached> reachedIn(Collection<WitnessEntry> entries) {
+  public static List<Reached> reachedIn(Collection<WitnessEntry> entries) {
     return entries.stream()
         .flatMap(entry -> Stream.concat(entry.dictionaries().stream(), entry.lost().stream()))
         .toList();
   }
 
-  public Contents read(long cluster) {
-    return read(cluster, name -> name.startsWith(prefix(cluster)));
+  public static long clusterOf(String name) {
+    return HexFormat.fromHexDigitsToLong(name, 0, 16);
   }
 
-  /** What other clusters have written here, such as the one that this was copied from. */
-  public List<Reached> readOthersThan(long cluster) {
-    return read(cluster, name -> !name.startsWith(prefix(cluster))).reached();
+  private static String entryEnding(long origin) {
+    return "-%016x%s".formatted(origin, ENTRY);
   }
 
-  private Contents read(long cluster, Predicate<String> isWanted) {
+  /** Without an origin, which is 0, it has no kin. */
+  public Contents read(long cluster, long origin) {
     while (true) {
       Set<String> all = store.names();
       known.keySet().retainAll(all);
-      Set<String> names =
-          new TreeSet<>(all.stream().filter(WitnessFiles::isOne).filter(isWanted).toList());
+      Set<String> names = new TreeSet<>();
       SortedMap<String, WitnessEntry> entries = new TreeMap<>();
+      SortedMap<String, WitnessEntry> kin = new TreeMap<>();
+      boolean isWhole = true;
+      for (String name : all.stream().filter(WitnessFiles::isOne).sorted().toList()) {
+        if (clusterOf(name) == cluster) {
+          names.add(name);
+          isWhole = isWhole && (!name.endsWith(ENTRY) || fetch(name, entries));
+        } else if (origin != 0 && name.endsWith(entryEnding(origin))) {
+          isWhole = isWhole && fetch(name, kin);
+        }
+      }
       // An entry is deleted only once another has replaced it, which the next listing shows.
-      if (names.stream().filter(it -> it.endsWith(ENTRY)).allMatch(it -> fetch(it, entries))) {
-        return new Contents(cluster, names, entries);
+      if (isWhole) {
+        return new Contents(cluster, names, entries, kin);
       } else if (store.names().equals(all)) {
         throw PermacodeException.unavailable(
             "The witness " + store + " lists a file that can't be opened.");
@@ -118,8 +130,8 @@ public final class WitnessFiles {
   }
 
   /** Returns the new file's name. */
-  public String add(long cluster, long id, WitnessEntry entry) {
-    String name = name(cluster, id, ENTRY);
+  public String add(long cluster, long origin, long id, WitnessEntry entry) {
+    String name = name(cluster, id, entryEnding(origin));
     store.create(name, Frame.encode(WitnessEntry.class, entry));
     known.put(name, entry);
     return name;

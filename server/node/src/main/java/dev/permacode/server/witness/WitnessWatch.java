@@ -72,7 +72,7 @@ public final class WitnessWatch {
 
   private String look(WitnessFiles files) {
     identity = catalog.witness();
-    WitnessFiles.Contents contents = files.read(consensus.identity());
+    WitnessFiles.Contents contents = files.read(consensus.identity(), 0);
     if (identity != 0 && !contents.vouchesAs(identity)) {
       return notTheClusters();
     }

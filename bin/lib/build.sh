@@ -100,8 +100,14 @@ find_caches() {
   fi
 }
 
+# The end of a class path with the jars in $1/s3. A cache needs them in the order it was made with.
+s3_libraries() {
+  printf ':%s' "$1"/s3/*.jar
+}
+
 # Records a short run of the jars in $2 on a real cluster, and makes a cache for each role in $3.
-# If $4 is "tls-", the cluster uses TLS, and the caches' names start with that.
+# The caches' names start with $4. If that has "tls-", the cluster uses TLS. If it has "s3-", the
+# commands use S3 too, and only theirs is made.
 train() (
   permacode=$1 lib=$2 into=$3 prefix=${4:-}
   mkdir -p "$into"
@@ -109,27 +115,31 @@ train() (
   trap 'rm -rf "$scratch"' EXIT
   echo "permacode: preparing for quick starts." >&2
   credential=
-  if [[ -n $prefix ]]; then
+  roles=(client node small-node) bucket='' libraries=''
+  if [[ $prefix == *s3-* ]]; then
+    roles=(client) bucket=s3://training libraries=$(s3_libraries "$lib")
+  fi
+  if [[ $prefix == *tls-* ]]; then
     PERMACODE_LIB=$lib "$permacode" credential init --dir "$scratch/credentials" >/dev/null
     credential=$scratch/credentials/admin.pem
   fi
   if ! PERMACODE_LIB=$lib PERMACODE_RECORD_TO=$scratch PERMACODE_JAVA_OPTS='' PERMACODE_CREDENTIAL=$credential \
-    XDG_STATE_HOME=$scratch timeout --foreground 300 "$permacode" training-run &>"$scratch/log"; then
+    XDG_STATE_HOME=$scratch timeout --foreground 300 "$permacode" training-run $bucket &>"$scratch/log"; then
     echo "permacode: the training run failed, ending with:" >&2
     tail -n 20 "$scratch/log" >&2
     exit 1
   fi
-  for role in client node small-node; do
+  for role in "${roles[@]}"; do
     # Of the voters' recordings the leader's is the largest, and covers the others.
     recording=$(find "$scratch" -maxdepth 1 -name "$role.*.recording" -printf '%s %p\n' | sort -n | tail -1)
     # Adapters are machine code, and an archive's caches go to machines with other processors.
     "$JAVA_HOME/bin/java" "${COMMON_FLAGS[@]}" -XX:-AOTAdapterCaching \
       -XX:AOTMode=create "-XX:AOTConfiguration=${recording#* }" \
-      "-XX:AOTCache=$into/$prefix$role.new" -jar "$lib/permacode-cli.jar" &>"$scratch/$role.log" &&
+      "-XX:AOTCache=$into/$prefix$role.new" -cp "$lib/permacode-cli.jar$libraries" &>"$scratch/$role.log" &&
       mv "$into/$prefix$role.new" "$into/$prefix$role.aot" &
   done
   wait
-  for role in client node small-node; do
+  for role in "${roles[@]}"; do
     if [[ ! -f $into/$prefix$role.aot ]]; then
       echo "permacode: the $role cache could not be made: $(tail -1 "$scratch/$role.log")" >&2
       exit 1

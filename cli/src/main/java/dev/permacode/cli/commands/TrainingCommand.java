@@ -13,7 +13,10 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import dev.permacode.store.s3.TrainingStore;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 /** The work that the JVM watches to learn which classes to cache and which methods are hot. */
 @Command(hidden = true)
@@ -47,9 +50,24 @@ final class TrainingCommand implements Callable<Integer> {
           "status --json",
           "status");
 
+  /** A word that starts with ~ is a path in the bucket. */
+  private static final List<String> S3_SCRIPT =
+      List.of(
+          "export first --out ~csv --format csv",
+          "export first --out ~parquet",
+          "load second ~cs? --column value --out ~from-csv",
+          "load second ~parquet --column value --out ~hour --id s3",
+          "bitmap ~hour --column value_code --out ~all",
+          "count ~all");
+
+  /** Any s3:// path, which also has the launcher add the SDK. */
+  @Parameters(arity = "0..1")
+  @Nullable String bucket;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (ScratchCluster cluster = new ScratchCluster()) {
+    try (ScratchCluster cluster = new ScratchCluster();
+        TrainingStore _ = bucket == null ? null : new TrainingStore()) {
       String credential = ClientCommand.DEFAULT_CREDENTIAL;
       if (!credential.isEmpty()) {
         cluster.useCredentials(Folders.parentOf(Path.of(credential)));
@@ -60,9 +78,9 @@ final class TrainingCommand implements Callable<Integer> {
       Files.write(folder.resolve("second.txt"), ids(ROWS / 2));
       Files.write(folder.resolve("mixed.txt"), mixedIds());
       Files.write(folder.resolve("visits.csv"), visits());
-      for (String line : SCRIPT) {
+      for (String line : Stream.concat(SCRIPT.stream(), S3_SCRIPT.stream().filter(_ -> bucket != null)).toList()) {
         Stream<String> words =
-            Arrays.stream(line.split(" "))
+            Arrays.stream(line.replace("~", bucket + "/").split(" "))
                 .map(
                     word ->
                         word.startsWith("@") ? folder.resolve(word.substring(1)).toString() : word);

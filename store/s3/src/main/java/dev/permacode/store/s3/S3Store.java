@@ -15,12 +15,15 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 public final class S3Store implements Locations.Buckets {
   private static final Pattern URL = Pattern.compile("(?s)s3://([\\w.-]+)(/.*|)");
 
+  /** Only {@link TrainingStore} changes them. */
+  static volatile Supplier<S3ClientBuilder> usualSettings = S3Client::builder;
+
   private final Requests requests;
   private final Map<String, Bucket> buckets = new ConcurrentHashMap<>();
 
   /** Set up by the AWS SDK's usual variables and files. */
   public S3Store() {
-    this(S3Client::builder);
+    this(() -> usualSettings.get());
   }
 
   S3Store(Supplier<S3ClientBuilder> settings) {

@@ -6,6 +6,11 @@ import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.HttpProxy;
 import dev.permacode.testkit.Minio;
+import dev.permacode.testkit.Page;
+import dev.permacode.testkit.Cli.Running;
+import dev.permacode.testkit.HttpProxy.Request;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import dev.permacode.testkit.TestCluster;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -72,11 +77,88 @@ final class S3Test extends Workbench {
     upload("in/b.txt.gz", "b.gz");
     cutAnswers(new Random(1));
 
-    run("load", lake + "/in", "--out", "out").succeeded();
+    run("load", lake + "/in", "--out", lake + "/out").succeeded();
     List<String> all = new ArrayList<>(plain);
     all.addAll(packed);
     model.load(all);
-    assertThat(lines("out/a.txt")).isEqualTo(model.codes(plain));
+    assertThat(download("out/a.txt")).isEqualTo(model.codes(plain));
+    run("decode", lake + "/out/a.txt", "--out", lake + "/back").succeeded();
+    assertThat(download("back/a.txt")).isEqualTo(plain);
+    assertNothingIsUnfinished();
+  }
+
+  @Test
+  void everyFileCommandReadsAndWritesThere() throws Exception {
+    List<String> users = users(1000, 0, 300);
+    loadAndCheck(users);
+    run("export", "--out", lake + "/table").succeeded();
+    run("encode", lake + "/table", "--column", "value", "--out", lake + "/coded").succeeded();
+    run("mark", lake + "/table", "--column", "code", "--values", "value", "--out", lake + "/marked")
+        .succeeded();
+    for (int run = 0; run < 2; run++) {
+      cli.run("bitmap", lake + "/coded", "--column", "value_code", "--out", lake + "/users")
+          .succeeded();
+    }
+    assertThat(cli.run("count", lake + "/users").succeeded().out()).isEqualTo(model.size() + "\n");
+    assertNothingIsUnfinished();
+  }
+
+  /** The store has acted on the request at which the command dies. */
+  @Test
+  void aKilledLoadIsNeverReadAndItsRetryFinishesIt() throws Exception {
+    List<String> first = users(100, 0, 100);
+    List<String> second = users(100, 50, 200);
+    upload("in/a.txt", write("a.txt", first));
+    upload("in/b.txt", write("b.txt", second));
+    model.load(Stream.concat(first.stream(), second.stream()).toList());
+    Object[] load = {lake + "/in", "--id", "hour", "--out", lake + "/out"};
+    for (String last :
+        List.of("PUT .*/drafts/.*", "PUT .*/log/.*", "POST .*uploadId.*", "DELETE .*/drafts/.*")) {
+      CompletableFuture<Running> command = new CompletableFuture<>();
+      proxy.follow(
+          request -> {
+            byte[] answer = request.forward();
+            if (request.line().matches(last)) {
+              command.join().close();
+            }
+            return answer;
+          });
+      command.complete(start("load", load));
+      assertThat(command.join().await().status()).as(last).isEqualTo(128 + 9);
+      proxy.follow(Request::forward);
+      cli.run("bitmap", lake + "/out", "--out", "users").failed(1, "incomplete");
+    }
+    run("load", load).succeeded();
+    assertThat(download("out/a.txt")).isEqualTo(model.codes(first));
+    assertThat(download("out/b.txt")).isEqualTo(model.codes(second));
+    cli.run("bitmap", lake + "/out", "--out", "users").succeeded();
+    assertThat(committedLoads()).containsExactly("hour");
+  }
+
+  @Test
+  void aPolicyMayAllowOnlyOnePrefix() throws Exception {
+    upload("org/team/in/a.txt", write("a.txt", "ann\n"));
+    proxy.follow(
+        request ->
+            request.line().matches(".*(/org/team/|prefix=org%2Fteam%2F).*")
+                ? request.forward()
+                : HttpProxy.answer(403, ""));
+    run("load", lake + "/org/team/in", "--out", lake + "/org/team/out").succeeded();
+    run("decode", lake + "/org/team/out", "--out", "back").succeeded();
+    assertThat(lines("back/a.txt")).containsExactly("ann");
+    run("load", "a.txt", "--out", lake + "/org/other").failed(1, "permission denied");
+    assertThat(committedLoads()).hasSize(1);
+  }
+
+  @Test
+  void thePagesExampleRuns(TestCluster cluster) throws Exception {
+    upload("events/hour%3D7/a.csv", write("a.csv", "user_id,n\nann,1\nbob,2\n"));
+    upload("events/hour%3D8/a.csv", write("a.csv", "user_id,n\nbob,1\ncy,2\n"));
+    Page.read("docs/s3.md")
+        .replacing("s3://lake", lake)
+        .replacing("create user_id", "create p" + dictionary)
+        .replacing("load user_id", "load p" + dictionary)
+        .runShell(Minio.reaching(minio.endpoint(), cluster.cli(folder)));
   }
 
   @Test
@@ -129,6 +211,14 @@ final class S3Test extends Workbench {
 
   private long rows(String... paths) throws Exception {
     return run("load", List.of(paths), "--column", "id", "--json").json().get("rows").asLong();
+  }
+
+  private List<String> download(String key) throws Exception {
+    return minio.curl(bucket + "/" + key).lines().toList();
+  }
+
+  private void assertNothingIsUnfinished() throws Exception {
+    assertThat(minio.curl(bucket + "?list-type=2")).doesNotContain("/drafts/", "/open/");
   }
 
   private void upload(String escapedKey, String file) throws Exception {

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.SeekableByteChannel;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -82,6 +84,18 @@ public interface Location {
 
   /** The folder's entries whose names start so. A folder that doesn't exist has none. */
   SortedMap<String, Status> list(String prefix) throws IOException;
+
+  /** Of those of these entries that are there. It may cost less than asking for each. */
+  default Map<String, Status> statuses(Set<String> names) throws IOException {
+    Map<String, Status> found = new HashMap<>();
+    for (String name : names) {
+      Status status = resolve(name).status();
+      if (status != null) {
+        found.put(name, status);
+      }
+    }
+    return found;
+  }
 
   /** Of all of the folder's entries. It may cost less than {@link #list}. */
   default Set<String> names() throws IOException {

@@ -7,6 +7,9 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.output.LoadLine.Row;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
+import dev.permacode.testkit.Minio;
+import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -56,6 +59,14 @@ final class OverlappingRunsTest {
   @Test
   void eachRunOfAPairIsOvertakenByTheOtherAtEveryStep() {
     onVirtualThread(() -> overtakeInPairs((_, _, _) -> {}));
+  }
+
+  @Test
+  void inS3() throws Exception {
+    Location bucket = Locations.of("s3://" + Minio.shared().newBucket());
+    for (int seed = FIRST; seed < FIRST + Math.ceilDiv(SEEDS, 200); seed++) {
+      trial(new Lake(bucket.resolve("" + seed), seed), seed);
+    }
   }
 
   @Test

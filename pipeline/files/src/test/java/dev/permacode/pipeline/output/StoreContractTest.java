@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
@@ -78,6 +79,7 @@ final class StoreContractTest {
     assertThat(entries.get("deep").kind()).isEqualTo(Kind.FOLDER);
     assertThat(entries.get("a.csv")).isEqualTo(top.resolve("hour=1/a.csv").status());
     assertThat(entries.get("a.csv").sizeBytes()).isEqualTo(1);
+    assertThat(top.resolve("hour=1").statuses(Set.of("a.csv", "deep", "dee"))).isEqualTo(entries);
     assertThat(top.resolve("hour=1").isFolder()).isTrue();
     assertThat(top.resolve("hour=1.csv").status().kind()).isEqualTo(Kind.FILE);
     assertThat(top.resolve("hour=1/deep").parent()).isEqualTo(top.resolve("hour=1"));

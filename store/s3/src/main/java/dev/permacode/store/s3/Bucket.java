@@ -90,7 +90,12 @@ final class Bucket {
 
   /** The keys that start so. Those with a further slash are one entry, which ends in it. */
   List<Map.Entry<String, Status>> list(String prefix) throws IOException {
-    return list(prefix, "/", Integer.MAX_VALUE);
+    return list(prefix, Integer.MAX_VALUE);
+  }
+
+  /** It may stop once it has enough. */
+  List<Map.Entry<String, Status>> list(String prefix, int enough) throws IOException {
+    return list(prefix, "/", enough);
   }
 
   private List<Map.Entry<String, Status>> list(

@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class S3Location implements Location {
   /** What a key may have between its slashes, and a path may not. */
   private static final Set<String> NO_NAMES = Set.of("", ".", "..");
+
+  /** About so many entries of a listing take as long as asking for one. */
+  private static final int LISTED_FOR_A_REQUEST = 100;
 
   final Bucket bucket;
 
@@ -141,8 +145,28 @@ final class S3Location implements Location {
 
   @Override
   public SortedMap<String, Status> list(String prefix) throws IOException {
+    return entriesOf(bucket.list(inside() + prefix));
+  }
+
+  /** One listing, unless the folder has far more entries than are wanted. */
+  @Override
+  public Map<String, Status> statuses(Set<String> names) throws IOException {
+    if (names.isEmpty() || names.stream().anyMatch(name -> name.contains("/"))) {
+      return Location.super.statuses(names);
+    }
+    int enough = Math.clamp((long) names.size() * LISTED_FOR_A_REQUEST, 1, Integer.MAX_VALUE);
+    List<Map.Entry<String, Status>> listed = bucket.list(inside(), enough);
+    if (listed.size() >= enough) {
+      return Location.super.statuses(names);
+    }
+    listed.removeIf(entry -> !names.contains(nameIn(entry.getKey())));
+    return entriesOf(listed);
+  }
+
+  private SortedMap<String, Status> entriesOf(List<Map.Entry<String, Status>> listed)
+      throws IOException {
     SortedMap<String, Status> entries = new TreeMap<>();
-    for (var entry : bucket.list(inside() + prefix)) {
+    for (var entry : listed) {
       if (entry.getKey().equals(inside()) && entry.getValue().sizeBytes() == 0) {
         continue; // The folder's own marker.
       }

@@ -20,6 +20,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,8 @@ final class S3TrapsTest {
     minio.curl(bucket + "/in/[1-501]/a.csv", "-XPUT", "--parallel");
     assertThat(top.resolve("in").list("")).hasSize(1002);
     assertThat(proxy.requests()).hasSize(2);
+    // These lie beyond what is worth listing for so few.
+    assertThat(top.resolve("in").statuses(Set.of("99", "99.csv", "99.x"))).hasSize(2);
 
     proxy.follow(request -> edited(request, "NextContinuationToken", "SomethingElseEntirely"));
     assertThatThrownBy(() -> top.resolve("in").list("")).hasMessageContaining("cut short");

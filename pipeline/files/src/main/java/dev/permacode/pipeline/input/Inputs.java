@@ -51,8 +51,9 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
   private static Inputs find(Selection selection, boolean codes, Part reader) throws IOException {
     for (int look = 0; look < MOST_LOOKS; look++) {
       List<Search> searches = new ArrayList<>();
+    Set<Location> noTables = new HashSet<>();
       for (Location path : selection.paths()) {
-        searches.add(new Search(path, selection));
+        searches.add(new Search(path, selection, noTables));
       }
       Outputs outputs = new Outputs(searches, codes, selection.reader());
       try {

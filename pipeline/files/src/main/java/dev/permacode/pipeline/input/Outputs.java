@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -318,10 +319,8 @@ final class Outputs {
       }
     }
     Parts.checkAllThere(byFolder, heads.keySet(), part);
-    for (Placed placed : jobs) {
-      for (var file : placed.manifest.files().entrySet()) {
-        checkFile(placed.folder, file.getKey(), file.getValue().bytes());
-      }
+    for (var folder : byFolder.entrySet()) {
+      checkFiles(folder.getKey(), folder.getValue());
     }
   }
 
@@ -355,16 +354,29 @@ final class Outputs {
     }
   }
 
-  private void checkFile(Location folder, String name, long bytes) throws IOException {
-    Location file = folder.resolve(name);
-    if (!isTouched(folderOf(file))) {
-      return;
+  private void checkFiles(Location folder, List<Manifest> manifests) throws IOException {
+    Map<String, Long> sizes = new TreeMap<>();
+    for (Manifest manifest : manifests) {
+      for (var file : manifest.files().entrySet()) {
+        if (isTouched(folderOf(folder.resolve(file.getKey())))) {
+          sizes.put(file.getKey(), file.getValue().bytes());
+        }
+      }
     }
+    Map<String, Location.Status> found = folder.statuses(sizes.keySet());
+    for (var file : sizes.entrySet()) {
+      checkFile(folder, file.getKey(), file.getValue(), found.get(file.getKey()));
+    }
+  }
+
+  private void checkFile(
+      Location folder, String name, long bytes, Location.@Nullable Status status)
+      throws IOException {
+    Location file = folder.resolve(name);
     if (listings.getOrDefault(entryOf(file), List.of()).size() > 1) {
       throw incomplete(
           folder, name + " is in two manifests, so one job's file has replaced another's");
     }
-    Location.Status status = file.status();
     if (status == null) {
       Location gone = file;
       while (Objects.requireNonNull(gone.parent()).status() == null) {

@@ -48,7 +48,8 @@ final class Search {
   private final Selection selection;
   private final Set<Location> entered = new HashSet<>();
 
-  Search(Location path, Selection selection) throws IOException {
+  /** The searches of one selection share the folders above them that are known to be no tables. */
+  Search(Location path, Selection selection, Set<Location> noTables) throws IOException {
     this.path = path;
     this.selection = selection;
     Tables.refuseIfMarker(path);
@@ -59,7 +60,7 @@ final class Search {
       refuseUnfinished(path, status);
     } else if (status != null && status.kind() == Location.Kind.FOLDER) {
       if (!FileNames.isLeftoverFolder(path.name())) {
-        Tables.refuseAbove(path.real());
+        Tables.refuseAbove(path.real(), noTables);
         search(path, "", false);
       }
     } else if (isWanted(path.name()) || (status == null && !FileNames.isLeftover(path.name()))) {

@@ -89,6 +89,7 @@ final class Tables {
           .computeIfAbsent(Objects.requireNonNull(file.parent()), _ -> new HashSet<>())
           .add(file.name());
     }
+    Set<Location> cleared = new HashSet<>();
     for (var names : byFolder.entrySet()) {
       Set<String> entries;
       try {
@@ -102,7 +103,7 @@ final class Tables {
           .allMatch(names.getValue()::contains)) {
         try {
           refuse(names.getKey(), entries);
-          refuseAbove(names.getKey().real());
+          refuseAbove(names.getKey().real(), cleared);
         } catch (PermacodeException e) {
           throw PermacodeException.invalid(
               e.getMessage() + " If every file of that folder is current, add --allow-incomplete.");
@@ -115,9 +116,9 @@ final class Tables {
     return name.contains(".") ? name.substring(name.lastIndexOf('.')) : "";
   }
 
-  /** Of a folder that may be one of a table's partitions. */
-  static void refuseAbove(Location realFolder) throws IOException {
-    for (Location above = realFolder.parent(); above != null; above = above.parent()) {
+  /** Of a folder that may be one of a table's partitions. It adds to those that need no look. */
+  static void refuseAbove(Location realFolder, Set<Location> cleared) throws IOException {
+    for (Location above = realFolder.parent(); above != null && cleared.add(above); above = above.parent()) {
       for (Marker marker : MARKERS) {
         if (marker.rulesBelow && isVisible(above.resolve(marker.prefix))) {
           throw refusal(above, marker.table, marker.prefix);

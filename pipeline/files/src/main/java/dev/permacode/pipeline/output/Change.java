@@ -207,19 +207,16 @@ final class Change {
   }
 
   private void checkNames() throws IOException {
-    Set<String> present = new ConcurrentSkipListSet<>();
-    writer.forEach(
-        target.files().keySet(),
-        name -> {
-          Location file = folder.location().resolve(name);
-          Location.Status status = file.status();
-          if (status != null && status.kind() == Location.Kind.FOLDER) {
-            throw PermacodeException.invalid(
-                file + " exists already, as a folder. Choose another --out.");
-          } else if (status != null && !deleted.contains(name)) {
-            present.add(name);
-          }
-        });
+    Set<String> present = new TreeSet<>();
+    for (var found : folder.location().statuses(target.files().keySet()).entrySet()) {
+      if (found.getValue().kind() == Location.Kind.FOLDER) {
+        throw PermacodeException.invalid(
+            folder.location().resolve(found.getKey())
+                + " exists already, as a folder. Choose another --out.");
+      } else if (!deleted.contains(found.getKey())) {
+        present.add(found.getKey());
+      }
+    }
     Map<String, Job> writers = present.isEmpty() ? Map.of() : writersOfFiles();
     for (String name : present) {
       Location file = folder.location().resolve(name);

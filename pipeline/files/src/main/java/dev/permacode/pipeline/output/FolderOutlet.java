@@ -19,6 +19,7 @@ import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -95,10 +96,14 @@ public final class FolderOutlet implements Outlet, Closeable {
   /** By this run, or by one that has ended before it knew who may read them. */
   private int foldersMade(List<Note> others) throws IOException {
     int made = 0;
-    for (Location above = top.location().real();
-        above != null && above.status() == null;
-        above = above.parent()) {
-      made++;
+    try {
+      for (Location above = top.location().real();
+          above != null && above.status() == null;
+          above = above.parent()) {
+        made++;
+      }
+    } catch (AccessDeniedException notThisUsers) {
+      // A bucket's policy may allow a prefix, and nothing above it.
     }
     return others.stream()
         .filter(note -> note.depth() == 0)

@@ -205,6 +205,10 @@ final class Actors implements Scheduler {
   private record Requests(Actors actors, Location inner) implements InvocationHandler {
     @Override
     public Object invoke(Object proxy, Method method, Object[] given) throws Throwable {
+      if (method.getName().equals("statuses")) {
+        // A step for each name, as in the store that takes most.
+        return InvocationHandler.invokeDefault(proxy, method, given);
+      }
       Object[] arguments =
           given == null ? new Object[0] : Stream.of(given).map(Requests::plain).toArray();
       Actor actor = REQUESTS.contains(method.getName()) ? CURRENT.get() : null;

@@ -93,7 +93,7 @@ final class S3Test extends Workbench {
     loadAndCheck(users);
     run("export", "--out", lake + "/table").succeeded();
     run("encode", lake + "/table", "--column", "value", "--out", lake + "/coded").succeeded();
-    run("mark", lake + "/table", "--column", "code", "--values", "value", "--out", lake + "/marked")
+    run("mark", lake + "/table", "--column", "value", "--code-column", "code", "--out", lake + "/marked")
         .succeeded();
     for (int run = 0; run < 2; run++) {
       cli.run("bitmap", lake + "/coded", "--column", "value_code", "--out", lake + "/users")

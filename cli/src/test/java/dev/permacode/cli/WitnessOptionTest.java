@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.cli.support.Folders;
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.HttpProxy;
+import dev.permacode.testkit.Minio;
 import dev.permacode.testkit.Ports;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
@@ -12,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The witness in real folders. The simulator's WitnessTest has its rules. */
+/** The witness in real folders, and in S3. The simulator's WitnessTest has its rules. */
 class WitnessOptionTest {
   @TempDir Path folder;
   private final String address = "127.0.0.1:" + Ports.reserve();
@@ -99,6 +101,35 @@ class WitnessOptionTest {
     }
     // Another cluster's witness stops no new folder.
     TestCluster.of(1, "--witness", witness).close();
+  }
+
+  @Test
+  void oneInS3HoldsLoadsWhileItIsDownAndShowsARestore() throws Exception {
+    Minio minio = Minio.shared();
+    List<String> witness = List.of("--witness", "s3://" + minio.newBucket() + "/witness");
+    try (HttpProxy proxy = new HttpProxy(minio.endpoint())) {
+      Cli nodes = Minio.reaching(proxy.endpoint(), Cli.in(folder));
+      try (Cli.Running node = nodes.start(node("n"), witness)) {
+        stranger(address).run("init", "--timeout", 300).succeeded();
+        stranger(address).run("create", "d", "--replicas", 1, "--shards", 1).succeeded();
+        stop(node);
+      }
+      Cli.in(folder).launchedBy("cp").run("-al", "n", "snapshot").succeeded();
+      try (Cli.Running node = nodes.start(node("n"), witness)) {
+        assertThat(load(address, "apple", "--timeout", 300).succeeded().out()).isEqualTo("1\n");
+        proxy.follow(_ -> HttpProxy.error(503, "SlowDown"));
+        Cli.Result held = load(address, "banana", "--timeout", 2);
+        assertThat(held.status()).isIn(1, 3);
+        assertThat(held.out()).isEmpty();
+        proxy.follow(HttpProxy.Request::forward);
+        assertThat(load(address, "banana", "--timeout", 300).succeeded().out()).isEqualTo("2\n");
+        stop(node);
+      }
+      try (Cli.Running node = nodes.start(node("snapshot"), witness)) {
+        load(address, "cherry", "--timeout", 300).failed(1, "the witness", "codes up to 2");
+        stop(node);
+      }
+    }
   }
 
   @Test

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.Cli.Running;
 import dev.permacode.testkit.HttpProxy;
+import dev.permacode.testkit.HttpProxy.Request;
 import dev.permacode.testkit.Minio;
 import dev.permacode.testkit.Page;
-import dev.permacode.testkit.Cli.Running;
-import dev.permacode.testkit.HttpProxy.Request;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import dev.permacode.testkit.TestCluster;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -18,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,7 +93,15 @@ final class S3Test extends Workbench {
     loadAndCheck(users);
     run("export", "--out", lake + "/table").succeeded();
     run("encode", lake + "/table", "--column", "value", "--out", lake + "/coded").succeeded();
-    run("mark", lake + "/table", "--column", "value", "--code-column", "code", "--out", lake + "/marked")
+    run(
+            "mark",
+            lake + "/table",
+            "--column",
+            "value",
+            "--code-column",
+            "code",
+            "--out",
+            lake + "/marked")
         .succeeded();
     for (int run = 0; run < 2; run++) {
       cli.run("bitmap", lake + "/coded", "--column", "value_code", "--out", lake + "/users")

@@ -4,6 +4,7 @@ import dev.permacode.cli.local.ScratchCluster;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Folders;
 import dev.permacode.cli.support.Size;
+import dev.permacode.store.s3.TrainingStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import dev.permacode.store.s3.TrainingStore;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -78,7 +78,8 @@ final class TrainingCommand implements Callable<Integer> {
       Files.write(folder.resolve("second.txt"), ids(ROWS / 2));
       Files.write(folder.resolve("mixed.txt"), mixedIds());
       Files.write(folder.resolve("visits.csv"), visits());
-      for (String line : Stream.concat(SCRIPT.stream(), S3_SCRIPT.stream().filter(_ -> bucket != null)).toList()) {
+      for (String line :
+          Stream.concat(SCRIPT.stream(), S3_SCRIPT.stream().filter(_ -> bucket != null)).toList()) {
         Stream<String> words =
             Arrays.stream(line.replace("~", bucket + "/").split(" "))
                 .map(

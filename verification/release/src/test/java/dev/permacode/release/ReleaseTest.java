@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Cli.Running;
 import dev.permacode.testkit.Jdk;
+import dev.permacode.testkit.Minio;
 import dev.permacode.testkit.Page;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
@@ -122,6 +123,22 @@ final class ReleaseTest {
   }
 
   @Test
+  void itWritesToS3FromItsCache() throws Exception {
+    Minio minio = Minio.shared();
+    String bucket = minio.newBucket();
+    Files.writeString(folder.resolve("ids.txt"), "ann\n");
+    cli.run("create", "in_s3").succeeded();
+    String classes =
+        Minio.reaching(minio.endpoint(), cli)
+            .with("PERMACODE_JAVA_OPTS", NEED_CACHE + " -Xlog:class+load")
+            .run("load", "in_s3", "ids.txt", "--out", "s3://" + bucket + "/out")
+            .succeeded()
+            .out();
+    assertThat(classes.contains("services.s3.S3Client source: shared objects file")).isTrue();
+    assertThat(minio.curl(bucket + "/out/ids.txt")).isEqualTo("1\n");
+  }
+
+  @Test
   void theGatewayStarts() throws Exception {
     int port = TestCluster.ports();
     try (Running gateway =
@@ -171,7 +188,8 @@ final class ReleaseTest {
             "compile")
         .succeeded();
     cli.run("create", "user_id").succeeded();
-    String jar = "dev/permacode/permacode-client-shaded/0.5.0-dev/permacode-client-shaded-0.5.0-dev.jar";
+    String jar =
+        "dev/permacode/permacode-client-shaded/0.5.0-dev/permacode-client-shaded-0.5.0-dev.jar";
     page.check(
         "java",
         Cli.in(project)

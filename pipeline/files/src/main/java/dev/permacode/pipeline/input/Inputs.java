@@ -51,7 +51,7 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
   private static Inputs find(Selection selection, boolean codes, Part reader) throws IOException {
     for (int look = 0; look < MOST_LOOKS; look++) {
       List<Search> searches = new ArrayList<>();
-    Set<Location> noTables = new HashSet<>();
+      Set<Location> noTables = new HashSet<>();
       for (Location path : selection.paths()) {
         searches.add(new Search(path, selection, noTables));
       }

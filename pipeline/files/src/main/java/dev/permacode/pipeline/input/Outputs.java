@@ -369,8 +369,7 @@ final class Outputs {
     }
   }
 
-  private void checkFile(
-      Location folder, String name, long bytes, Location.@Nullable Status status)
+  private void checkFile(Location folder, String name, long bytes, Location.@Nullable Status status)
       throws IOException {
     Location file = folder.resolve(name);
     if (listings.getOrDefault(entryOf(file), List.of()).size() > 1) {

@@ -118,7 +118,9 @@ final class Tables {
 
   /** Of a folder that may be one of a table's partitions. It adds to those that need no look. */
   static void refuseAbove(Location realFolder, Set<Location> cleared) throws IOException {
-    for (Location above = realFolder.parent(); above != null && cleared.add(above); above = above.parent()) {
+    for (Location above = realFolder.parent();
+        above != null && cleared.add(above);
+        above = above.parent()) {
       for (Marker marker : MARKERS) {
         if (marker.rulesBelow && isVisible(above.resolve(marker.prefix))) {
           throw refusal(above, marker.table, marker.prefix);

@@ -9,7 +9,6 @@ import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.store.Locations;
 import dev.permacode.testkit.Minio;
-import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

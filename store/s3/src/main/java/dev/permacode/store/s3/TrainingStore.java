@@ -64,7 +64,8 @@ public final class TrainingStore implements AutoCloseable {
         exchange.getResponseHeaders().set("Content-Length", "" + answer.body.length);
         exchange.sendResponseHeaders(answer.status, -1);
       } else {
-        exchange.sendResponseHeaders(answer.status, answer.body.length > 0 ? answer.body.length : -1);
+        exchange.sendResponseHeaders(
+            answer.status, answer.body.length > 0 ? answer.body.length : -1);
         exchange.getResponseBody().write(answer.body);
       }
     }
@@ -109,7 +110,9 @@ public final class TrainingStore implements AutoCloseable {
       objects.remove(key);
       return new Answer(204, NOTHING);
     }
-    return object == null ? Answer.of(404, "Error", "<Code>NoSuchKey</Code>") : get(exchange, object);
+    return object == null
+        ? Answer.of(404, "Error", "<Code>NoSuchKey</Code>")
+        : get(exchange, object);
   }
 
   private static Answer get(HttpExchange exchange, byte[] object) {

@@ -3,6 +3,7 @@ package dev.permacode.store.s3;
 import static dev.permacode.store.Audience.EVERYONE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.store.FileReplacedException;
@@ -246,11 +247,13 @@ final class S3TrapsTest {
         true,
         out -> {
           out.write(new byte[9 << 20]);
+          assertThatCode(() -> assertThat(uploads()).contains("<Upload>"))
+              .doesNotThrowAnyException();
           draft.discard();
           out.write(new byte[20 << 20]);
         });
     assertThat(draft.status()).isNull();
-    assertThat(minio.curl(bucket + "?uploads=")).doesNotContain("<Upload>");
+    assertThat(uploads()).doesNotContain("<Upload>");
   }
 
   @Test
@@ -330,6 +333,10 @@ final class S3TrapsTest {
 
   private static byte[] edited(Request request, String old, String text) throws IOException {
     return new String(request.forward(), ISO_8859_1).replace(old, text).getBytes(ISO_8859_1);
+  }
+
+  private String uploads() throws Exception {
+    return minio.curl(bucket + "?prefix=out%2Fa&uploads=");
   }
 
   private void put(String key) throws Exception {

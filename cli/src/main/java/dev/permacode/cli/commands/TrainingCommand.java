@@ -67,7 +67,7 @@ final class TrainingCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ScratchCluster cluster = new ScratchCluster();
-        TrainingStore _ = bucket == null ? null : new TrainingStore()) {
+        TrainingStore _ = bucket == null ? null : TrainingStore.start()) {
       String credential = ClientCommand.DEFAULT_CREDENTIAL;
       if (!credential.isEmpty()) {
         cluster.useCredentials(Folders.parentOf(Path.of(credential)));

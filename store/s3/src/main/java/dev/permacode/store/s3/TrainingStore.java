@@ -23,6 +23,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /**
  * Just enough of S3, in memory, for the run that shows the JVM which of the SDK's classes to cache.
@@ -41,20 +42,27 @@ public final class TrainingStore implements AutoCloseable {
     }
   }
 
-  /** From now on this process's s3:// paths lead here, whatever its user's settings say. */
-  public TrainingStore() throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+  private TrainingStore() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/", this::serve);
     server.start();
-    S3Store.usualSettings =
-        () ->
-            S3Client.builder()
-                .endpointOverride(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
-                .region(Region.US_EAST_1)
-                .fipsEnabled(false)
-                .dualstackEnabled(false)
-                .credentialsProvider(
-                    StaticCredentialsProvider.create(AwsBasicCredentials.create("none", "none")));
+  }
+
+  /** From now on this process's s3:// paths lead to it, whatever its user's settings say. */
+  public static TrainingStore start() throws IOException {
+    TrainingStore store = new TrainingStore();
+    S3Store.usualSettings = store::settings;
+    return store;
+  }
+
+  private S3ClientBuilder settings() {
+    return S3Client.builder()
+        .endpointOverride(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
+        .region(Region.US_EAST_1)
+        .fipsEnabled(false)
+        .dualstackEnabled(false)
+        .credentialsProvider(
+            StaticCredentialsProvider.create(AwsBasicCredentials.create("none", "none")));
   }
 
   private void serve(HttpExchange exchange) throws IOException {

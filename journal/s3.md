@@ -45,5 +45,30 @@ A store that ignores `If-None-Match` is found by sending a process's first such 
 ## Starting
 
 The SDK's 35 jars are on the class path only if an argument has `s3://`, so other commands start as before. A small load from S3 loaded 2,685 classes
-that the usual cache lacks. Adding them to that cache would slow every command, so S3 has its own, which is trained against a stand-in of 150 lines, and leaves 243.
+that the usual cache lacks. Adding them to that cache would slow every command, so S3 has its own, which is trained against a small stand-in, and leaves 243.
 
+## Figures
+
+Four cores ran the command, three nodes and MinIO, on a host that took about half of their time. Runs were in turns. Each output's rows were compared with its
+input's, and its codes were one to one and dense, except in the runs of 1,000 rows and of 500 files, and some local ones, which were only timed.
+
+| Run | Seconds | Command's core-seconds |
+|---|---|---|
+| 1,000 rows, local | 2.4, 2.6, 3.3 | 2.1 to 2.9 |
+| From and to MinIO, with the usual cache | 6.6, 9.9, 10.9 | 7.7 to 8.7 |
+| With S3's cache, a few minutes later | 5.1, 5.4, 5.7 | 7.0 to 7.4 |
+| The same with the flags for small inputs | 4.6, 4.7, 5.0 | 3.0 to 3.5 |
+| 10 million rows, local | 10.5, 10.8, 11.4 | 13.3 to 16.0 |
+| From and to MinIO, which took 6 to 7 core-seconds more | 14.8, 18.7, 18.8 | 24.3 to 26.1 |
+| 5,000 and 50,000 files of ten rows, local, one run each | 28; 182 | 15; 86 |
+| From MinIO, to a disk | 44; 291 | 47; 186 |
+| 500 and 5,000 from and to MinIO | 40; 244 | 29; 108 |
+
+Time grows no faster than the number of objects. 50,000 were not written to MinIO, which would have taken 40 minutes there.
+
+What is left, largest first:
+
+- **Six requests to write a small file:** begin, part, ticket, read the ticket, complete, delete the ticket. One PUT would do, but it could be repeated after a delete.
+- **Only as many files are opened or written at once as there are cores,** and folders are listed one by one. With AWS's round trips that will cost far more than here.
+- **The launcher can't see an S3 input's size,** so a small load pays for the optimising compiler.
+- **A file is fetched twice,** to load it and to write it, and over plain HTTP the SDK hashes every part that it sends.

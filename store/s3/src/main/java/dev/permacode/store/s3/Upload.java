@@ -138,6 +138,8 @@ final class Upload extends OutputStream {
     }
     // That write must not bring back a draft that has just been discarded.
     if (discarded || (wasListed && !target.bucket.hasUpload(target.key, id()))) {
+      // A part that was on its way may have outlived the first abort.
+      target.bucket.abortUpload(target.key, id());
       draft.delete();
     }
   }

@@ -40,6 +40,8 @@ A store that ignores `If-None-Match` is found by sending a process's first such 
   that end early could likewise pass for a 200 with no ETag. `WholeAnswers` now checks what each answer must have.
 - **That a part of an aborted upload gets `NoSuchUpload`.** Through the proxy the client saw only a closed connection, as the store answers before 8 MiB are sent.
   After a failed part, the writer asks whether the upload is still there.
+- **That an aborted upload is no longer listed.** With curl alone: if a part is on its way during the abort, MinIO takes it and lists the upload again. A second
+  abort doesn't remove that, and it can't be completed. The writer aborts again all the same, as AWS advises.
 - **That a wildcard in the class path would do.** A cache of classes needs the jars in the order it was made with, and a folder's order can change with a copy.
 
 ## Starting

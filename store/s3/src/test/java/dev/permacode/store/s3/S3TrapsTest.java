@@ -3,7 +3,6 @@ package dev.permacode.store.s3;
 import static dev.permacode.store.Audience.EVERYONE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.store.FileReplacedException;
@@ -239,21 +238,24 @@ final class S3TrapsTest {
     assertThat(proxy.requests()).filteredOn(line -> line.matches(COMPLETION)).hasSize(4);
   }
 
+  /** It asks by id: MinIO goes on listing an aborted upload if a part was on its way. */
   @Test
   void aLargeDraftCanBeDiscardedWhileItIsWritten() throws Exception {
+    S3Location ticket = (S3Location) draft;
+    StringBuilder upload = new StringBuilder();
     file.draft(
         draft,
         EVERYONE,
         true,
         out -> {
           out.write(new byte[9 << 20]);
-          assertThatCode(() -> assertThat(uploads()).contains("<Upload>"))
-              .doesNotThrowAnyException();
+          upload.append(Ticket.read(ticket).upload());
+          assertThat(ticket.bucket.hasUpload("out/a", upload.toString())).isTrue();
           draft.discard();
           out.write(new byte[20 << 20]);
         });
     assertThat(draft.status()).isNull();
-    assertThat(uploads()).doesNotContain("<Upload>");
+    assertThat(ticket.bucket.hasUpload("out/a", upload.toString())).isFalse();
   }
 
   @Test
@@ -333,10 +335,6 @@ final class S3TrapsTest {
 
   private static byte[] edited(Request request, String old, String text) throws IOException {
     return new String(request.forward(), ISO_8859_1).replace(old, text).getBytes(ISO_8859_1);
-  }
-
-  private String uploads() throws Exception {
-    return minio.curl(bucket + "?prefix=out%2Fa&uploads=");
   }
 
   private void put(String key) throws Exception {

@@ -25,7 +25,7 @@ final class LauncherTest {
             .launchedBy(link)
             .with("JAVA_HOME", folder)
             .with("PATH", System.getProperty("java.home") + "/bin:" + System.getenv("PATH"));
-    assertThat(cli.run("--version").succeeded().out()).matches("permacode [0-9.]+\n");
+    assertThat(cli.run("--version").succeeded().out()).matches("permacode [0-9.]+(-dev)?\n");
     assertThat(cli.run("--help").succeeded().out())
         .contains("load", "drain")
         .doesNotContain("training");

@@ -116,7 +116,8 @@ final class JsonTest {
     for (JsonNode earlier : List.of(first, empty)) {
       String mark = "'permacode.mark': " + earlier.get("permacode.mark");
       assertThat(post("decode", "{'dictionary': 'json', " + codes + ", " + mark + "}"))
-          .contains("codes up to " + earlier.get("size"))
+          .contains(
+              earlier.equals(empty) ? "vouches for no code" : "codes up to " + earlier.get("size"))
           .endsWith("400");
     }
   }

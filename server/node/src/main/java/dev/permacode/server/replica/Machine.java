@@ -5,7 +5,6 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * What every dictionary on a node shares.
@@ -15,7 +14,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * @param pieceMemory for loads' {@link Allowance}s
  * @param merges a permit for each merge that may run, whichever load it belongs to
  * @param largeMerges a permit for each MiB that merges too large for one worker may take together
- * @param lastLoadLackedRoom whether the last load that had to write here found no room
  */
 record Machine(
     Scheduler scheduler,
@@ -30,7 +28,7 @@ record Machine(
     Permits merges,
     Permits largeMerges,
     Copying copying,
-    AtomicBoolean lastLoadLackedRoom) {
+    LastLoad lastLoad) {
 
   /** What one thread needs to build or copy a segment. */
   private static final long BYTES_PER_WORKER = 24 << 20;
@@ -62,7 +60,7 @@ record Machine(
         new Permits(scheduler, turns),
         new Permits(scheduler, Math.clamp((memoryBytes / 4) >> 20, 1, Integer.MAX_VALUE)),
         new Copying(scheduler, memoryBytes / 16, turns),
-        new AtomicBoolean());
+        new LastLoad());
   }
 
   Spool newSpool() {

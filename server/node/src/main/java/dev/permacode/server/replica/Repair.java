@@ -148,7 +148,12 @@ final class Repair {
                   fetch(file, gaps.get(i));
                 }
               });
-      return file.publish();
+      boolean hasGained = file.publish();
+      if (hasGained && trouble.isEmpty()) {
+        gaps.forEach(
+            gap -> machine.lastLoad().noteRepaired(gap.steps().getLast().staging().attempt()));
+      }
+      return hasGained;
     }
   }
 

@@ -158,7 +158,7 @@ final class Replicas implements AutoCloseable {
 
   /** Not for a load that is merely too large, since the next may well fit. */
   boolean isTooFullForLoads() {
-    return freeBytes < SMALLEST_LOAD_BYTES || (diskFull && machine.lastLoadLackedRoom().get());
+    return freeBytes < SMALLEST_LOAD_BYTES || (diskFull && machine.lastLoad().lackedRoom());
   }
 
   boolean needsRoom() {

@@ -128,7 +128,7 @@ final class StagingPass {
       shards.rebaseEarly(List.copyOf(written.values()));
       file.publish(written.values());
       if (hasWritten && failed.isEmpty() && !cancelled.isDone()) {
-        machine.lastLoadLackedRoom().set(false);
+        machine.lastLoad().noteStaged(id.attempt());
       }
     } catch (RuntimeException | VirtualMachineError e) {
       written.clear();
@@ -282,7 +282,9 @@ final class StagingPass {
     if (!diskFull) {
       trouble = String.valueOf(cause.getMessage());
       diskFull = cause instanceof PermacodeException e && e.kind() == Kind.DISK_FULL;
-      machine.lastLoadLackedRoom().compareAndSet(false, diskFull);
+      if (diskFull) {
+        machine.lastLoad().noteNoRoom(id.attempt());
+      }
     }
     failed.addAll(given);
     load.news.raise();

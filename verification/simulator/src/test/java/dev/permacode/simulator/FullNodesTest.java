@@ -131,6 +131,18 @@ class FullNodesTest {
     }
   }
 
+  /** What was not synced then takes no room. */
+  private static void losePower(Host host) {
+    Drive drive = host.drive();
+    long capacity = drive.freeBytes() + usedBytes(drive);
+    host.losePower();
+    drive.leaveRoomFor(Math.max(0, capacity - usedBytes(drive)));
+  }
+
+  private static long usedBytes(Drive drive) {
+    return drive.names().stream().mapToLong(drive::size).sum();
+  }
+
   private static String largest(Host host) {
     Drive drive = host.drive();
     return drive.packs().stream().max(Comparator.comparingInt(drive::size)).orElseThrow();
@@ -253,7 +265,7 @@ class FullNodesTest {
                       && cluster.chance.oneIn(20)
                       && ++crashes < 4) {
                     Host victim = cluster.chance.pick(cluster.hosts());
-                    cluster.world.after(cluster.chance.millis(1, 500), victim::losePower);
+                    cluster.world.after(cluster.chance.millis(1, 500), () -> losePower(victim));
                     cluster.world.after(cluster.chance.millis(600, 2_000), victim::startIfDown);
                   }
                 }

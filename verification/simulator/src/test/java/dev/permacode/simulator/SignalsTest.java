@@ -46,7 +46,8 @@ class SignalsTest implements Observer {
   @Test
   void nodesThatCannotWriteAreNamedUntilTheyCan() {
     scene.cluster.observe(this);
-    unwritable.addAll(List.of(scene.host(1), scene.host(2)));
+    // With two sound nodes left, the shards would move to them.
+    unwritable.addAll(List.of(scene.host(1), scene.host(2), scene.host(3)));
     assertThat(scene.finish(client.start(_ -> scene.load(ids)))).isCompletedExceptionally();
     scene.world.runFor(Duration.ofSeconds(10));
 

@@ -149,3 +149,8 @@ the words of a refusal are new.
 
 Of the scripts that showed earlier bugs, two need the new step. The sound Delta table decodes all 200 rows after `OPTIMIZE` in a copy that vouches. The one for long values decodes computed
 codes, and no longer finishes as it is. `ValueChecks` has the same check with a vouch.
+
+## Writes below the root
+
+The rule for writes first looked at a plan's root, and below `WITH`. Spark 4 runs `FROM src INSERT ... INSERT ...` as one union of commands, so both tables' files kept the mark that
+Spark chose, and another dictionary's codes decoded to the wrong people. The rule now looks for writes at any depth, which also replaces the case for `WITH`.

@@ -178,4 +178,21 @@ class VerifiedChecks extends MarkChecks {
     stored("theirs", List.of(theirs)).drop("hour").write().insertInto(table);
     assertThatThrownBy(() -> decoded(spark.table(table))).hasMessageContaining(FORKED);
   }
+
+  @Test
+  void eachInsertOfAStatementGetsTheMarkOfItsOwnCodes() {
+    String table = plain.name().replace('-', '_');
+    String audit = table + "_audit";
+    ours.write().saveAsTable(table);
+    ours.write().saveAsTable(audit);
+    stored("theirs", List.of(theirs)).createOrReplaceTempView("theirs");
+
+    spark.sql(
+        "FROM theirs INSERT INTO %s SELECT id_code INSERT INTO %s SELECT id_code"
+            .formatted(table, audit));
+
+    for (String written : List.of(table, audit)) {
+      assertThatThrownBy(() -> decoded(spark.table(written))).hasMessageContaining(FORKED);
+    }
+  }
 }

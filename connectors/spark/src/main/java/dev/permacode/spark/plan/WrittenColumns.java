@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.types.Metadata;
@@ -38,15 +37,13 @@ public final class WrittenColumns extends Rule<LogicalPlan> {
 
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
-    // Spark 3.5 lifts the clauses that it has not inlined above the write.
-    if (plan instanceof WithCTE with) {
-      return with.withNewPlan(apply(with.plan()));
-    } else if (plan instanceof InsertIntoHadoopFsRelationCommand write) {
+    if (plan instanceof InsertIntoHadoopFsRelationCommand write) {
       return write.mapChildren(query -> forFiles(query, Catalyst.list(write, "partitionColumns")));
     } else if (MAKERS_OF_TABLES.contains(plan.nodeName())) {
       return forTable(plan);
     }
-    return plan;
+    // A write need not be the root: it may be below a WITH clause, or in a union of inserts.
+    return plan.mapChildren(this::apply);
   }
 
   private LogicalPlan forFiles(LogicalPlan query, List<Attribute> namesOfFolders) {

@@ -36,3 +36,21 @@
 Two costs stand out of the noise. Outputs are flushed, which takes as long as the disk does that day. And the last fixes add about 7 core-seconds in the writer, and 0.2 s of reading.
 Among them are more [checks on spellings](bugs/respellings-that-may-be-two-ids.md); they were not timed one by one. Small loads, which now take one more round and two syncs, and text files, were not timed.
 In an earlier series 80d4565d took 3.08 s and 67 core-seconds, and the second release 2.92 s and 64 (six runs each).
+
+## The witness, revisions and format 4
+
+`bin/bench hourly --hours 3`, the standard hour on 300 million strings, on a quiet EPYC of family 25 with 32 cores. The commits ran in turns, and every code was checked.
+Each cell is seconds; core-seconds.
+
+| Run | First load | Hour 1 | Hour 2 | Hour 3 |
+|---|---|---|---|---|
+| c2d82069 | 40.3; 607 | 5.13; 77.4 | 3.93; 83.7 | 3.76; 74.4 |
+| 0bb90038 | 34.0; 408 | 6.38; 75.4 | 3.78; 85.9 | 3.32; 70.2 |
+| c2d82069 | 31.1; 421 | 3.77; 78.5 | 3.68; 77.6 | 3.36; 68.8 |
+| 0bb90038 | 30.0; 382 | 4.34; 79.0 | 3.63; 77.9 | 3.37; 70.7 |
+| c2d82069 | 32.5; 390 | 3.70; 74.4 | 3.68; 78.7 | 4.09; 76.1 |
+| 0bb90038 | 21.5; 398 | 3.65; 72.7 | 3.32; 72.3 | 3.52; 69.9 |
+
+The medians, 3.70 s before and 3.63 after, differ by less than the noise. Preparing the output fell from 0.45-0.55 s to 0.29-0.40.
+Twice the commit of a first hour was slow, at 2.65 and 0.40 s, where all others took under 0.05. That was not traced. The witness's two syncs are a suspect, since
+here they share a disk with the writing back of the first load.

@@ -44,7 +44,7 @@ A `resume` is still a choice between histories. If both ran, the chosen one may 
 
 A commit waits for two listings and one new file, which in a folder is two syncs. They run beside the nodes' own writing down of the version, and the delete comes afterwards. Commits that wait together
 share a round: in the simulator, twelve loads at once take at most six. An idle leader writes every 30 s and for each `status`, and each voter lists every 10 s, or every second while loads commit.
-These are counts. The time that they add on real disks has not been measured.
+These are counts. [The hour](cost-of-the-fixes.md#the-witness-revisions-and-format-4) is no slower; small loads were not timed.
 
 ## Checks
 

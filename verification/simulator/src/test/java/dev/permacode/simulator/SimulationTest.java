@@ -17,13 +17,22 @@ class SimulationTest {
 
   @Test
   void thePromisesHoldAndEveryCaseIsReached() {
-    Campaign campaign = Campaign.run(1, SEEDS, 10);
+    Campaign campaign = Campaign.run("seed", 1, SEEDS, 10, SimulationTest::runAndTell);
     System.out.println(campaign.cases() + campaign.summary());
     assertThat(campaign.failures()).as("see each with: bin/simulate replay SEED").isEmpty();
     assertThat(Case.values()).filteredOn(which -> campaign.seedsThatReached(which) == 0).isEmpty();
     assertThat(campaign.kinds(Coverage::minutesLate))
         .isNotEmpty()
         .containsAll(campaign.kinds(Coverage::sent));
+  }
+
+  /** The campaign takes minutes, so a failure is printed as soon as it is found. */
+  private static Simulation.Outcome runAndTell(long seed) {
+    Simulation.Outcome outcome = Simulation.run(seed, null);
+    if (outcome.violation() != null) {
+      System.out.println("Seed " + seed + " has failed: " + outcome.violation().getMessage());
+    }
+    return outcome;
   }
 
   @Test

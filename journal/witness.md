@@ -38,7 +38,7 @@ The leader's `WitnessRound` lists the folder, judges each entry by its content, 
 - **The default on loopback** is never adopted, so it only adds doubt. Refusing `init` wherever it has an entry would break every script that makes a test cluster on fixed ports. All of the nodes are on one
   machine, so it links to their folders, and knows a cluster only while one exists.
 
-A `resume` is still a choice between histories. If both ran, the chosen one may hold a version that it never confirmed, with codes that the other did. Marks tell them apart.
+A `resume` is still a choice between histories. If both ran, the chosen one may hold a version that it never confirmed, with codes that the other did. Marks tell them apart, but [it is a fault](bugs/resume-keeps-an-unwitnessed-version.md), and the model excuses it.
 
 ## Cost
 

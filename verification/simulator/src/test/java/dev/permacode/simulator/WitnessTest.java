@@ -17,6 +17,7 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.SimWitness;
 import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -107,6 +108,23 @@ class WitnessTest {
     failure(Kind.HALTED, it -> load(it, IDS, "cherry"));
     restore(newest);
     assertThat(load(IDS, "cherry")).isEqualTo(3);
+  }
+
+  @Test
+  void aResumeKeepsNoCodeThatAnotherHistoryHasConfirmed() throws Exception {
+    List<Drive.Image> old = scene.copyDisks();
+    witness.setHealth(Health.HANGING);
+    failure(Kind.OUTCOME_UNKNOWN, it -> load(it, IDS, "cherry"));
+    List<Drive.Image> putAside = scene.copyDisks();
+    cluster.hosts().forEach(Host::losePower);
+    witness.setHealth(Health.SOUND);
+    restore(old);
+    long banana = load(IDS, "banana");
+    restore(putAside);
+    call(it -> it.resume(IDS, banana));
+    long cherry = load(IDS, "cherry");
+    KnownIssue.expectFailure(
+        "resume-keeps-an-unwitnessed-version", () -> assertThat(cherry).isNotEqualTo(banana));
   }
 
   @Test

@@ -56,6 +56,7 @@ final class VersionsTest extends Workbench {
     run("load", write("b.txt", "later\n"), "--id", id).failed(1, "version 1");
     run("load", "b.txt", "--id", id, "--out", "other").failed(1, "version 1");
     assertWroteNothing("other");
+    cli.run("bitmap", "out", "other", "--out", "b").failed(1, "other is incomplete", "failed");
     assertThat(committedLoads()).hasSize(2);
   }
 

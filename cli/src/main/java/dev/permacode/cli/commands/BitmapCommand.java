@@ -55,7 +55,7 @@ final class BitmapCommand extends CountingCommand {
     }
     ReadOptions options = framing.toReadCodes(exact);
     BitmapTask.Result report;
-    try (Closeable _ = output.claim(null, Part.WHOLE, paths);
+    try (Closeable _ = output.begin(null, Part.WHOLE, paths);
         var opened = input.open(paths, "stdin", inputFormat, memory.spillFolder());
         ProgressLine progress = new ProgressLine()) {
       Outlet outlet = output.outlet(printer, progress);

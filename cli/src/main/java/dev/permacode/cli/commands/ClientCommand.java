@@ -35,8 +35,8 @@ abstract class ClientCommand implements Callable<Integer> {
     return cluster.clientOptions();
   }
 
-  /** Claims the folder that the command writes to, if it has one. */
-  Closeable claim() throws IOException {
+  /** Leaves a note in the folder that the command writes to, if it has one. */
+  Closeable beginOutput() throws IOException {
     return () -> {};
   }
 
@@ -45,7 +45,7 @@ abstract class ClientCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException, InterruptedException {
     checkUsage();
-    try (Closeable _ = claim();
+    try (Closeable _ = beginOutput();
         Permacode permacode = connect()) {
       run(permacode);
     }

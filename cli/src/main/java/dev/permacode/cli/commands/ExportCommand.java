@@ -45,8 +45,8 @@ final class ExportCommand extends DictionaryCommand {
   }
 
   @Override
-  Closeable claim() throws IOException {
-    return output.claim(null, Part.WHOLE, List.of());
+  Closeable beginOutput() throws IOException {
+    return output.begin(null, Part.WHOLE, List.of());
   }
 
   @Override

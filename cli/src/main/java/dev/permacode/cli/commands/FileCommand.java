@@ -67,8 +67,8 @@ abstract class FileCommand extends DictionaryCommand {
   }
 
   @Override
-  Closeable claim() throws IOException {
-    return output.claim(givenId, Part.WHOLE, paths);
+  Closeable beginOutput() throws IOException {
+    return output.begin(givenId, Part.WHOLE, paths);
   }
 
   <R> R runTask(Permacode permacode, String standardInputStem, TaskMaker<R> maker)

@@ -77,8 +77,8 @@ final class LoadCommand extends FileCommand {
   }
 
   @Override
-  Closeable claim() throws IOException {
-    return output.claim(givenId, Objects.requireNonNullElse(givenPart, Part.WHOLE), paths);
+  Closeable beginOutput() throws IOException {
+    return output.begin(givenId, Objects.requireNonNullElse(givenPart, Part.WHOLE), paths);
   }
 
   @Override

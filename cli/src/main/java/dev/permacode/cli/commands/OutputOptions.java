@@ -103,7 +103,7 @@ final class OutputOptions {
   }
 
   /** Leaves a note in the folder, if there is one. It comes before any reading or connecting. */
-  Closeable claim(@Nullable String id, Part part, List<String> paths) {
+  Closeable begin(@Nullable String id, Part part, List<String> paths) {
     String name = Objects.requireNonNull(command).name();
     checkUsage(name, id);
     if (out == null || isStandardOutput()) {

@@ -231,6 +231,14 @@ public final class FolderOutlet implements Outlet, Closeable {
     for (Location spelling : top.location().aliases()) {
       plan.files().forEach(file -> checkPartitions(spelling.resolve(file.name()), file.added()));
     }
+    // Parts that share out one listing have no name in common.
+    if (request.part().count() > 1 && plan.sharedOut() == null && !top.isSafeToShare()) {
+      throw PermacodeException.invalid(
+          top
+              + " is on a file system with no hard links, such as a mounted object store, where"
+              + " one part's file could replace another's unnoticed. Share out the input with"
+              + " --split, or write to a local disk or NFS.");
+    }
     return refusing(() -> new FolderOutput(this, plan, cores));
   }
 

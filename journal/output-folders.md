@@ -60,6 +60,9 @@ A new folder for each hour gives no such evidence.
 It also pauses one run of a pair, or a reader, at each request in turn, while the other finishes.
 
 - **Found:** at seed 229 a reader took a DIR's files without its partitions'. It had paused while the folder had no log, and skipped its second look for that reason. Three planted bugs all "failing" at that one seed gave it away.
+- **Found by an independent tester (a model):** a load whose id was used up elsewhere withdrew its note, so its hour counted as empty; `forget` took a partition that was yet to be published for a deleted one; and
+  `lake/*/events.csv` passed over an hour that was restated as `events.r2.csv`. The last is now refused, but other programs' globs still pass over it. That is the price of names that are never reused.
+  And a partition's refusal advised `--revision 2` for a late file, which replaced the rest of DIR. It now advises `--append` and a new id too.
 - **Planted in the source, and caught:** an entry left undone (seed 137), an id's revision ignored (23), an input that lacks files (0), names compared without bytes (10), any name taken (10), names reused (25), publishing before
   deleting (0), and the folders below passed over (0). The test itself plants a store that creates a file twice, and one that publishes a draft twice.
 - **Not shown:** that it catches an ignored floor, another id added without `--append`, or bugs in notes. Only 300 seeds have been run, where the model had 100,000.

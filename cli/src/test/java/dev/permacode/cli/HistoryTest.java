@@ -101,10 +101,6 @@ final class HistoryTest extends Workbench {
           .doesNotContain("permacode versions");
       List<String> late = List.of("next.txt", "--append", "--id", "late", "--out", "coded/lost");
       run("load", late).failed(1, "permacode resume");
-      // The output tells a writer that remembers nothing.
-      cli.with("XDG_STATE_HOME", folder.resolve("fresh"))
-          .run("load", dictionary, late)
-          .failed(1, "coded/lost holds codes up to 2", "permacode resume");
       cli.run("bitmap", "coded", "--out", "b").failed(1, "incomplete", "failed");
       run("resume", "--after", 1).failed(1, "seen codes of", "up to 2");
       cli.run("resume", "--nothing-lost").failed(1, "up to 2");

@@ -129,7 +129,7 @@ final class RestatingTest extends Workbench {
     delete("out/day=0/c.r2.txt");
     cli.run("forget", "out/day=0").succeeded();
     write("late/day=1/late.txt", "late\n");
-    load("late", "--append", "--id", "late").failed(1, "give --revision 2 too");
+    load("late", "--append", "--id", "late").failed(1, "a new --id and --revision 2");
     load("late", "--append", "--id", "late", "--revision", 2).succeeded();
     assertThat(dataFilesIn("out")).containsExactly("day=1/c.r2.txt", "day=1/late.r2.txt");
     cli.run("bitmap", "out", "--out", "b").succeeded();
@@ -178,6 +178,16 @@ final class RestatingTest extends Workbench {
     load("old", "--revision", 0).failed(2, "from 1");
     run("export", "--out", "out", "--append").failed(2, "replaces the last");
     assertThat(folder.resolve("out")).doesNotExist();
+  }
+
+  @Test
+  void aLoadIsRefusedAFolderThatHasAVersionWhichTheClusterLacks() throws Exception {
+    load("old", "--append", "--id", "h1").succeeded();
+    // As it would be after a restore that nothing else shows.
+    Path entry = folder.resolve("out/_permacode/log/_1");
+    Files.writeString(entry, Files.readString(entry).replace(":1:1,", ":9:50,"));
+    load("new", "--append", "--id", "h2").failed(1, "codes up to 50", "permacode resume");
+    assertThat(committedLoads()).containsExactly("h1");
   }
 
   @Test

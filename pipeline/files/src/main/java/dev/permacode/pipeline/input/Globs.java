@@ -1,7 +1,9 @@
 package dev.permacode.pipeline.input;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -114,7 +116,7 @@ public final class Globs {
     return globs;
   }
 
-  /** Refuses PATHs that pass over an unfinished job. */
+  /** Refuses PATHs that pass over an unfinished job, or a restated one. */
   static void checkNoneSkipped(List<Location> paths, Predicate<Unfinished> isAwaited)
       throws IOException {
     for (Globs glob : of(paths, isAwaited)) {
@@ -122,6 +124,31 @@ public final class Globs {
         if (glob.covers(skipped.folder().location())) {
           throw skipped.refusal();
         }
+      }
+      glob.checkNoneRestated();
+    }
+  }
+
+  /** A pattern that ends in {@code events.csv} doesn't match {@code events.r2.csv}. */
+  private void checkNoneRestated() throws IOException {
+    Predicate<String> isAlike = likenessTo(levels.getFirst(), true);
+    for (Location folder : alike) {
+      try {
+        boolean isSkipped = !levels.get(1).contains(folder) && covers(folder);
+        for (String name : isSkipped ? folder.names() : Set.<String>of()) {
+          String before = Revision.nameBefore(name);
+          if (Formats.knows(name)
+              && !before.equals(name)
+              && isAlike.test(before)
+              && new OutputFolder(folder).hasRecords()) {
+            throw PermacodeException.invalid(
+                "These PATHs pass over %s, which a revision has renamed from %s."
+                        .formatted(folder.resolve(name), before)
+                    + " Name the folders themselves, or leave it out with --allow-incomplete.");
+          }
+        }
+      } catch (AccessDeniedException soNoGlob) {
+        // The shell could not have looked there either.
       }
     }
   }

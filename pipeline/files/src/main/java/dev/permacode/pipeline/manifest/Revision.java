@@ -26,6 +26,14 @@ public record Revision(String id, long number) {
     return number == 1 ? id : id + "@" + number;
   }
 
+  /** The name that {@link #nameFor} makes this one of. Any other stays as it is. */
+  public static String nameBefore(String name) {
+    String stem = Formats.stem(name);
+    return NUMBERED.matcher(stem).matches()
+        ? stem.substring(0, stem.lastIndexOf('.')) + name.substring(stem.length())
+        : name;
+  }
+
   /** No two revisions share a name, so a deletion that stalls can't hit a newer file. */
   public String nameFor(String name) {
     String stem = Formats.stem(name);

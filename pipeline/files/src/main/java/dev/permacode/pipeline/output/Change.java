@@ -335,8 +335,9 @@ final class Change {
     return PermacodeException.invalid(
         "%s has been restated or forgotten: it is at revision %d, and this is revision %d."
                 .formatted(folder, other, revision.number())
-            + " To add a late file, give --revision %d too. To replace that, give --revision %d."
-                .formatted(other, nextRevision()));
+            + " To add late files, give --append, a new --id and --revision %d.".formatted(other)
+            + " To replace %s in --out, give --revision %d."
+                .formatted(request.has(APPEND) ? "this id's files" : "everything", nextRevision()));
   }
 
   private PermacodeException ofAnotherId(String id) throws IOException {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.SpareCores;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
 import java.io.IOException;
@@ -60,7 +62,7 @@ final class RevisionsTest {
     load("a");
     load("b --revision 7");
     refuse("a b --revision 6 --overwrite", "at revision 7", "--revision 8");
-    refuse("c --id late --append", "give --revision 7 too");
+    refuse("c --id late --append", "--append, a new --id and --revision 7");
     load("c --id late --append --revision 7");
     assertHolds("b c");
   }
@@ -117,11 +119,24 @@ final class RevisionsTest {
     killed.kill();
     Location note = lake.records("open").getLast();
     assertThatThrownBy(() -> forgetting.run(note)).hasMessageContaining("--id 'h'");
-    assertUnreadable("out", "load h");
+    assertThat(forgetting.deleted(lake.at("out"))).isZero();
+    assertUnreadable("out/eu", "load h");
     delete("out/a.txt");
     assertThat(forgetting.id(lake.at("out"), "h")).isOne();
     assertThat(lake.read("out")).isEmpty();
     refuse("a eu/b --id h", "at revision 2");
+  }
+
+  @Test
+  void aGlobOfOneNameDoesNotPassOverARestatedHour() throws IOException {
+    load("a --out out/hour=1");
+    load("a --out out/hour=2");
+    load("a --revision 2 --out out/hour=3");
+    Selection glob = Selection.of(lake.at("out/hour=1/a.txt"), lake.at("out/hour=2/a.txt"));
+    assertThatThrownBy(() -> Inputs.ofCodes(glob)).hasMessageContaining("hour=3/a.r2.txt");
+    // Leaving out a sound hour too shows that the PATHs were chosen.
+    load("a --out out/hour=4");
+    assertThat(Inputs.ofCodes(glob).files()).hasSize(2);
   }
 
   @Test

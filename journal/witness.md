@@ -53,6 +53,7 @@ simulator's seeds have a witness that fails, hangs and is unmounted, and some en
 
 ## Wrong guesses
 
+- An abort seemed harmless before the witness had vouched. But a snapshot from the middle of a load reopens it, though it was confirmed since, and the abort deleted the packs that the newest catalog needs. Timeouts and withdrawals now wait for the witness.
 - The first `resume` after a whole dictionary was lost stopped everything again: the round that was to record the `resume` found the dictionary still missing. A leader now remembers that it has stopped for it.
 - That fix still missed a restart between the new entry and the delete of the old, whose head differed from the carried one. Lost dictionaries are now matched by their identity alone.
 - Other clusters' entries were first read only by a cluster with none of its own, and only for dictionaries that it knew. An independent tester gave a code twice in both gaps: by a restore elsewhere from before a `create`, and by a backup from before a move, at its old addresses.

@@ -36,6 +36,14 @@ final class WitnessPlants {
               "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
               new Edit(ROUND, "(standing.ofAll(), lost,", "(standing.ofAll(), List.of(),")),
           new Plant(
+              "a catalog that is not vouched for abandons a load",
+              "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotAbandoned",
+              new Edit(LEADER, "witness.hasVouched()", "true")),
+          new Plant(
+              "a catalog that is not vouched for lets a load be withdrawn",
+              "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotWithdrawn",
+              new Edit(LEADER, "witness.requireVouchedFor(request.writer().dictionary());", "")),
+          new Plant(
               "an earlier resume excuses a lost version",
               "test WitnessTest aLostVersionThatAddedNoCodeIsStillLost",
               new Edit("server.witness.Standing", "id == own[own.length - 1]", "false")),

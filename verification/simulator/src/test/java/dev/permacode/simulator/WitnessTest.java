@@ -8,17 +8,24 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.CatalogClient;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.WitnessState;
+import dev.permacode.core.protocol.Request;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.SimWitness;
 import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.storage.PackFile;
 import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -125,6 +132,73 @@ class WitnessTest {
     long cherry = load(IDS, "cherry");
     KnownIssue.expectFailure(
         "resume-keeps-an-unwitnessed-version", () -> assertThat(cherry).isNotEqualTo(banana));
+  }
+
+  @Test
+  void aConfirmedLoadThatARestoreReopensIsNotAbandoned() {
+    List<Drive.Image> newest = restoreFromMidLoad();
+    scene.world.runFor(cluster.settings.abandonAfter().multipliedBy(2));
+    assertThatTheNewestCatalogRecoversIt(newest);
+  }
+
+  @Test
+  void aConfirmedLoadThatARestoreReopensIsNotWithdrawn() {
+    List<CatalogRequest.Report> reports = new ArrayList<>();
+    cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            if (request instanceof CatalogRequest.Report report) {
+              reports.add(report);
+            }
+          }
+        });
+    List<Drive.Image> newest = restoreFromMidLoad();
+    CatalogRequest.Report last = reports.getLast();
+    SimProcess writer = cluster.newClient("writer");
+    CatalogClient catalog =
+        new CatalogClient(
+            writer, cluster.network.transportFor(writer), List.of(scene.host(0).address()));
+    writer.execute(
+        () -> {
+          try {
+            catalog.call(new CatalogRequest.Withdraw(last.writer(), last.phase(), ""), A_WHILE);
+          } catch (PermacodeException e) {
+            e.rethrowUnless(Kind.UNAVAILABLE);
+          }
+        });
+    scene.world.runFor(A_WHILE.multipliedBy(2));
+    assertThatTheNewestCatalogRecoversIt(newest);
+  }
+
+  /** The snapshots have a load staged and open. It is confirmed, and the witness then fails. */
+  private List<Drive.Image> restoreFromMidLoad() {
+    long packs = durablePacks();
+    CompletableFuture<Long> banana = scene.new Client().start(it -> load(it, IDS, "banana"));
+    assertThat(scene.world.runUntil(() -> durablePacks() >= packs + 2, Scene.LIMIT)).isTrue();
+    List<Drive.Image> midLoad = scene.copyDisks();
+    assertThat(scene.finish(banana)).isCompletedWithValue(2L);
+    List<Drive.Image> newest = scene.copyDisks();
+    witness.setHealth(Health.FAILING);
+    restore(midLoad);
+    return newest;
+  }
+
+  private long durablePacks() {
+    return cluster.hosts().stream()
+        .flatMap(host -> host.drive().durableImage().files().keySet().stream())
+        .filter(file -> file.endsWith(PackFile.SUFFIX))
+        .count();
+  }
+
+  private void assertThatTheNewestCatalogRecoversIt(List<Drive.Image> newest) {
+    List<Drive.Image> data = scene.copyDisks();
+    witness.setHealth(Health.SOUND);
+    restore(
+        IntStream.range(0, data.size())
+            .mapToObj(each -> OldCatalogTest.mix(newest.get(each), data.get(each)))
+            .toList());
+    assertThat(load(IDS, "banana")).isEqualTo(2);
   }
 
   @Test

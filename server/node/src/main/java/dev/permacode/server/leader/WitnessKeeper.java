@@ -188,6 +188,11 @@ final class WitnessKeeper {
     return record(dictionary).filter(it -> it.head().version() >= version).isPresent();
   }
 
+  /** Whether each dictionary is stopped, or is known to lack nothing that the witness has. */
+  boolean hasVouched() {
+    return isUnused() || records.isPresent();
+  }
+
   /** Returns once the dictionary is stopped, or is known to lack nothing that the witness has. */
   void requireVouchedFor(long dictionary) {
     require(() -> !catalog.has(dictionary) || has(dictionary, 0) || isStopped(dictionary));

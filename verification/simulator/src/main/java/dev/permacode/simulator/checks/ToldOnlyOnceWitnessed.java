@@ -23,6 +23,11 @@ public final class ToldOnlyOnceWitnessed extends Check {
     } else if (request instanceof CatalogRequest.Latest asked
         && reply instanceof Reply.Versions latest) {
       note(asked.dictionary(), latest.lineage().head().version());
+    } else if (request instanceof CatalogRequest.ListVersions asked
+        && reply instanceof Reply.Versions listed
+        && isWatched(asked.dictionary())) {
+      // A leader that has never reached the witness may show a version that it lacks.
+      newestTold = Math.max(newestTold, listed.lineage().head().version());
     }
   }
 
@@ -36,8 +41,12 @@ public final class ToldOnlyOnceWitnessed extends Check {
     };
   }
 
+  private boolean isWatched(long dictionary) {
+    return cluster.settings.hasWitness() && !cluster.truth.isFrozen() && is(dictionary);
+  }
+
   private void note(long dictionary, long version) {
-    if (cluster.settings.hasWitness() && !cluster.truth.isFrozen() && is(dictionary)) {
+    if (isWatched(dictionary)) {
       newestTold = Math.max(newestTold, version);
       require(
           version <= cluster.witness.newestVersion(dictionary),

@@ -72,7 +72,7 @@ final class DeletesOnlyTheNeedless extends Check {
       return;
     }
     for (int shard : layout().shardsOf(after.member())) {
-      if (after.holdsAllOf(shard) || !examine(with).readsAllOf(shard, ledger.latest())) {
+      if (after.holdsAllOf(shard) || !examine(with).readsAllOf(shard, ledger.latestKept())) {
         continue;
       }
       String deed = process.name() + " deletes " + file + ", which its shard " + shard + " needs";

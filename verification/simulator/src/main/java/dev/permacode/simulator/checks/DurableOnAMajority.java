@@ -41,7 +41,7 @@ final class DurableOnAMajority extends Check {
   }
 
   private void check() {
-    if (ledger.latest() == 0) {
+    if (ledger.latestKept() == 0) {
       return;
     }
     Layout layout = layout();
@@ -64,7 +64,10 @@ final class DurableOnAMajority extends Check {
           () ->
               "version %d of shard %d is durable on %d of the holders %s"
                   .formatted(
-                      ledger.latest(), shard, machines, Arrays.toString(layout.holdersOf(shard))));
+                      ledger.latestKept(),
+                      shard,
+                      machines,
+                      Arrays.toString(layout.holdersOf(shard))));
     }
   }
 

@@ -41,6 +41,7 @@ public final class Ledger {
   private final List<Entry> entries = new ArrayList<>();
   private final List<String> byCode = new ArrayList<>();
   private final Map<String, Long> codes = new HashMap<>();
+  private int lostAfter = Integer.MAX_VALUE;
 
   Ledger(String dictionary, Settings settings) {
     this.dictionary = dictionary;
@@ -86,6 +87,16 @@ public final class Ledger {
 
   public int latest() {
     return entries.size();
+  }
+
+  /** For a fault that takes the later versions from every disk. */
+  public void loseVersionsAfter(int kept) {
+    lostAfter = kept;
+  }
+
+  /** The newest version that the disks must hold. */
+  public int latestKept() {
+    return Math.min(latest(), lostAfter);
   }
 
   public Optional<Entry> find(String loadId) {

@@ -141,6 +141,12 @@ final class LoadJob {
         cluster.coverage.reach(Case.R5_OTHER_RUN_HAS_DIFFERENT_INPUT);
         return true;
       }
+      if (failure.kind() == Kind.HALTED
+          && cluster.truth.isFrozen()
+          && cluster.truth.isOfACommittedLoad(writer)) {
+        // A second run that outlasts a restore.
+        return true;
+      }
       workload.tolerate(writer, failure);
       if (!saved && failure.kind() != Kind.OUTCOME_UNKNOWN) {
         workload.checks.loads().checkRefused(input);

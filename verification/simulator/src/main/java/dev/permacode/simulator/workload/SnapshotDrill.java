@@ -6,7 +6,6 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.SimWitness;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +15,6 @@ import java.util.Map;
  * be out of reach at first. The cluster must stop, and go on only above every code that was given.
  */
 public final class SnapshotDrill {
-  /** A load's second run may start so late. After the restore it would rightly be refused. */
-  private static final Duration UNTIL_THE_LAST_RUN_STARTS = Duration.ofSeconds(3);
-
   private SnapshotDrill() {}
 
   /** The cluster must be whole, and is of no use afterwards. The echo repeats old messages. */
@@ -32,10 +28,9 @@ public final class SnapshotDrill {
       workload.commitOneMore();
     }
     Resumption resumption = new Resumption(workload, kept);
-    cluster.world.runFor(UNTIL_THE_LAST_RUN_STARTS);
 
     cluster.world.log("FAULT", () -> "every disk goes back to its snapshot");
-    snapshots.keySet().forEach(cluster::noteHarm);
+    cluster.ledger.loseVersionsAfter(kept);
     snapshots.forEach(Host::stopWith);
     cluster.witness.setHealth(cluster.chance.pick(List.of(SimWitness.Health.values())));
     cluster.world.after(

@@ -91,7 +91,11 @@ class PlantedBugTest {
     System.out.println(plant + ": " + caught);
     assertThat(caught).as(output).contains(" fails ");
     if (search.matches()) {
-      SEEDS.note(plant, Integer.parseInt(caught.split(" ", 3)[1]));
+      String seed = caught.split(" ", 3)[1];
+      assertThat(Fork.simulate(Fork.CLASS_PATH, 1, "run", seed, "1"))
+          .as("seed %s without the plant", seed)
+          .contains(", 0 failed");
+      SEEDS.note(plant, Integer.parseInt(seed));
     }
   }
 

@@ -43,8 +43,8 @@ class MovedShardsTest {
   private static final DictionaryOptions SINGLE =
       DictionaryOptions.defaults().withShards(16).withReplicas(1);
 
-  private final Scene scene = new Scene(1, 4, 1, 64 << 20);
-  private final Host odd = scene.host(3);
+  private Scene scene = new Scene(1, 4, 1, 64 << 20);
+  private Host odd = scene.host(3);
   private final Random random = new Random(1);
   private int strings;
 
@@ -364,6 +364,8 @@ class MovedShardsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 12})
   void resumeNeedsNoHolderThatWasReplacedSinceTheBackup(int lostLoads) {
+    scene = new Scene(1, 4, 3, 1, 64 << 20, false, A_WHILE);
+    odd = scene.host(3);
     List<Drive.Image> old = loadAndBackUp(100);
     IntStream.range(0, lostLoads).forEach(_ -> load(50));
     drain(odd);
@@ -372,9 +374,6 @@ class MovedShardsTest {
     restartVotersWith(old);
 
     scene.new Client().call(it -> it.resume(NAME, strings));
-    // In this scene, no time is long enough for a node to be replaced unasked.
-    drain(odd);
-    scene.world.runFor(A_WHILE.multipliedBy(3));
 
     strings = 100;
     assertThat(readAll()).isCompleted();

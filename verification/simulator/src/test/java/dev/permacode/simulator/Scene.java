@@ -87,12 +87,34 @@ final class Scene {
   }
 
   Scene(long seed, int nodes, int voters, int shards, long memoryBytes, boolean hasWitness) {
+    this(seed, nodes, voters, shards, memoryBytes, hasWitness, NEVER);
+  }
+
+  Scene(
+      long seed,
+      int nodes,
+      int voters,
+      int shards,
+      long memoryBytes,
+      boolean hasWitness,
+      Duration repairAfter) {
     world = new World(seed, null);
     cluster =
         Cluster.unwatched(
             world,
             new Settings(
-                nodes, voters, shards, 3, 1, 64, 1, memoryBytes, NEVER, LIMIT, NEVER, hasWitness));
+                nodes,
+                voters,
+                shards,
+                3,
+                1,
+                64,
+                1,
+                memoryBytes,
+                repairAfter,
+                LIMIT,
+                NEVER,
+                hasWitness));
 
     awaitStatus(status -> status.nodes().stream().filter(node -> node.up()).count() == nodes);
     new Client()

@@ -23,6 +23,12 @@ Two mistakes showed in the first run:
 - A parallel stream that starts in JUnit's fork-join pool stays in it. The 4,000 seeds ran on one thread. Before, they had shared 16 with the plants.
   JUnit's other executor leaves them the common pool.
 
+## A host that steals time
+
+With half of the time stolen, Spark's drivers got 0.1 to 0.6 of a core each, and ran into their limit of ten minutes. Work at `nice` 10 was using nearly as much as all the rest: the host
+shares its time among busy virtual cores, and can't see priorities. With that work stopped, the same drivers got 0.35 to 0.8. No test's limit was raised. The runner reads the
+stolen share from `/proc/stat`, plans for the cores that are left, and there runs the background last.
+
 ## Maven's JVM
 
 | Core-seconds | Both compilers | The quick one alone, serial collector |

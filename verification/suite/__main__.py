@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from changes import Changes, changed_files
+from host import stolen_share
 from jobs import Scheduler
 from modules import Module, TestClass, read_modules
 from plan import PLANTS, SIMULATOR, Plan
@@ -28,11 +29,14 @@ class BuildFailed(Exception):
 
 class Suite:
     def __init__(self, cores: int) -> None:
-        self.cores = cores
+        stolen = stolen_share()
+        self.cores = max(1, round(cores * (1 - stolen)))
+        if stolen:
+            print(f"The host takes {stolen:.0%} of the time, so this plans for {self.cores} cores.")
         self.times = read_times()
         self.plan = Plan(CHECKOUT, OUTPUT, self.cores, self.times)
         self.report = Report()
-        self.scheduler = Scheduler(self.cores, self.report.note)
+        self.scheduler = Scheduler(self.cores, self.report.note, in_turns=stolen > 0)
         self.launcher = self.plan.launcher()
 
     def run_all(self) -> None:

@@ -49,12 +49,16 @@ class Job:
 
 
 class Scheduler:
-    """Starts the longest job first. Foreground and background may each fill all the cores."""
+    """Starts the longest job first. Foreground and background may each fill all the cores.
 
-    def __init__(self, cores: int, on_end: Callable[[Job], None]) -> None:
+    A host that steals time knows nothing of nice. There they take turns, the foreground first.
+    """
+
+    def __init__(self, cores: int, on_end: Callable[[Job], None], in_turns: bool = False) -> None:
         self.jobs: list[Job] = []
         self._cores = cores
         self._on_end = on_end
+        self._in_turns = in_turns
         self._began = time.monotonic()
         self._running: dict[int, tuple[Job, subprocess.Popen[bytes]]] = {}
         # Nodes detach from the test that starts them. This makes them children of this process.
@@ -70,7 +74,8 @@ class Scheduler:
         """Returns once that job has ended, or else all of them."""
         while until is None or until.status is None:
             self._start_what_fits(in_background=False)
-            self._start_what_fits(in_background=True)
+            if not (self._in_turns and self._has_foreground_left()):
+                self._start_what_fits(in_background=True)
             if not self._running:
                 return
             self._collect_one()
@@ -81,6 +86,9 @@ class Scheduler:
             for pid in children:
                 os.kill(pid, signal.SIGKILL)
             self._collect_one()
+
+    def _has_foreground_left(self) -> bool:
+        return any(job.status is None and not job.in_background for job in self.jobs)
 
     def _start_what_fits(self, in_background: bool) -> None:
         jobs = [job for job in self.jobs if job.in_background == in_background]

@@ -8,6 +8,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from changes import CORE_SECONDS_FOR_EACH_CORE, Changes
+from host import stolen_share
 from jobs import Job, Scheduler
 from modules import CLASS_PATH_FILE, Module
 from plan import batches
@@ -101,6 +102,23 @@ class RunnerTest(unittest.TestCase):
         order = (self.folder / "order").read_text().split()
         self.assertEqual(order[::2], ["first", "waiting", "wide", "last"])
         self.assertEqual(order[::2], order[1::2])
+
+    def test_in_turns_the_background_waits_for_all_of_the_foreground(self) -> None:
+        first, second = self.job("first", "true", seconds=2), self.job("second", "touch ended")
+        second.after = first
+        background = self.job("background", "test -e ended")
+        background.in_background = True
+        scheduler = Scheduler(4, lambda _: None, in_turns=True)
+        scheduler.add([background, first, second])
+        scheduler.run()
+        self.assertEqual([job.status for job in scheduler.jobs], [0, 0, 0])
+        self.assertGreater(background.started or 0, second.started or 0)
+
+    def test_steal_counts_against_busy_time_unless_it_is_slight(self) -> None:
+        statistics = self.folder / "stat"
+        for steal, share in ((100, 0.5), (10, 0)):
+            statistics.write_text(f"cpu  60 20 20 900 50 0 0 {steal} 0 0\ncpu0 1 1 1 1 1 1 1 1\n")
+            self.assertEqual(stolen_share(statistics), share)
 
     def test_stopping_ends_a_process_that_a_job_left_behind(self) -> None:
         scheduler = Scheduler(1, lambda _: None)

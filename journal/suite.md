@@ -27,7 +27,8 @@ Two mistakes showed in the first run:
 
 With half of the time stolen, Spark's drivers got 0.1 to 0.6 of a core each, and ran into their limit of ten minutes. Work at `nice` 10 was using nearly as much as all the rest: the host
 shares its time among busy virtual cores, and can't see priorities. With that work stopped, the same drivers got 0.35 to 0.8. No test's limit was raised. The runner reads the
-stolen share from `/proc/stat`, plans for the cores that are left, and there runs the background last.
+stolen share from `/proc/stat`, plans for the cores that are left, and there runs the background last. It also keeps the rest to that many cores:
+the host gave 10.5 cores' time to 32 busy ones and 9.5 to 14, and a short command cost 1.8 to 3.8 core-seconds on 32, and 1.6 to 1.8 on 16 (four runs each).
 
 ## Maven's JVM
 

@@ -106,9 +106,14 @@ class Scheduler:
     def _start(self, job: Job) -> None:
         job.output.mkdir(parents=True, exist_ok=True)
         (job.output / "command").write_text(shlex.join(job.command) + "\n")
+        cpus = sorted(os.sched_getaffinity(0))
+        if self._in_turns and not job.in_background:
+            # A JVM's threads spin while the host keeps one of them waiting.
+            cpus = cpus[: self._cores]
+        placed = ["taskset", "--cpu-list", ",".join(map(str, cpus))]
         with job.log.open("wb") as log:
             process = subprocess.Popen(
-                ["nice", "-n", "10" if job.in_background else "0", *job.command],
+                [*placed, "nice", "-n", "10" if job.in_background else "0", *job.command],
                 cwd=job.folder,
                 stdin=subprocess.DEVNULL,
                 stdout=log,

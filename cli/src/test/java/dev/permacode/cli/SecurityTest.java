@@ -102,7 +102,7 @@ class SecurityTest {
         browser.getOutputStream().write(request.getBytes(US_ASCII));
         assertThat(browser.getInputStream().readAllBytes())
             .asString(US_ASCII)
-            .isEqualTo("PRMCODE\3");
+            .isEqualTo("PRMCODE\4");
       }
       cluster.start("--tls").failed(1, "running without TLS");
 

@@ -50,6 +50,9 @@ Most plants fall within 20 seeds. In one run three needed 79 to 115, and two had
 then searches the same range as before. 28 of 28 such seeds held across a new stored format. After a later change to the nodes almost none did, and the searches
 ended by seed 44, apart from one that met a seed which failed without any plant. That is why `--record` keeps nothing from a run that fails.
 
+Two new plants, a rescue that doesn't wait for its copy and a latest version that the witness lacks, had not fallen to the storms after about ten minutes of a slow core each.
+Scripted tests catch both at once, and now do. Whether the storms reach them is not known.
+
 Redefining classes in one warm JVM was considered and dropped: a warm seed was not even twice as cheap as a cold one, and an edit that adds a lambda or a field can't be loaded so.
 
 ## What the rest costs

@@ -25,6 +25,7 @@ final class WitnessPlants {
               new Edit(ROUND, "lost.values().forEach(this::noteHighestCode);", "")),
           new Plant(
               "a version that the witness lacks is called the latest",
+              "test WitnessTest aVersionThatItLacksIsNotTheLatest",
               new Edit(KEEPER, "version < head && !isStopped(dictionary)", "false"),
               new Edit(LEADER, "witness.requireRecordOf(dictionary, head);", "")),
           new Plant(

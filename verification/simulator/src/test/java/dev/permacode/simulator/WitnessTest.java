@@ -290,6 +290,18 @@ class WitnessTest {
   }
 
   @Test
+  void aVersionThatItLacksIsNotTheLatest() {
+    scene.world.runFor(A_WHILE);
+    witness.setHealth(Health.FAILING);
+    CompletableFuture<Long> waiting = scene.new Client().start(it -> load(it, IDS, "banana"));
+    scene.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(call(Permacode::status).dictionaries().getFirst().version()).isEqualTo(2);
+    assertThat(latest()).isEqualTo(1);
+    assertThat(waiting).isNotDone();
+  }
+
+  @Test
   void aLeaderThatAloneHasLostItHandsOverAndIsNamed() {
     Host blind = cluster.leader().orElseThrow();
     witness.unmountOn(blind);

@@ -24,13 +24,11 @@ public final class Compaction {
   /** A full disk rewrites or fetches no more than this for each byte that it gains. */
   private static final int BYTES_PER_WASTED_BYTE = 100;
 
-  private final Disk disk;
   private final PackHoldings holdings;
   private final Set<PackFile> inputs;
   private final List<List<Link>> merges;
 
-  private Compaction(Disk disk, PackHoldings holdings, Set<PackFile> inputs, List<Chain> chains) {
-    this.disk = disk;
+  private Compaction(PackHoldings holdings, Set<PackFile> inputs, List<Chain> chains) {
     this.holdings = holdings;
     this.inputs = inputs;
     this.merges = chains.stream().flatMap(chain -> linksIn(chain, inputs).stream()).toList();
@@ -63,7 +61,7 @@ public final class Compaction {
       Set<PackFile> inputs =
           chosen.stream().map(MergePolicy.Candidate::file).collect(Collectors.toSet());
       holdings.merging.addAll(inputs);
-      return Optional.of(new Compaction(disk, holdings, inputs, chains));
+      return Optional.of(new Compaction(holdings, inputs, chains));
     }
   }
 
@@ -133,7 +131,7 @@ public final class Compaction {
   /** {@code pace} hears how many bytes a thread is about to go through, and may hold it back. */
   public void run(Scheduler scheduler, LongConsumer pace) {
     LongConsumer beforeWork = inputs.size() < OVERDUE_FILES ? pace : _ -> {};
-    try (PackWriter pack = new PackWriter(scheduler, disk, holdings.spec())) {
+    try (PackWriter pack = new PackWriter(scheduler, holdings.cache(), holdings.spec())) {
       scheduler.parallel(
           merges.size(),
           PackWriter.threads(scheduler),

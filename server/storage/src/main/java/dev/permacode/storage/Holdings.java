@@ -1,12 +1,12 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.cache.Cache;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -21,8 +21,8 @@ import java.util.function.Supplier;
  */
 public interface Holdings extends AutoCloseable {
   /** Opens the dictionary's files, for the shards that the catalog has just placed here. */
-  static Holdings open(Scheduler scheduler, Disk disk, DictionarySpec spec, int[] placed) {
-    return new PackHoldings(scheduler, disk, spec, placed);
+  static Holdings open(Scheduler scheduler, Cache cache, DictionarySpec spec, int[] placed) {
+    return new PackHoldings(scheduler, cache, spec, placed);
   }
 
   /** A merged slab's claim: that it leaves its shard with this digest, at this version. */

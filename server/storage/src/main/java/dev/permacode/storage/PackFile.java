@@ -7,6 +7,8 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.CheckTimes;
 import dev.permacode.records.Frame;
 import dev.permacode.records.PackDirectory;
+import dev.permacode.storage.cache.Cache;
+import dev.permacode.storage.cache.CachedFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,27 +27,25 @@ public final class PackFile {
   public static final String UNFINISHED = ".tmp";
 
   private final Scheduler scheduler;
-  private final Disk disk;
+  private final Cache cache;
   private final String name;
   private final List<Slab> slabs = new ArrayList<>();
-  private final List<Disk.File> handles = new ArrayList<>();
-  private volatile Disk.File file;
+  private final CachedFile file;
   private volatile long size;
   private volatile long modified;
 
-  PackFile(Scheduler scheduler, Disk disk, String name, Disk.File file) {
+  PackFile(Scheduler scheduler, Cache cache, String name, CachedFile file) {
     this.scheduler = scheduler;
-    this.disk = disk;
+    this.cache = cache;
     this.name = name;
     this.file = file;
     this.size = file.size();
-    handles.add(file);
   }
 
-  static PackFile open(Scheduler scheduler, Disk disk, String name, DictionarySpec spec) {
-    PackFile pack = new PackFile(scheduler, disk, name, disk.open(name));
+  static PackFile open(Scheduler scheduler, Cache cache, String name, DictionarySpec spec) {
+    PackFile pack = new PackFile(scheduler, cache, name, cache.open(name));
     try {
-      pack.noteModified(disk.modified(name));
+      pack.noteModified(cache.disk().modified(name));
       PackDirectory directory = pack.directoryIn(pack.file);
       if (directory.dictionary() != spec.id() || directory.shards() != spec.shards()) {
         throw PermacodeException.damaged(name + " belongs to another dictionary.");
@@ -88,7 +88,15 @@ public final class PackFile {
   }
 
   Disk disk() {
-    return disk;
+    return cache.disk();
+  }
+
+  Cache cache() {
+    return cache;
+  }
+
+  CachedFile bytes() {
+    return file;
   }
 
   public String name() {
@@ -102,7 +110,7 @@ public final class PackFile {
   /** Whether its name now stands for a file of another size, or for none that can be looked at. */
   public boolean hasChangedSize() {
     try {
-      return !disk.size(name).equals(OptionalLong.of(size));
+      return !disk().size(name).equals(OptionalLong.of(size));
     } catch (PermacodeException e) {
       return true;
     }
@@ -147,34 +155,14 @@ public final class PackFile {
     }
   }
 
-  /** Reads through a faster handle from now on. The old one may still be in use. */
-  synchronized void readThrough(Disk.File finished) {
-    handles.add(finished);
-    file = finished;
-    size = finished.size();
+  void noteSynced() {
+    size = file.size();
   }
 
-  /** Reads whichever file has the name now. A read that is under way fails, and is tried again. */
+  /** Reads whichever file has the name now. */
   void reopen() {
-    replaceHandles(disk.open(name)).forEach(Disk.File::close);
-  }
-
-  private synchronized List<Disk.File> replaceHandles(Disk.File fresh) {
-    List<Disk.File> old = List.copyOf(handles);
-    if (old.isEmpty()) {
-      return List.of(fresh);
-    }
-    handles.clear();
-    readThrough(fresh);
-    return old;
-  }
-
-  /**
-   * Compiled code reports a mapped page that can't be read only later, from wherever the thread
-   * then is. A repair that reads the file's other pages would never finish.
-   */
-  synchronized void expectBadReads() {
-    file = file.unmapped();
+    file.reopen(name);
+    size = file.size();
   }
 
   void read(long position, byte[] into, int start, int length) {
@@ -182,7 +170,7 @@ public final class PackFile {
   }
 
   boolean isCold() {
-    return disk.isCold();
+    return disk().isCold();
   }
 
   int prefetch(long position, int length) {
@@ -193,8 +181,7 @@ public final class PackFile {
     file.readAhead(position, length);
   }
 
-  synchronized void close() {
-    handles.forEach(Disk.File::close);
-    handles.clear();
+  void close() {
+    file.close();
   }
 }

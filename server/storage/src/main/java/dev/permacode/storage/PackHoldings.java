@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.cache.Cache;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class PackHoldings implements Holdings {
   final Set<PackFile> merging = ConcurrentHashMap.newKeySet();
 
   private final Scheduler scheduler;
+  private final Cache cache;
   private final Disk disk;
   private final DictionarySpec spec;
   private final KeyedHash hash;
@@ -75,9 +77,10 @@ final class PackHoldings implements Holdings {
     }
   }
 
-  PackHoldings(Scheduler scheduler, Disk disk, DictionarySpec spec, int[] placed) {
+  PackHoldings(Scheduler scheduler, Cache cache, DictionarySpec spec, int[] placed) {
     this.scheduler = scheduler;
-    this.disk = disk;
+    this.cache = cache;
+    this.disk = cache.disk();
     this.spec = spec;
     this.hash = spec.hash();
     place(placed);
@@ -117,7 +120,7 @@ final class PackHoldings implements Holdings {
 
   private Optional<PackFile> open(String name) {
     try {
-      return Optional.of(PackFile.open(scheduler, disk, name, spec));
+      return Optional.of(PackFile.open(scheduler, cache, name, spec));
     } catch (PermacodeException e) {
       if (e.kind() != Kind.DAMAGED && e.kind() != Kind.UNAVAILABLE) {
         throw e;
@@ -363,6 +366,10 @@ final class PackHoldings implements Holdings {
     done.forEach(old -> old.file().close());
   }
 
+  Cache cache() {
+    return cache;
+  }
+
   Disk disk() {
     return disk;
   }
@@ -410,12 +417,12 @@ final class PackHoldings implements Holdings {
 
   @Override
   public StagingFile newStagingFile(StagingId id) {
-    return new StagingFile(this, new PackWriter(scheduler, disk, spec), id);
+    return new StagingFile(this, new PackWriter(scheduler, cache, spec), id);
   }
 
   @Override
   public RepairFile newRepairFile() {
-    return new RepairFile(this, new PackWriter(scheduler, disk, spec));
+    return new RepairFile(this, new PackWriter(scheduler, cache, spec));
   }
 
   @Override

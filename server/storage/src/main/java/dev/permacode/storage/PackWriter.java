@@ -6,6 +6,8 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.Frame;
 import dev.permacode.records.PackDirectory;
+import dev.permacode.storage.cache.Cache;
+import dev.permacode.storage.cache.CachedFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackWriter implements AutoCloseable {
   private final Scheduler scheduler;
+  private final Cache cache;
   private final Disk disk;
   private final DictionarySpec spec;
   private final String name;
@@ -27,9 +30,10 @@ final class PackWriter implements AutoCloseable {
 
   private record Started(Disk.File file, PackFile pack) {}
 
-  PackWriter(Scheduler scheduler, Disk disk, DictionarySpec spec) {
+  PackWriter(Scheduler scheduler, Cache cache, DictionarySpec spec) {
     this.scheduler = scheduler;
-    this.disk = disk;
+    this.cache = cache;
+    this.disk = cache.disk();
     this.spec = spec;
     this.name = "%s-%016x%s".formatted(spec.identity(), scheduler.randomLong(), PackFile.SUFFIX);
   }
@@ -55,8 +59,8 @@ final class PackWriter implements AutoCloseable {
       throw PermacodeException.unavailable("The file is no longer being written.");
     }
     if (started == null) {
-      Disk.File file = disk.createBulk(name + PackFile.UNFINISHED);
-      started = new Started(file, new PackFile(scheduler, disk, name, file));
+      CachedFile file = cache.createBulk(name + PackFile.UNFINISHED);
+      started = new Started(file, new PackFile(scheduler, cache, name, file));
     }
     return started;
   }
@@ -145,7 +149,7 @@ final class PackWriter implements AutoCloseable {
         Frame.encode(PackDirectory.class, new PackDirectory(spec.id(), spec.shards(), entries));
     append(directory, directory.length);
     writing.file().sync();
-    writing.pack().readThrough(disk.open(name + PackFile.UNFINISHED));
+    writing.pack().noteSynced();
     writing.pack().noteModified(disk.modified(name + PackFile.UNFINISHED));
     check.accept(writing.pack());
     disk.rename(name + PackFile.UNFINISHED, name);

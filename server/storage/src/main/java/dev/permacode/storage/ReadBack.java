@@ -1,5 +1,6 @@
 package dev.permacode.storage;
 
+import dev.permacode.storage.cache.CachedFile;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -29,7 +30,11 @@ final class ReadBack implements FinishedFile {
     PackFile file = written.file();
     long[] extents =
         LongStream.range(0, written.header().extents()).map(n -> n * EXTENT_BYTES).toArray();
-    return new PackFile(file.scheduler(), file.disk(), file.name(), new ReadBack(written, inMemory))
+    return new PackFile(
+            file.scheduler(),
+            file.cache(),
+            file.name(),
+            new CachedFile(file.disk(), file.name(), new ReadBack(written, inMemory)))
         .add(written.header(), extents);
   }
 

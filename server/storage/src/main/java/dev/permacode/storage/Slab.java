@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.wire.ByteReader;
+import dev.permacode.storage.cache.Ranges;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
@@ -159,6 +160,15 @@ final class Slab {
         + (page & (Pages.PER_EXTENT - 1)) * Pages.STORED_BYTES;
   }
 
+  /** Adds the pages that hold a range of the slab's bytes, with their checksums. */
+  void want(Ranges ranges, long offset, int length) {
+    long end = Math.min(header.pages(), Math.ceilDiv(offset + length, Pages.DATA_BYTES));
+    for (long page = offset >>> Pages.SHIFT, pages; page < end; page += pages) {
+      pages = Math.min(end - page, Pages.PER_EXTENT - (page & (Pages.PER_EXTENT - 1)));
+      ranges.add(file.bytes(), positionOf(page), (int) pages * Pages.STORED_BYTES);
+    }
+  }
+
   /** Hints that a range of the slab's bytes will soon be read. */
   void readAhead(long offset, long length) {
     long end = Math.min(header.pages(), Math.ceilDiv(offset + length, Pages.DATA_BYTES));
@@ -234,7 +244,7 @@ final class Slab {
   PermacodeException markDamaged(String fault) {
     damaged = true;
     MARKINGS.incrementAndGet();
-    file.expectBadReads();
+    file.bytes().forget(0, 0);
     return PermacodeException.damaged(
         "Shard " + header.shard() + " in file " + file.name() + " " + fault + ".");
   }

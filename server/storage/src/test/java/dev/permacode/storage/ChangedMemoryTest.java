@@ -85,7 +85,7 @@ class ChangedMemoryTest {
 
     replica.holdings.checks().requireOwnSeed();
     try (PackHoldings misled =
-        new PackHoldings(new InlineScheduler(), replica.disk, wrong, new int[] {0})) {
+        new PackHoldings(new InlineScheduler(), replica.disk.newCache(), wrong, new int[] {0})) {
       assertThatThrownBy(misled.checks()::requireOwnSeed).hasMessageContaining("seed");
     }
   }

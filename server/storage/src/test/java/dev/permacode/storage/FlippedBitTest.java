@@ -140,7 +140,7 @@ class FlippedBitTest {
 
   /** Each draws the same salt. */
   private PackWriter newPack(MemoryDisk disk) {
-    return new PackWriter(new InlineScheduler(7), disk, spec);
+    return new PackWriter(new InlineScheduler(7), disk.newCache(), spec);
   }
 
   @Test

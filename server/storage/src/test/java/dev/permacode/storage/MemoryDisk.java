@@ -2,6 +2,8 @@ package dev.permacode.storage;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.storage.cache.Cache;
+import dev.permacode.testkit.InlineScheduler;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -38,6 +40,11 @@ final class MemoryDisk implements Disk {
   Consumer<byte[]> beforeWrite = _ -> {};
 
   Runnable afterRename = () -> {};
+
+  /** A new one, as after a restart. */
+  Cache newCache() {
+    return new Cache(new InlineScheduler(), this, 0);
+  }
 
   byte[] bytesOf(String name) {
     return Arrays.copyOf(files.get(name).bytes, files.get(name).size);

@@ -33,7 +33,8 @@ final class TestReplica {
   }
 
   private PackHoldings open() {
-    return new PackHoldings(scheduler, disk, spec, IntStream.range(0, spec.shards()).toArray());
+    return new PackHoldings(
+        scheduler, disk.newCache(), spec, IntStream.range(0, spec.shards()).toArray());
   }
 
   void restart() {
@@ -54,7 +55,7 @@ final class TestReplica {
 
   /** As if copied from the server, on whose chain the strings are found to be new. */
   void stage(Reference.Load load, TestReplica server) {
-    try (PackWriter pack = new PackWriter(scheduler, disk, spec)) {
+    try (PackWriter pack = new PackWriter(scheduler, holdings.cache(), spec)) {
       List<StagedSegment> segments = new ArrayList<>();
       for (ShardHolding holding : holdings.shards()) {
         if (holding.staged(load.id()).isEmpty()) {
@@ -127,7 +128,7 @@ final class TestReplica {
   /** Fetches what it can from these, and returns whether every shard is then whole. */
   boolean repairFrom(TestReplica... sources) {
     while (!follow()) {
-      try (PackWriter pack = new PackWriter(scheduler, disk, spec)) {
+      try (PackWriter pack = new PackWriter(scheduler, holdings.cache(), spec)) {
         for (ShardHolding holding : holdings.shards()) {
           holding
               .gap(spec.emptyHead(), reference.steps(holding.shard()))

@@ -14,6 +14,7 @@ import dev.permacode.records.NodeIdentity;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.RecordFile;
+import dev.permacode.storage.cache.Cache;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -92,7 +93,8 @@ final class IdentityFiles {
   void requireFit(Topology topology, int id) {
     int[] matches = new int[topology.members().size()];
     for (Layout layout : topology.layouts()) {
-      try (Holdings found = Holdings.open(scheduler, disk, layout.spec(), new int[0])) {
+      try (Holdings found =
+          Holdings.open(scheduler, new Cache(scheduler, disk, 0), layout.spec(), new int[0])) {
         for (int shard : found.shardsInFiles()) {
           Arrays.stream(layout.holdersOf(shard)).forEach(holder -> matches[holder]++);
         }

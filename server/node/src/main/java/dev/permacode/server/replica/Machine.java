@@ -5,6 +5,7 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
+import dev.permacode.storage.cache.Cache;
 
 /**
  * What every dictionary on a node shares.
@@ -18,6 +19,7 @@ import dev.permacode.core.env.Spool;
 record Machine(
     Scheduler scheduler,
     Disk disk,
+    Cache cache,
     Membership membership,
     SeenVersions seenVersions,
     Throttle throttle,
@@ -50,6 +52,7 @@ record Machine(
     return new Machine(
         scheduler,
         disk,
+        new Cache(scheduler, disk, memoryBytes),
         membership,
         seenVersions,
         new Throttle(scheduler, membership::isFailing),

@@ -82,7 +82,7 @@ final class Shards {
     this.advanced = new Signal(machine.scheduler());
     this.following = new Permits(machine.scheduler(), 1);
     int[] placed = placed(layout, machine.membership().id());
-    this.holdings = Holdings.open(machine.scheduler(), machine.disk(), spec, placed);
+    this.holdings = Holdings.open(machine.scheduler(), machine.cache(), spec, placed);
     try {
       confirmWhatWasFound(placed);
     } catch (RuntimeException e) {

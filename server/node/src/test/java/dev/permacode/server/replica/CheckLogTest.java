@@ -10,6 +10,7 @@ import dev.permacode.storage.Holdings;
 import dev.permacode.storage.SegmentWriter;
 import dev.permacode.storage.StagedSegment;
 import dev.permacode.storage.StagingFile;
+import dev.permacode.storage.cache.Cache;
 import dev.permacode.testkit.InlineScheduler;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -123,7 +124,7 @@ class CheckLogTest {
   }
 
   private Holdings openHoldings() {
-    return Holdings.open(clock, new LocalDisk(folder), SPEC, new int[] {0});
+    return Holdings.open(clock, new Cache(clock, new LocalDisk(folder), 0), SPEC, new int[] {0});
   }
 
   private List<Integer> uncheckedAfterARestart() {

@@ -22,6 +22,7 @@ import dev.permacode.storage.RepairFile;
 import dev.permacode.storage.RepairWriter;
 import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.Step;
+import dev.permacode.storage.cache.Cache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,7 +46,12 @@ final class Autopsy {
     Disk disk = mount(examiner, image);
     member = memberIn(image, IDENTITY);
     DictionarySpec spec = truth.layout(ledger).spec();
-    holdings = Holdings.open(examiner, disk, spec, IntStream.range(0, spec.shards()).toArray());
+    holdings =
+        Holdings.open(
+            examiner,
+            new Cache(examiner, disk, 0),
+            spec,
+            IntStream.range(0, spec.shards()).toArray());
     hasMerged = !holdings.unconfirmed().isEmpty();
     // A merged slab that the catalog would disown fails to link with the steps around it.
     holdings.confirm(_ -> true, _ -> true);

@@ -1,0 +1,10 @@
+package dev.permacode.storage.cache;
+
+/** Whose reads the disk takes first. */
+public enum Priority {
+  /** Loads and users' reads. */
+  LOAD,
+  REPAIR,
+  /** Merges, checks and the filling of the cache. */
+  UPKEEP
+}

@@ -2,6 +2,7 @@ package dev.permacode.cli;
 
 import dev.permacode.cli.commands.Commands;
 import dev.permacode.cli.support.Exit;
+import dev.permacode.cli.support.Invocation;
 import java.security.Security;
 import java.util.function.IntSupplier;
 import java.util.logging.Level;
@@ -19,8 +20,9 @@ public final class Main {
     // Java keeps a name's address for 30 s and a failure for 10, and a node may move in less.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    Exit exit = new Exit();
-    IntSupplier command = () -> Commands.run(exit, args);
+    Invocation invocation = Invocation.ofThisProcess(args);
+    Exit exit = new Exit(invocation.caller());
+    IntSupplier command = () -> Commands.run(invocation, exit);
     // Decided here, since a signal may come while the command line is being read.
     if (args.length > 0 && (args[0].equals("node") || args[0].equals("gateway"))) {
       exit.afterServer(command);

@@ -3,9 +3,9 @@ package dev.permacode.cli.commands;
 import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.Exit;
+import dev.permacode.cli.support.Invocation;
 import dev.permacode.pipeline.output.Adoption;
 import dev.permacode.pipeline.support.UsageException;
-import dev.permacode.store.Locations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,7 @@ final class AdoptCommand implements Callable<Integer> {
     int adopted = 0;
     long revision = 1;
     for (String folder : folders) {
-      Adoption.Result result = Adoption.adopt(Locations.of(folder));
+      Adoption.Result result = Adoption.adopt(Invocation.current().location(folder));
       adopted += result.folders();
       revision = Math.max(revision, result.revision());
     }

@@ -1,12 +1,12 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.Exit;
+import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.StateFolder;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.security.Credential;
 import dev.permacode.pipeline.support.UsageException;
-import dev.permacode.store.Locations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -16,7 +16,9 @@ import picocli.CommandLine.Option;
 
 /** A command that talks to a cluster. */
 abstract class ClientCommand implements Callable<Integer> {
-  static final String DEFAULT_CREDENTIAL = System.getenv().getOrDefault("PERMACODE_CREDENTIAL", "");
+  static final String CREDENTIAL_VARIABLE = "PERMACODE_CREDENTIAL";
+
+  final Invocation invocation = Invocation.current();
 
   @Mixin final ClusterOptions cluster = new ClusterOptions();
 
@@ -24,7 +26,7 @@ abstract class ClientCommand implements Callable<Integer> {
       names = "--credential",
       paramLabel = "FILE",
       description = "For a cluster with TLS. Default: $PERMACODE_CREDENTIAL.")
-  String credential = DEFAULT_CREDENTIAL;
+  String credential = invocation.variable(CREDENTIAL_VARIABLE);
 
   @Mixin final Printer printer = new Printer();
 
@@ -58,10 +60,10 @@ abstract class ClientCommand implements Callable<Integer> {
         cluster.addresses(),
         clientOptions()
             .withCredential(credential())
-            .withStateFolder(StateFolder.find().orElse(null)));
+            .withStateFolder(StateFolder.find(invocation.environment()).orElse(null)));
   }
 
   private @Nullable Credential credential() {
-    return credential.isEmpty() ? null : Credential.read(Locations.localPath(credential));
+    return credential.isEmpty() ? null : Credential.read(invocation.localPath(credential));
   }
 }

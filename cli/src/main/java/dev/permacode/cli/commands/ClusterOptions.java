@@ -1,5 +1,6 @@
 package dev.permacode.cli.commands;
 
+import dev.permacode.cli.support.Invocation;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
@@ -17,11 +18,13 @@ import picocli.CommandLine.Option;
 final class ClusterOptions {
   private static final int SILENT_SECONDS = 5;
 
+  private final Invocation invocation = Invocation.current();
+
   @Option(
       names = "--cluster",
       paramLabel = "HOST:PORT[,...]",
       description = "Some of the cluster's nodes. Default: $PERMACODE_CLUSTER.")
-  String nodes = System.getenv().getOrDefault("PERMACODE_CLUSTER", "");
+  String nodes = invocation.variable("PERMACODE_CLUSTER");
 
   @Option(
       names = "--timeout",
@@ -47,9 +50,12 @@ final class ClusterOptions {
   }
 
   private void explainWait() {
-    System.err.printf(
-        "permacode: Waiting up to %d s for the cluster at %s. 'permacode status' tells what is wrong.%n",
-        clientOptions().timeout().toSeconds(), nodes);
+    invocation
+        .caller()
+        .messages()
+        .printf(
+            "permacode: Waiting up to %d s for the cluster at %s. 'permacode status' tells what is wrong.%n",
+            clientOptions().timeout().toSeconds(), nodes);
   }
 
   List<Address> addresses() {

@@ -3,11 +3,11 @@ package dev.permacode.cli.commands;
 import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.Exit;
+import dev.permacode.cli.support.Invocation;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.pipeline.output.Forgetting;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Location;
-import dev.permacode.store.Locations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,7 @@ final class ForgetCommand implements Callable<Integer> {
     int claims = 0;
     int parts = 0;
     for (String path : paths) {
-      Location location = Locations.of(path);
+      Location location = Invocation.current().location(path);
       if (Forgetting.isOfRun(location)) {
         claims += forgetting.run(location) ? 1 : 0;
       } else {

@@ -1,5 +1,6 @@
 package dev.permacode.cli.commands;
 
+import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.Size;
 import dev.permacode.pipeline.tasks.Pipeline;
 import java.io.IOException;
@@ -20,6 +21,7 @@ final class MemoryOptions {
       description = "For what doesn't fit in memory. Default: the temporary folder.")
   @Nullable Path spillFolder;
 
+  private final Invocation invocation = Invocation.current();
   private @Nullable Pipeline pipeline;
 
   /** For this process's one task. */
@@ -32,7 +34,7 @@ final class MemoryOptions {
 
   Path spillFolder() throws IOException {
     return spillFolder == null
-        ? Path.of(System.getProperty("java.io.tmpdir"))
+        ? invocation.caller().temporaryFolder()
         : Files.createDirectories(spillFolder);
   }
 }

@@ -1,5 +1,6 @@
 package dev.permacode.cli.commands;
 
+import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.cli.support.StandardOutput;
 import dev.permacode.core.env.SystemScheduler;
@@ -11,7 +12,6 @@ import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Request;
 import dev.permacode.pipeline.support.UsageException;
-import dev.permacode.store.Locations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -60,6 +60,7 @@ final class OutputOptions {
   @Spec(Spec.Target.MIXEE)
   @Nullable CommandSpec command;
 
+  private final Invocation invocation = Invocation.current();
   private @Nullable FolderOutlet folder;
 
   boolean isGiven() {
@@ -113,11 +114,11 @@ final class OutputOptions {
         Stream.of(Request.Option.values()).filter(this::isChosen).collect(Collectors.toSet());
     folder =
         FolderOutlet.begin(
-            Locations.of(out),
+            invocation.location(out),
             new Request(name, revisionOf(id), part, chosen),
             paths.stream()
                 .filter(path -> !path.equals(PathOptions.STANDARD_STREAM))
-                .map(Locations::of)
+                .map(invocation::location)
                 .toList(),
             new SystemScheduler());
     return folder;
@@ -139,7 +140,7 @@ final class OutputOptions {
   Outlet outlet(Printer printer, ProgressLine progress) {
     if (isStandardOutput()) {
       printer.useStandardError();
-      return new StandardOutput(progress);
+      return new StandardOutput(invocation.caller(), progress);
     }
     return Objects.requireNonNull(folder);
   }

@@ -2,9 +2,8 @@ package dev.permacode.cli.commands;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.NamelessFile;
-import dev.permacode.cli.support.Pipes;
-import dev.permacode.cli.support.Signals;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
@@ -15,7 +14,6 @@ import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
-import dev.permacode.store.Locations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -49,6 +47,8 @@ final class PathOptions {
       description =
           "Take what there is of data that is still arriving, or of an output that is not whole.")
   boolean allowIncomplete;
+
+  private final Invocation invocation = Invocation.current();
 
   /** A command's PATHs, with the copy of standard input if that is one of them. */
   record Opened(Selection selection, @Nullable NamelessFile copy) implements Closeable {
@@ -102,29 +102,29 @@ final class PathOptions {
     return new Opened(new Selection(locations, piped, format, hidden, allowIncomplete), copy);
   }
 
-  private static List<Location> locationsOf(List<String> paths) throws IOException {
+  private List<Location> locationsOf(List<String> paths) throws IOException {
     List<Location> locations = new ArrayList<>();
     for (String path : paths) {
       if (!path.equals(STANDARD_STREAM)) {
-        locations.addAll(Locations.of(path).matches());
+        locations.addAll(invocation.location(path).matches());
       }
     }
     return locations;
   }
 
-  private static NamelessFile copyStandardInput(Path scratch) throws InterruptedException {
+  private NamelessFile copyStandardInput(Path scratch) throws InterruptedException {
     NamelessFile copy;
     try {
       copy = NamelessFile.createIn(scratch);
       // On another thread, because a read from a pipe can't be interrupted.
-      Parallel.forEach(List.of(copy.out()), Pipes::copyInput);
+      Parallel.forEach(List.of(copy.out()), invocation.caller()::copyInput);
     } catch (IOException e) {
       throw PermacodeException.invalid(
           "Standard input can't be copied to %s: %s. Choose another folder with --spill-dir."
               .formatted(scratch, FileErrors.reason(e)));
     }
     // Ctrl-C also ends whatever feeds the pipe, and the cut input looks whole.
-    Signals.refuseIfAskedToStop();
+    invocation.caller().refuseIfAskedToStop();
     return copy;
   }
 }

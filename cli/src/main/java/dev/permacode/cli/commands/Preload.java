@@ -2,6 +2,7 @@ package dev.permacode.cli.commands;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.cli.support.Invocation;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.load.Rehearsal;
@@ -33,7 +34,7 @@ final class Preload {
   private Preload() {}
 
   static void start(String... args) {
-    if (!ClientCommand.DEFAULT_CREDENTIAL.isEmpty()
+    if (!Invocation.current().variable(ClientCommand.CREDENTIAL_VARIABLE).isEmpty()
         || Stream.of(args).anyMatch(word -> word.startsWith("--credential"))) {
       tls = NETWORK.thenCompose(_ -> inBackground(NettyTransport::preloadTls));
     }

@@ -3,6 +3,7 @@ package dev.permacode.cli.commands;
 import dev.permacode.cli.local.ScratchCluster;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Folders;
+import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.Size;
 import dev.permacode.store.s3.TrainingStore;
 import java.io.IOException;
@@ -68,7 +69,7 @@ final class TrainingCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (ScratchCluster cluster = new ScratchCluster();
         TrainingStore _ = bucket == null ? null : TrainingStore.start()) {
-      String credential = ClientCommand.DEFAULT_CREDENTIAL;
+      String credential = Invocation.current().variable(ClientCommand.CREDENTIAL_VARIABLE);
       if (!credential.isEmpty()) {
         cluster.useCredentials(Folders.parentOf(Path.of(credential)));
       }
@@ -87,7 +88,7 @@ final class TrainingCommand implements Callable<Integer> {
                         word.startsWith("@") ? folder.resolve(word.substring(1)).toString() : word);
         String[] args =
             Stream.concat(words, Stream.of("--cluster", address)).toArray(String[]::new);
-        if (Commands.run(new Exit(), args) != Exit.DONE) {
+        if (Commands.run(Invocation.ofThisProcess(args), new Exit()) != Exit.DONE) {
           return Exit.FAILED;
         }
       }

@@ -30,7 +30,7 @@ public final class LoopbackWitness {
 
   public static Witness of(Address firstSeed, Path nodeFolder) {
     Path folder =
-        StateFolder.find()
+        StateFolder.find(System.getenv())
             .orElseThrow(
                 () -> new UsageException("There is no state folder for the witness." + WAYS_OUT))
             .resolve("witness")

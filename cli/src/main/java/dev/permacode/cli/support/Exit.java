@@ -31,13 +31,21 @@ public final class Exit {
 
   private final byte[] outOfMemoryLine = ("permacode: " + OUT_OF_MEMORY + "\n").getBytes(UTF_8);
   private final CompletableFuture<Boolean> toldToStop = new CompletableFuture<>();
-  private volatile boolean interruptible;
+  private final Caller caller;
+  private volatile boolean interruptible = true;
   private @Nullable String unsettled;
+
+  public Exit() {
+    this(new ThisProcess());
+  }
+
+  public Exit(Caller caller) {
+    this.caller = caller;
+  }
 
   /** Runs the command and ends the process. A signal to stop interrupts the command's thread. */
   public void after(IntSupplier command) {
     Thread main = Thread.currentThread();
-    interruptible = true;
     run(command, main::interrupt, () -> report(new InterruptedException()));
   }
 
@@ -46,6 +54,7 @@ public final class Exit {
    * would break a start that is under way.
    */
   public void afterServer(IntSupplier command) {
+    interruptible = false;
     run(command, () -> toldToStop.complete(true), Exit::abandonServer);
   }
 
@@ -118,8 +127,10 @@ public final class Exit {
    * @param retry such as "Run it again with --id X"
    */
   public synchronized void loadMayCommit(String retry) throws InterruptedException {
-    Signals.refuseIfAskedToStop();
-    unsettled = "The load may have committed. " + retry + " to settle it.";
+    String advice = "The load may have committed. " + retry + " to settle it.";
+    caller.ifCutShort(advice);
+    caller.refuseIfAskedToStop();
+    unsettled = advice;
   }
 
   public synchronized void loadCommitted(String retry, long version) {
@@ -135,9 +146,11 @@ public final class Exit {
     if (unsettled == null && failure instanceof StandardOutputException e && e.readerLeft()) {
       return FAILED;
     }
-    String cause = interruptible && Signals.askedToStop() ? "Interrupted." : describe(failure);
-    System.err.println(
-        "permacode: " + Terminal.message(cause + (unsettled == null ? "" : " " + unsettled)));
+    String cause = interruptible && caller.askedToStop() ? "Interrupted." : describe(failure);
+    caller
+        .messages()
+        .println(
+            "permacode: " + Terminal.message(cause + (unsettled == null ? "" : " " + unsettled)));
     if (failure instanceof PermacodeException e
         && e.kind() == PermacodeException.Kind.OUTCOME_UNKNOWN) {
       return UNSETTLED;
@@ -151,7 +164,7 @@ public final class Exit {
             || lacksDescriptors(failure.getCause()));
   }
 
-  static String describe(Throwable failure) {
+  String describe(Throwable failure) {
     return switch (failure) {
       case PermacodeException e when e.kind() != PermacodeException.Kind.INTERNAL -> e.getMessage();
       case UsageException _, StandardOutputException _ -> String.valueOf(failure.getMessage());
@@ -163,7 +176,7 @@ public final class Exit {
       case Throwable _ when lacksDescriptors(failure) ->
           "Too many open files. Raise the limit (ulimit -n).";
       default -> {
-        failure.printStackTrace();
+        failure.printStackTrace(caller.messages());
         yield "This is a bug in Permacode. Please report it, with the trace above.";
       }
     };

@@ -12,12 +12,13 @@ public final class ProgressLine implements Progress, AutoCloseable {
   private static final String CLEAR_LINE = "\r\033[K";
   private static final long EVERY_MILLIS = 200;
 
+  private final Caller caller = Invocation.current().caller();
   private final long startNanos = System.nanoTime();
   private final @Nullable Timer timer;
   private @Nullable Supplier<String> step;
 
   public ProgressLine() {
-    timer = Boolean.getBoolean("permacode.terminal") ? new Timer("progress", true) : null;
+    timer = caller.hasTerminal() ? new Timer("progress", true) : null;
     if (timer != null) {
       TimerTask redraw =
           new TimerTask() {
@@ -45,14 +46,14 @@ public final class ProgressLine implements Progress, AutoCloseable {
   private synchronized void draw() {
     if (timer != null && step != null) {
       double seconds = (System.nanoTime() - startNanos) / 1e9;
-      System.err.print(CLEAR_LINE + "%s (%.1f s)".formatted(step.get(), seconds));
+      caller.messages().print(CLEAR_LINE + "%s (%.1f s)".formatted(step.get(), seconds));
     }
   }
 
   /** Wipes the line, until the next step is shown. */
   public synchronized void hide() {
     if (timer != null && step != null) {
-      System.err.print(CLEAR_LINE);
+      caller.messages().print(CLEAR_LINE);
     }
     step = null;
   }

@@ -47,12 +47,6 @@ public final class Signals {
     }
   }
 
-  public static void refuseIfAskedToStop() throws InterruptedException {
-    if (askedToStop()) {
-      throw new InterruptedException();
-    }
-  }
-
   /** Runs the action once, on a thread of its own. */
   public static void onStop(Runnable action) {
     Runnable watch =

@@ -13,7 +13,7 @@ import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a task's one file to standard output. */
-public record StandardOutput(ProgressLine progress) implements Outlet {
+public record StandardOutput(Caller caller, ProgressLine progress) implements Outlet {
   @Override
   public boolean isStream() {
     return true;
@@ -31,7 +31,7 @@ public record StandardOutput(ProgressLine progress) implements Outlet {
       public void write(@Nullable Mark mark, Contents contents) throws InterruptedException {
         progress.hide();
         Destination to =
-            new Destination(Pipes.output(), cores, mark == null ? null : mark.toString());
+            new Destination(caller.output(), cores, mark == null ? null : mark.toString());
         try {
           // On another thread, as a full pipe ignores interrupts.
           Parallel.forEach(Collections.nCopies(files, 0), file -> contents.write(file, to));

@@ -32,6 +32,6 @@ class PlainMessagesTest {
   @Test
   void soAreTooFewForTheWork() {
     Throwable failure = new IllegalStateException(new IOException("Too many open files"));
-    assertThat(Exit.describe(failure)).contains("ulimit -n");
+    assertThat(new Exit().describe(failure)).contains("ulimit -n");
   }
 }

@@ -28,9 +28,21 @@ import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** A location on a mounted file system. Links are followed, and a draft is a plain file. */
-public record LocalFile(Path path) implements Location {
+/**
+ * A location on a mounted file system. Links are followed, and a draft is a plain file.
+ *
+ * @param spelling as the user gave it, perhaps from another folder than this process's
+ */
+public record LocalFile(Path path, Path spelling) implements Location {
   private static final Status LEADS_NOWHERE = new Status(Kind.OTHER, 0, Instant.EPOCH);
+
+  public LocalFile(Path path) {
+    this(path, path);
+  }
+
+  static LocalFile from(Path folder, Path spelling) {
+    return new LocalFile(folder.resolve(spelling), spelling);
+  }
 
   @Override
   public String name() {
@@ -45,7 +57,7 @@ public record LocalFile(Path path) implements Location {
 
   @Override
   public Location resolve(String below) {
-    return new LocalFile(path.resolve(below));
+    return new LocalFile(path.resolve(below), spelling.resolve(below));
   }
 
   @Override
@@ -281,6 +293,6 @@ public record LocalFile(Path path) implements Location {
 
   @Override
   public String toString() {
-    return path.toString();
+    return spelling.toString();
   }
 }

@@ -26,9 +26,14 @@ public final class Locations {
 
   /** A local path, or {@code s3://BUCKET/PREFIX}. */
   public static Location of(String text) {
+    return of(text, Path.of(""));
+  }
+
+  /** The same, where relative paths start at {@code folder}. */
+  public static Location of(String text, Path folder) {
     return text.startsWith(S3)
         ? Loaded.BUCKETS.at(text)
-        : new LocalFile(path(text, "local, or start with " + S3));
+        : LocalFile.from(folder, path(text, "local, or start with " + S3));
   }
 
   /** For what must be on a mounted file system. */

@@ -51,7 +51,12 @@ public final class Speller {
     draws = 0;
     scrambled = Permutation.random(key, id);
     switch (workload) {
-      case STANDARD, HOT_ID -> uuid();
+      case STANDARD, HOT_ID, FEW -> uuid();
+      case INTEGER -> decimal(shortScramble.apply(id));
+      case URL -> {
+        append(LONG_PREFIX);
+        lettersAndDigits(180 + below(41));
+      }
       case MIXED -> mixed(id);
       case PREFIX -> {
         append(LONG_PREFIX);

@@ -12,6 +12,7 @@ import java.util.function.LongUnaryOperator;
 public record Traffic(Workload workload, long seed, double scale, int files) {
   public static final int DEFAULT_FILES = 32;
   private static final double SHARED_BY_RIVALS = 0.8;
+  private static final int FEW = 1000;
 
   public static long defaultBaseSize(double scale) {
     return scaled(300e6, scale);
@@ -67,6 +68,11 @@ public record Traffic(Workload workload, long seed, double scale, int files) {
     long hotEnd = newRows + (long) (workload.hotShare() * (double) rows);
 
     long key = Permutation.random(Permutation.random(seed, knownIds), rival);
+    if (workload == Workload.FEW) {
+      LongUnaryOperator idOfRow =
+          row -> Math.unsignedMultiplyHigh(Permutation.random(key, row), Math.min(FEW, knownIds));
+      return new Arrivals(Rows.even(rows, files, knownIds, idOfRow), knownIds, id -> id, idOfRow);
+    }
     Permutation shuffle = new Permutation(rows, Permutation.random(key, 0));
     Zipf returning = new Zipf(knownIds, Permutation.random(key, 1));
     long repeatKey = Permutation.random(key, 2);

@@ -18,7 +18,13 @@ public enum Workload {
   /** 72-byte ids that all have the same {@link String#hashCode}. */
   EQUAL_HASHCODE(0),
   /** Random letters and digits, as long as {@link #EQUAL_HASHCODE}'s ids. */
-  ORDINARY_72(0);
+  ORDINARY_72(0),
+  /** Integers of up to 11 digits, as text. */
+  INTEGER(0),
+  /** URLs of 280 to 320 bytes. */
+  URL(0),
+  /** UUIDs, of which an hour has only 1,000, and none new. */
+  FEW(0);
 
   private final double hotShare;
 

@@ -31,7 +31,8 @@ public final class DuckDb implements Closeable {
     }
 
     public static List<Plan> fitting(Workload workload) {
-      boolean onlyUuids = workload == Workload.STANDARD || workload == Workload.HOT_ID;
+      boolean onlyUuids =
+          List.of(Workload.STANDARD, Workload.HOT_ID, Workload.FEW).contains(workload);
       return onlyUuids ? List.of(TEXT, UUID) : List.of(TEXT);
     }
 

@@ -136,7 +136,7 @@ public final class Contribution implements AutoCloseable {
     run.waves.seal();
     sealed = true;
     run.waves.sendLastWave(true);
-    tally = Optional.of(intake.tally());
+    tally = Optional.of(run.withLookups(intake.tally()));
   }
 
   /**

@@ -13,6 +13,8 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.Call;
+import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Version;
@@ -25,14 +27,19 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One writer's run of a load: fill streams, {@link #commit}, then read their codes. */
 public final class Load implements AutoCloseable {
   private static final Duration LEAST_REPORT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Longer than the coordinator takes to give the part of a dead run to another. */
+  private static final Duration RIVAL_IS_ALIVE = Duration.ofSeconds(5);
 
   private final ShardMap shardMap;
   private final Scheduler scheduler;
@@ -49,6 +56,8 @@ public final class Load implements AutoCloseable {
   private final LongAdder batches = new LongAdder();
   private long phaseStartNanos;
   private boolean withdrawn;
+  private @Nullable RowTally sent;
+  private @Nullable LoadResult result;
 
   Load(ShardMap shardMap, Lookups lookups, LoadOptions options) {
     this.shardMap = shardMap;
@@ -127,6 +136,29 @@ public final class Load implements AutoCloseable {
     return commit(Crew.NONE);
   }
 
+  /**
+   * Stages the strings and has every condition checked, but commits nothing. Every stream must have
+   * ended. Then {@link #commit}, which checks again, or {@link #close} for a dry run.
+   */
+  public Prepared prepare() {
+    return prepare(Crew.NONE);
+  }
+
+  /** Like {@link #prepare()}, with the strings of the crew's contributions too. */
+  public Prepared prepare(Crew crew) {
+    Optional<LoadState.Checked> checked = deliver(crew, true);
+    long invalid = Objects.requireNonNull(sent).invalid();
+    if (checked.isEmpty()) {
+      LoadResult earlier = commit(crew);
+      return new Prepared(
+          earlier.version(), waves.rows(), waves.nulls(), invalid, earlier.added(), earlier.size());
+    }
+    Head parent = checked.get().parent();
+    long added = checked.get().added();
+    return new Prepared(
+        parent.version() + 1, waves.rows(), waves.nulls(), invalid, added, parent.size() + added);
+  }
+
   /** What other processes need to {@linkplain Dictionary#contribute contribute} to this part. */
   public Ticket ticket() {
     // Others now read for this part, and how far they are is not known here.
@@ -141,7 +173,8 @@ public final class Load implements AutoCloseable {
             0,
             "",
             participation.values,
-            0);
+            0,
+            Optional.empty());
     return Ticket.of(
         shardMap.spec,
         participation.committed().map(LoadState.class::cast).orElse(open),
@@ -155,17 +188,32 @@ public final class Load implements AutoCloseable {
 
   /** Like {@link #commit()}, with the strings of the crew's contributions too. */
   public LoadResult commit(Crew crew) {
-    waves.seal();
-    RowTally tally = intake.tally();
-    endPhase("read");
+    if (result == null) {
+      deliver(crew, false);
+      result = fetchCodes(crew, Objects.requireNonNull(sent));
+    }
+    return result;
+  }
+
+  /** Returns the check of a load that is withheld, or nothing once the id is committed. */
+  private Optional<LoadState.Checked> deliver(Crew crew, boolean withheld) {
+    if (withdrawn) {
+      throw new IllegalStateException("This load has failed or been closed.");
+    } else if (sent == null) {
+      waves.seal();
+      endPhase("read");
+    }
+    RowTally read = sent == null ? intake.tally() : sent;
     try {
-      if (!committedBefore) {
-        enlist(crew, tally);
-        participation.announceSending();
+      participation.withhold(withheld);
+      if (sent == null) {
+        sendLastWave(crew, read);
+        sent = run.withLookups(read);
       }
-      waves.sendLastWave(!committedBefore);
-      awaitCommit(committedBefore ? Crew.NONE : crew, tally);
+      Optional<LoadState.Checked> checked =
+          awaitLeader(committedBefore ? Crew.NONE : crew, sent, withheld);
       endPhase("commit");
+      return checked;
     } catch (RuntimeException | Error failure) {
       // A crew is the caller's code and may throw anything, before the commit or after it.
       withdrawn = true;
@@ -174,6 +222,17 @@ public final class Load implements AutoCloseable {
       }
       throw unfinished(failure);
     }
+  }
+
+  private void sendLastWave(Crew crew, RowTally read) {
+    if (!committedBefore) {
+      enlist(crew, read);
+      participation.announceSending();
+    }
+    waves.sendLastWave(!committedBefore);
+  }
+
+  private LoadResult fetchCodes(Crew crew, RowTally tally) {
     LoadState.Committed committed = participation.committed().orElseThrow();
     Version version = committed.version();
     boolean complete;
@@ -251,10 +310,11 @@ public final class Load implements AutoCloseable {
         "Another run has committed this id, and the crew has not shown that its strings are in that version.");
   }
 
-  private void awaitCommit(Crew crew, RowTally tally) {
+  private Optional<LoadState.Checked> awaitLeader(Crew crew, RowTally tally, boolean withheld) {
     deliverAstray(crew, participation.attempt(), router.choice.routing().digest());
     endPhase("join");
     Deadline deadline = shardMap.context.newDeadline();
+    Deadline rivalLives = new Deadline(scheduler, RIVAL_IS_ALIVE);
     long steps = 0;
     int resendings = 0;
     String waitingFor = "";
@@ -291,8 +351,19 @@ public final class Load implements AutoCloseable {
         }
         steps = open.steps();
         waitingFor = open.waitingFor().isEmpty() ? waitingFor : open.waitingFor();
+        if (!withheld || open.checked().isEmpty()) {
+          rivalLives.restart();
+        } else if (rivalLives.passed()
+            || LongStream.of(open.checked().get().runs()).anyMatch(id -> id == run.id)) {
+          return open.checked();
+        } else {
+          // Another run has the part. To wait for its commit could be to wait for each other.
+          scheduler.sleep(Call.HOLD);
+          deadline.restart();
+        }
       }
     }
+    return Optional.empty();
   }
 
   /** Learns what the crew has learnt, and names its runs. Returns whether they have changed. */
@@ -311,7 +382,8 @@ public final class Load implements AutoCloseable {
             .mapToLong(it -> excess.declare(it.rows(), it.invalid()));
     return participation.nameCrew(
         LongStream.concat(receipts.stream().mapToLong(Receipt.Facts::run), declared).toArray(),
-        all);
+        // The leader must not judge a tally that lacks its lookups.
+        sent == null ? Optional.empty() : all);
   }
 
   private static List<Receipt.Facts> receiptsOf(Crew crew) {
@@ -360,7 +432,7 @@ public final class Load implements AutoCloseable {
   }
 
   private void endPhase(String name) {
-    phases.put(name, scheduler.since(phaseStartNanos));
+    phases.merge(name, scheduler.since(phaseStartNanos), Duration::plus);
     phaseStartNanos = scheduler.nanoTime();
   }
 

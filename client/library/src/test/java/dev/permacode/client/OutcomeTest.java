@@ -30,6 +30,7 @@ import dev.permacode.core.wire.FormatLevel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -72,7 +73,8 @@ class OutcomeTest {
         0,
         "",
         VALUES,
-        ERA);
+        ERA,
+        Optional.empty());
   }
 
   private static Reply noCode() {

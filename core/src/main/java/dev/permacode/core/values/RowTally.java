@@ -16,6 +16,8 @@ import java.util.stream.Stream;
  * @param commonest some of the invalid cells, the commonest first
  * @param spelled whether all of the values were put to a {@link SpellingScan}
  * @param readAs the kinds that runs gave for themselves, to a dictionary that holds bytes
+ * @param lookedUp how many strings were offered: each once for every wave that has it
+ * @param known those of them that had a code already
  */
 public record RowTally(
     @Tag(1) long rows,
@@ -23,7 +25,9 @@ public record RowTally(
     @Tag(3) List<Invalid> commonest,
     @Tag(4) boolean spelled,
     @Tag(5) List<Sighting> sightings,
-    @Tag(6) List<ValueKind> readAs) {
+    @Tag(6) List<ValueKind> readAs,
+    @Tag(7) long lookedUp,
+    @Tag(8) long known) {
   private static final int MOST_INVALID_CELLS = 32;
   private static final int MOST_BYTES_KEPT = 128;
 
@@ -76,6 +80,21 @@ public record RowTally(
     readAs = readAs.stream().distinct().toList();
   }
 
+  /** Of rows that have not been looked up. */
+  public RowTally(
+      long rows,
+      long invalid,
+      List<Invalid> commonest,
+      boolean spelled,
+      List<Sighting> sightings,
+      List<ValueKind> readAs) {
+    this(rows, invalid, commonest, spelled, sightings, readAs, 0, 0);
+  }
+
+  public RowTally withLookups(long strings, long hits) {
+    return new RowTally(rows, invalid, commonest, spelled, sightings, readAs, strings, hits);
+  }
+
   private static List<Sighting> withoutDomains(List<Sighting> sightings) {
     Sighting first =
         sightings.stream().filter(each -> each.spelling.isOfADomain()).findFirst().orElseThrow();
@@ -112,7 +131,15 @@ public record RowTally(
       sightings.addAll(part.sightings);
       readAs.addAll(part.readAs);
     }
-    return new RowTally(rows, invalid, commonest, spelled, sightings, readAs);
+    return new RowTally(
+        rows,
+        invalid,
+        commonest,
+        spelled,
+        sightings,
+        readAs,
+        parts.stream().mapToLong(RowTally::lookedUp).sum(),
+        parts.stream().mapToLong(RowTally::known).sum());
   }
 
   /** Whether a {@link SpellingScan} saw any of the values. */

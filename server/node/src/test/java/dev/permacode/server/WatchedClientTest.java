@@ -359,7 +359,8 @@ class WatchedClientTest {
                   it.rule(),
                   it.tally(),
                   it.work(),
-                  it.bases());
+                  it.bases(),
+                  it.terms());
           return network.call(
               to, new Envelope(sent.cluster(), sent.node(), sent.revision(), report).encode());
         };

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.LoadState;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Routing;
+import dev.permacode.core.values.RowTally;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -29,6 +30,8 @@ public final class Run {
   private final boolean committedBefore;
   private volatile Optional<Head> committedMeanwhile = Optional.empty();
   private final LongAdder framesSent = new LongAdder();
+  private final LongAdder lookedUp = new LongAdder();
+  private final LongAdder known = new LongAdder();
 
   /**
    * The start of a run.
@@ -63,7 +66,16 @@ public final class Run {
           version -> waves.encode(frame, version), () -> offer(frame));
       frame.forEach(piece -> piece.retain(waves.spool));
     }
+    for (Piece piece : frame) {
+      lookedUp.add(piece.count());
+      known.add(piece.count() - piece.misses());
+    }
     framesSent.increment();
+  }
+
+  /** Once the last wave is sent: the tally of its rows, with how many strings were known. */
+  public RowTally withLookups(RowTally rows) {
+    return rows.withLookups(lookedUp.sum(), known.sum());
   }
 
   public long framesSent() {

@@ -17,6 +17,7 @@ public final class Request {
     public static Load of(Fields fields) {
       String dictionary = fields.requiredText("dictionary");
       LoadOptions options = LoadOptions.defaults().withReading(reading(fields));
+      options = fields.number("max_new").map(options::withMaxNew).orElse(options);
       return new Load(dictionary, fields.text("id").map(options::withId).orElse(options));
     }
 

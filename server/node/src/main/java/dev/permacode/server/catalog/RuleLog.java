@@ -21,6 +21,7 @@ final class RuleLog {
   private String options = "";
   private Spellings spellings = Spellings.NONE;
   private long surveyed;
+  long mostlyKnownLoads;
 
   RuleState now() {
     return new RuleState(rules.lastEntry().getValue(), revision, spellings, surveyed);
@@ -81,13 +82,15 @@ final class RuleLog {
         revision,
         StoredSpelling.of(spellings.all()),
         surveyed,
-        number);
+        number,
+        mostlyKnownLoads);
   }
 
   void restore(RuleRecord saved) {
     saved.terms().forEach(term -> put(term.after(), term.rule().toRule()));
     revision = saved.revision();
     number = saved.number();
+    mostlyKnownLoads = saved.mostlyKnownLoads();
     survey(0, saved.surveyed(), saved.spellings());
   }
 }

@@ -92,6 +92,7 @@ final class VersionLog {
             extended,
             commit.era(),
             0));
+    rules.mostlyKnownLoads = commit.values().mostlyKnownLoads();
     if (commit.values().spelled()) {
       rules.survey(count(commit.parent()), count(head()), commit.values().spellings());
     }

@@ -1,5 +1,6 @@
 package dev.permacode.server.leader;
 
+import dev.permacode.core.protocol.CommitTerms;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.RuleState;
@@ -9,6 +10,7 @@ import dev.permacode.core.values.Spellings;
 import dev.permacode.records.Command;
 import dev.permacode.records.StoredSpelling;
 import dev.permacode.server.catalog.Catalog;
+import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -16,15 +18,27 @@ import java.util.Optional;
  * the attempt is open (R1), since only a version adds a spelling, and an alter closes attempts. The
  * log has the outcome alone, so a release that judges otherwise replays it alike.
  */
-record Conditions(DictionarySpec spec, Lineage lineage, RuleState state, RowTally tally) {
+record Conditions(
+    DictionarySpec spec, Lineage lineage, RuleState state, long mostlyKnownLoads, RowTally tally) {
+  // A load that passes all four of these has probably been given the wrong column.
+  private static final int SETTLED_AFTER_LOADS = 3;
+  private static final int MANY_NEW = 10_000;
+  private static final int TIMES_LARGER = 10;
+  private static final int FEW_KNOWN_PERCENT = 1;
+
   /** The state is read last, so that it has at least the spellings of the head. */
   static Conditions now(Catalog catalog, long dictionary, RowTally tally) {
     DictionarySpec spec = catalog.topology().layout(dictionary).spec();
-    return new Conditions(spec, catalog.lineage(dictionary), catalog.rule(dictionary), tally);
+    return new Conditions(
+        spec,
+        catalog.lineage(dictionary),
+        catalog.rule(dictionary),
+        catalog.mostlyKnownLoads(dictionary),
+        tally);
   }
 
   /** Why the load can't add so many strings, if it can't. */
-  Optional<String> refusal(long added) {
+  Optional<String> refusal(long added, CommitTerms terms) {
     boolean needsSpellings = !state.rule().kindGiven() || !tally.readAs().isEmpty();
     Ruling verdict = new Ruling(spec.name(), state.rule(), state.spellings(), tally, added);
     long known =
@@ -38,7 +52,53 @@ record Conditions(DictionarySpec spec, Lineage lineage, RuleState state, RowTall
       return Optional.of(
           "The dictionary has too few codes left for this load: they stay below 2^47.");
     }
-    return verdict.onLoad();
+    return verdict
+        .onLoad()
+        .or(
+            () ->
+                terms.maxNew().isPresent()
+                    ? overLimit(added, terms.maxNew().get())
+                    : wrongColumn(added));
+  }
+
+  private Optional<String> overLimit(long added, long maxNew) {
+    return added <= maxNew
+        ? Optional.empty()
+        : Optional.of(
+            String.format(
+                Locale.ROOT,
+                "The load would add %,d strings to '%s', and its --max-new is %,d. If they are right, raise that.",
+                added,
+                spec.name(),
+                maxNew));
+  }
+
+  private Optional<String> wrongColumn(long added) {
+    long held = lineage.count(spec);
+    boolean isSuspect =
+        mostlyKnownLoads >= SETTLED_AFTER_LOADS
+            && added > MANY_NEW
+            && held + added > TIMES_LARGER * held
+            && 100 * tally.known() < FEW_KNOWN_PERCENT * tally.lookedUp();
+    return isSuspect
+        ? Optional.of(
+            String.format(
+                Locale.ROOT,
+                "The load would add %,d strings to the %,d of '%s', and unlike the last loads it has hardly any known ones."
+                    + " Check the column, since codes are permanent. If it is right, give the load --max-new %d (maxNew or max_new in a program).",
+                added,
+                held,
+                spec.name(),
+                added))
+        : Optional.empty();
+  }
+
+  /** A load with no values says nothing of what is usual. */
+  private long mostlyKnownLoadsAfter() {
+    if (tally.lookedUp() == 0) {
+      return mostlyKnownLoads;
+    }
+    return 2 * tally.known() > tally.lookedUp() ? mostlyKnownLoads + 1 : 0;
   }
 
   Command.Commit.Values forRecord(long added) {
@@ -48,6 +108,9 @@ record Conditions(DictionarySpec spec, Lineage lineage, RuleState state, RowTall
       all = all.withScanned(before + added);
     }
     return new Command.Commit.Values(
-        state.rule().id(), tally.spelled(), StoredSpelling.of(all.beyond(state.spellings())));
+        state.rule().id(),
+        tally.spelled(),
+        StoredSpelling.of(all.beyond(state.spellings())),
+        mostlyKnownLoadsAfter());
   }
 }

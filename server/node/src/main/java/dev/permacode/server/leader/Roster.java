@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.CatalogRequest.Phase;
 import dev.permacode.core.protocol.CatalogRequest.Report;
+import dev.permacode.core.protocol.CommitTerms;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Strikes;
@@ -34,6 +35,9 @@ final class Roster {
       return LongStream.concat(LongStream.of(report.writer().run()), LongStream.of(report.crew()));
     }
   }
+
+  /** What some runs have read, and what their writers ask of the commit. */
+  record Proposal(long[] runs, RowTally tally, CommitTerms terms) {}
 
   private final Scheduler scheduler;
   private final int parts;
@@ -101,11 +105,15 @@ final class Roster {
     boolean overtaken =
         current.report().phase() == Phase.READING && report.phase() != Phase.READING;
     return overtaken
-        || (isSilent(current) && !isDelivered(current.report(), routing(layout).digest()));
+        || (isSilent(current) && needsWriter(current.report(), routing(layout).digest()));
   }
 
   private boolean isSilent(Heard heard) {
     return scheduler.since(heard.atNanos()).compareTo(PRESUMED_DEAD) > 0;
+  }
+
+  private static boolean needsWriter(Report report, long routing) {
+    return !isDelivered(report, routing) || report.terms().withheld();
   }
 
   private static boolean isDelivered(Report report, long routing) {
@@ -119,14 +127,20 @@ final class Roster {
         : Optional.empty();
   }
 
-  /** What these runs have read, if they are still the load's and have all said. */
-  synchronized Optional<RowTally> tally(long[] runs) {
-    return runs().filter(now -> Arrays.equals(now, runs)).isPresent()
-            && all(report -> report.tally().isPresent())
-        ? Optional.of(
-            RowTally.sum(
-                byPart.values().stream().flatMap(h -> h.report().tally().stream()).toList()))
-        : Optional.empty();
+  /** That of these runs, if they are still the load's and have all said what they have read. */
+  synchronized Optional<Proposal> proposal(long[] runs) {
+    if (!Arrays.equals(runs, runs().orElse(null)) || !all(report -> report.tally().isPresent())) {
+      return Optional.empty();
+    }
+    List<RowTally> tallies =
+        byPart.values().stream().flatMap(h -> h.report().tally().stream()).toList();
+    return Optional.of(new Proposal(runs, RowTally.sum(tallies), terms()));
+  }
+
+  synchronized CommitTerms terms() {
+    return byPart.values().stream()
+        .map(heard -> heard.report().terms())
+        .reduce(CommitTerms.NONE, CommitTerms::and);
   }
 
   /** Two parts that have read their shares of different listings, so that files may be left out. */
@@ -193,8 +207,7 @@ final class Roster {
             .filter(
                 part -> {
                   Heard heard = byPart.get(part);
-                  return heard == null
-                      || (isSilent(heard) && !isDelivered(heard.report(), routing));
+                  return heard == null || (isSilent(heard) && needsWriter(heard.report(), routing));
                 })
             .toArray();
     if (absent.length == 0) {

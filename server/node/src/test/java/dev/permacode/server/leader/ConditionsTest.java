@@ -2,6 +2,7 @@ package dev.permacode.server.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.core.protocol.CommitTerms;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
@@ -33,8 +34,8 @@ class ConditionsTest {
   private static Optional<String> refusal(String value, long scanned) {
     Spellings held = new Spellings(tally("ann").spellings()).withScanned(scanned);
     Lineage lineage = new Lineage(new Head(2, 2, 7, 0), List.of(), List.of());
-    return new Conditions(SPEC, lineage, new RuleState(Rule.DEFAULT, 0, held, 2), tally(value))
-        .refusal(1);
+    return new Conditions(SPEC, lineage, new RuleState(Rule.DEFAULT, 0, held, 2), 0, tally(value))
+        .refusal(1, CommitTerms.NONE);
   }
 
   @Test

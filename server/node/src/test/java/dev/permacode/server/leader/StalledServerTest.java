@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.CommitTerms;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Reply;
@@ -63,7 +64,8 @@ class StalledServerTest {
             0,
             Optional.empty(),
             0,
-            List.of()),
+            List.of(),
+            CommitTerms.NONE),
         layout);
     Attempt attempt = new Attempt(1, 1, "id", 1);
     return new StageRound(office, new Signal(clock), attempt, roster, new long[] {7});

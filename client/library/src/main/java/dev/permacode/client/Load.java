@@ -208,7 +208,6 @@ public final class Load implements AutoCloseable {
       participation.withhold(withheld);
       if (sent == null) {
         sendLastWave(crew, read);
-        sent = run.withLookups(read);
       }
       Optional<LoadState.Checked> checked =
           awaitLeader(committedBefore ? Crew.NONE : crew, sent, withheld);
@@ -225,11 +224,17 @@ public final class Load implements AutoCloseable {
   }
 
   private void sendLastWave(Crew crew, RowTally read) {
-    if (!committedBefore) {
-      enlist(crew, read);
-      participation.announceSending();
+    if (committedBefore) {
+      waves.sendLastWave(false);
+      sent = read;
+      return;
     }
-    waves.sendLastWave(!committedBefore);
+    List<Receipt.Facts> receipts = receiptsOf(crew);
+    enlist(receipts, read);
+    participation.announceSending();
+    waves.sendLastWave(true);
+    sent = run.withLookups(read);
+    enlist(receipts, sent);
   }
 
   private LoadResult fetchCodes(Crew crew, RowTally tally) {
@@ -327,7 +332,7 @@ public final class Load implements AutoCloseable {
                     + waitingFor)
                 .strip());
       }
-      if (enlist(crew, tally)) {
+      if (enlist(receiptsOf(crew), tally)) {
         deadline.restart();
       }
       long attempt = participation.attempt();
@@ -367,8 +372,7 @@ public final class Load implements AutoCloseable {
   }
 
   /** Learns what the crew has learnt, and names its runs. Returns whether they have changed. */
-  private boolean enlist(Crew crew, RowTally own) {
-    List<Receipt.Facts> receipts = receiptsOf(crew);
+  private boolean enlist(List<Receipt.Facts> receipts, RowTally own) {
     for (Receipt.Facts receipt : receipts) {
       requireOwnRule(receipt.rule());
       router.choice.merge(receipt.strikes());

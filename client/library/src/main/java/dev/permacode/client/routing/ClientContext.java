@@ -46,6 +46,12 @@ public record ClientContext(
     }
   }
 
+  ClientContext sharingMemory(int ways) {
+    ClientOptions smaller = options.withMemoryBytes(options.memoryBytes() / ways);
+    return new ClientContext(
+        scheduler, transport, spill, state, addresses, catalog, smaller, fanOut);
+  }
+
   /** The memory that a run may fill with what it keeps for later. */
   public Budget newSpoolBudget() {
     return new Budget(options.memoryBytes() / 4);

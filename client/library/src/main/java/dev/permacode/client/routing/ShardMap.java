@@ -43,6 +43,10 @@ public final class ShardMap {
     this.relayed = new RelayedCatalog(context.scheduler(), context.transport(), context.catalog());
   }
 
+  public ShardMap sharingMemory(int ways) {
+    return new ShardMap(context.sharingMemory(ways), topology);
+  }
+
   public Topology topology() {
     return topology;
   }

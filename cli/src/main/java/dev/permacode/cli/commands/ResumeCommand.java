@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "Take loads again after lost history. The lost versions are given up for good.",
+    description =
+        "Take loads again after an import or a restore; or with --after, after lost history, whose versions are given up for good.",
     footer = {
       "",
       "If the voters' newest catalog/ folders still exist, don't resume: stop all loads and nodes, put those back, and start the nodes. That loses whatever was committed on the restored ones, so first see in 'permacode status' whether any dictionary has a later version than was restored. After a resume it is too late.",
@@ -45,8 +46,10 @@ final class ResumeCommand extends ClientCommand {
   @Override
   void checkUsage() {
     UsageException.check(
-        nothingLost ? name == null && after == null && !oldRule : name != null && after != null,
-        "Give DICT and --after CODE, or else only --nothing-lost.");
+        nothingLost
+            ? name == null && after == null && !oldRule
+            : name != null && (after != null || !oldRule),
+        "Give DICT alone after an import or a restore. After lost history give DICT and --after CODE, or else only --nothing-lost.");
   }
 
   @Override
@@ -63,6 +66,12 @@ final class ResumeCommand extends ClientCommand {
                           ? permacode.resumeUnderOldRule(dictionary, code)
                           : permacode.resume(dictionary, code)));
       printer.print(report, describe(report));
+    } else if (name != null) {
+      String dictionary = name;
+      Version newest = cluster.firstAnswer(() -> permacode.resume(dictionary));
+      printer.print(
+          report(dictionary, newest),
+          "%s takes loads, and new codes start above %d.".formatted(dictionary, newest.size()));
     } else {
       List<Report> reports =
           cluster.firstAnswer(permacode::resumeWithNothingLost).entrySet().stream()

@@ -70,7 +70,7 @@ final class Resumption {
                         .flatMap(history -> SeenHistory.highestLost(context, spec, history)))
             .map(lost -> lost.size())
             .orElse(0L);
-    if (word.after() < highest) {
+    if (offer.surviving().map(it -> word.after(it.head())).orElse(0L) < highest) {
       throw PermacodeException.invalid(
           "This client has seen codes of '%s' up to %d. Resume after that code, or a higher one."
               .formatted(name(), highest));

@@ -200,7 +200,8 @@ public final class Snapshot {
   /** The codes in use, rising: those from the one at index {@code from} up to {@code to}. */
   public LongStream codes(long from, long to) {
     return LongStream.range(from, Math.min(to, count()))
-        .map(index -> lineage.passRetired(firstCode() + index));
+        .map(index -> firstCode() + index)
+        .map(lineage.passingRetired());
   }
 
   /** What to keep with this version's codes, so that they are never mixed with others. */

@@ -41,13 +41,13 @@ class OutcomeTest {
   private static final Address NODE = new Address("node", 1);
   private static final DictionarySpec SPEC = new DictionarySpec(1, "users", 1, 1, 1, 64, 1);
   private static final Reply TROUBLE = new Reply.Failure(Kind.DISK_FULL, "A disk is full.");
-  private static final Version VERSION = new Version(1, "id", 1, 1, 1, 1, 0);
+  private static final Version VERSION = new Version(1, "id", 1, 1, 1, 1, 0, Version.Kind.LOAD);
   private static final RuleState VALUES = RuleState.of(Rule.DEFAULT);
   private static final long ERA = 11;
   private static final Reply STOPPED = new LoadState.Stopped(false, ERA);
   private static final Reply COMMITTED =
       new LoadState.Committed(
-          VERSION, 7, new long[] {0}, Lineage.empty(SPEC).then(VERSION.head(), false), VALUES);
+          VERSION, 7, new long[] {0}, Lineage.empty(SPEC).then(VERSION), VALUES);
 
   @TempDir Path folder;
 

@@ -41,7 +41,15 @@ public final class KeyedHash {
    * segment's order; so dropping a string from a segment is one subtraction.
    */
   public long digestTerm(Strings strings, int index, long hash) {
-    return Digests.mix(mask == -1 ? hash : whole(strings, index));
+    long term = Digests.mix(mask == -1 ? hash : whole(strings, index));
+    return strings.hasLabels() ? labelled(term, strings.label(index)) : term;
+  }
+
+  private static long labelled(long term, Label label) {
+    return label.code() == Codes.NONE
+        ? term
+        : Digests.mix(
+            Digests.mix(Digests.mix(term + label.code()) + label.skipped()) + label.target());
   }
 
   private long whole(Strings strings, int index) {

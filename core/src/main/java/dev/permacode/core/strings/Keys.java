@@ -11,6 +11,7 @@ public record Keys(Shapes shapes, Strings list) {
         new Keys(
             Shapes.learn(strings, samples), new Strings(strings.count(), strings.totalBytes() / 2));
     new KeyPacker(keys.shapes, strings.count()).pack(strings, 0, strings.count(), keys.list);
+    keys.list.copyLabels(0, strings);
     return keys;
   }
 

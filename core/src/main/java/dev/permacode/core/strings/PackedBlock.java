@@ -4,6 +4,11 @@ import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.wire.ByteReader;
+import dev.permacode.core.wire.ByteWriter;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a block of packed strings: the form they have both on the wire and on disk.
@@ -14,6 +19,9 @@ import dev.permacode.core.wire.ByteReader;
  * VARIED   the offset of every eighth string and of the end (u32 each), then the strings' keys
  * padding  4 bytes
  * </pre>
+ *
+ * <p>With {@code LABELLED} added to the layout, the header ends in a {@link LabelLayout}, and a
+ * label follows each key.
  */
 public final class PackedBlock {
   public static final int MAX_COUNT = 1 << 16;
@@ -21,8 +29,14 @@ public final class PackedBlock {
   /** The plain bytes that a block should hold at most. Its last string may run over. */
   public static final int TARGET_BYTES = 2 << 20;
 
+  /** How many keys lie between two {@link #keyOffsets}. */
+  private static final int KEYS_PER_OFFSET = 256;
+
+  private static final int[] NO_OFFSETS = {};
+
   static final byte UNIFORM = 1;
   static final byte VARIED = 2;
+  private static final byte LABELLED = 4;
   static final int GROUP = 8;
   static final int PADDING = 4;
 
@@ -39,10 +53,13 @@ public final class PackedBlock {
   private final int count;
   private final int plainBytes;
   private final Shapes table;
+  private final @Nullable LabelLayout labels;
+  private final int labelBytes;
 
   private PackedBlock(byte[] bytes, int start) {
     ByteReader in = new ByteReader(bytes, start, bytes.length);
-    int layout = in.readByte();
+    int flagged = in.readByte();
+    int layout = flagged & ~LABELLED;
     if (layout != UNIFORM && layout != VARIED) {
       throw new PermacodeException(Kind.TOO_NEW, "Strings are packed in an unknown way.");
     }
@@ -50,7 +67,54 @@ public final class PackedBlock {
     headerLength = in.readInt();
     count = in.readCount(MAX_COUNT);
     plainBytes = in.readCount(TARGET_BYTES + Strings.MAX_VALUE_BYTES);
-    table = Shapes.parse(bytes, bytes.length - in.remaining(), start + headerLength);
+    int end = start + headerLength;
+    int shapesEnd = flagged == layout ? end : end - LabelLayout.HEADER_BYTES;
+    table = Shapes.parse(bytes, bytes.length - in.remaining(), shapesEnd);
+    labels = flagged == layout ? null : new LabelLayout(new ByteReader(bytes, shapesEnd, end));
+    labelBytes = labels == null ? 0 : labels.bytes();
+  }
+
+  private PackedBlock(PackedBlock other, int headerLength) {
+    this.uniform = other.uniform;
+    this.headerLength = headerLength;
+    this.count = 0;
+    this.plainBytes = 0;
+    this.table = other.table;
+    this.labels = other.labels;
+    this.labelBytes = other.labelBytes;
+  }
+
+  /**
+   * All of a block's header that reading by index needs: the header with both counts zero, and then
+   * its real length. Most of a shard's blocks have the same.
+   */
+  public static byte[] outline(byte[] block) {
+    int length = Bytes.getInt(block, 1);
+    ByteReader rest = new ByteReader(block, 1 + Integer.BYTES, length);
+    rest.readVarint();
+    rest.readVarint();
+    int shortLength = 1 + Integer.BYTES + 2 + rest.remaining();
+    byte[] outline = new byte[shortLength + Integer.BYTES];
+    outline[0] = block[0];
+    Bytes.setInt(outline, 1, shortLength);
+    System.arraycopy(
+        block,
+        length - rest.remaining(),
+        outline,
+        shortLength - rest.remaining(),
+        rest.remaining());
+    Bytes.setInt(outline, shortLength, length);
+    return outline;
+  }
+
+  /** Like {@link #at}, for any block that has this {@link #outline}. */
+  public static PackedBlock ofOutline(byte[] outline) {
+    return new PackedBlock(
+        new PackedBlock(outline, 0), Bytes.getInt(outline, outline.length - Integer.BYTES));
+  }
+
+  public static boolean isLabelled(byte[] block) {
+    return block.length > 0 && (block[0] & LABELLED) != 0;
   }
 
   /** Whether a list is as long as one block should be. */
@@ -82,6 +146,9 @@ public final class PackedBlock {
   public static Keys unpack(byte[] block, Strings keys, Strings into) {
     try {
       PackedBlock header = new PackedBlock(block, 0);
+      if (header.labels != null) {
+        return header.unpackLabelled(block, header.labels, keys, into);
+      }
       keys.clear();
       keys.reserve(header.count, block.length + header.count);
       if ((header.uniform ? header.addTags(block, keys) : header.split(block, keys))
@@ -95,6 +162,85 @@ public final class PackedBlock {
     } catch (IndexOutOfBoundsException e) {
       throw malformed();
     }
+  }
+
+  private Keys unpackLabelled(byte[] block, LabelLayout layout, Strings keys, Strings into) {
+    int[] starts = keyStarts(block);
+    byte[] header = Arrays.copyOf(block, headerLength - LabelLayout.HEADER_BYTES);
+    int first = into.count();
+    Keys packed = unpack(respace(block, starts.clone(), header, 0), keys, into);
+    for (int i = 0; i < count; i++) {
+      keys.setLabel(i, layout.read(block, starts[i + 1] - labelBytes));
+    }
+    into.copyLabels(first, keys);
+    return packed;
+  }
+
+  /** The same block with a label for each string. */
+  static byte[] withLabels(byte[] block, IntFunction<Label> labels) {
+    PackedBlock bare = new PackedBlock(block, 0);
+    long[] words = new long[bare.count * Label.WORDS];
+    for (int i = 0, at = 0; i < bare.count; i++) {
+      Label label = labels.apply(i);
+      words[at++] = label.code();
+      words[at++] = label.skipped();
+      words[at++] = label.target();
+    }
+    LabelLayout layout = new LabelLayout(words);
+    ByteWriter header = new ByteWriter(bare.headerLength + LabelLayout.HEADER_BYTES);
+    header.writeBytes(block, 0, bare.headerLength);
+    layout.writeHeader(header);
+    int[] starts = bare.keyStarts(block);
+    byte[] labelled = bare.respace(block, starts, header.toArray(), layout.bytes());
+    for (int i = 0; i < bare.count; i++) {
+      layout.write(words, i, labelled, starts[i + 1] - layout.bytes());
+    }
+    return labelled;
+  }
+
+  /** Where each key starts in the block, and then where the padding does. */
+  private int[] keyStarts(byte[] block) {
+    int[] starts = new int[count + 1];
+    starts[0] = uniform ? headerLength : headerLength + offsetsBytes();
+    for (int i = 0; i < count; i++) {
+      if (!uniform) {
+        checkOffset(block, i, starts[i]);
+      }
+      int length = uniform ? table.shapes[0].packedLength : table.keyLength(block, starts[i]);
+      starts[i + 1] = Objects.checkIndex(starts[i] + length + labelBytes, block.length);
+    }
+    if (!uniform) {
+      checkOffset(block, (count + GROUP - 1) / GROUP * GROUP, starts[count]);
+    }
+    return starts;
+  }
+
+  private int offsetsBytes() {
+    return uniform ? 0 : Integer.BYTES * ((count + GROUP - 1) / GROUP + 1);
+  }
+
+  /**
+   * Makes a labelled block of a bare one, or the reverse: puts the keys under another header, with
+   * so much room after each. Leaves their new places in {@code starts}.
+   */
+  private byte[] respace(byte[] block, int[] starts, byte[] header, int room) {
+    int at = header.length + offsetsBytes();
+    int length = at + starts[count] - starts[0] + count * (room - labelBytes);
+    byte[] spaced = Arrays.copyOf(header, length + PADDING);
+    spaced[0] ^= LABELLED;
+    Bytes.setInt(spaced, 1, header.length);
+    for (int i = 0; i < count; i++) {
+      int keyLength = starts[i + 1] - starts[i] - labelBytes;
+      Bytes.copy(block, starts[i], spaced, at, keyLength);
+      starts[i] = at;
+      at += keyLength + room;
+    }
+    starts[count] = at;
+    for (int group = 0; group < offsetsBytes() / Integer.BYTES; group++) {
+      Bytes.setInt(
+          spaced, header.length + Integer.BYTES * group, starts[Math.min(count, group * GROUP)]);
+    }
+    return spaced;
   }
 
   /** Returns the plain bytes. */
@@ -134,22 +280,100 @@ public final class PackedBlock {
 
   /** Adds one string of the block at the offset to a list. Two windows keep scans sequential. */
   public void read(Window offsets, Window data, long offset, int index, Strings into) {
+    int at = show(offsets, data, offset, index);
+    add(data.bytes(), at, into);
+  }
+
+  /** One string's label. Its code is {@link Codes#NONE} if it has none. */
+  public Label label(Window offsets, Window data, long offset, int index) {
+    if (labels == null) {
+      return new Label(Codes.NONE, 0, 0);
+    }
+    int at = show(offsets, data, offset, index);
+    return labels.read(data.bytes(), skip(data.bytes(), at, 1) - labelBytes);
+  }
+
+  /** Returns where a key starts in the data's bytes. */
+  private int show(Window offsets, Window data, long offset, int index) {
+    Range range = locate(offsets, offset, index);
+    int at = data.show(range.offset, range.length);
+    return uniform ? at : skip(data.bytes(), at, index % GROUP);
+  }
+
+  private int skip(byte[] bytes, int start, int keys) {
+    if (uniform) {
+      return start + keys * stride();
+    }
+    int at = start;
+    for (int left = keys; left > 0; left--) {
+      at += table.keyLength(bytes, at) + labelBytes;
+    }
+    return at;
+  }
+
+  private int stride() {
+    return table.shapes[0].packedLength + labelBytes;
+  }
+
+  private void add(byte[] bytes, int at, Strings into) {
     if (uniform) {
       Shape shape = table.shapes[0];
-      int at =
-          data.show(offset + headerLength + (long) index * shape.packedLength, shape.packedLength);
       int start = into.extend(shape.length);
-      shape.unpack(data.bytes(), at, into.bytes(), start);
-      return;
+      shape.unpack(bytes, at, into.bytes(), start);
+    } else {
+      table.unpack(bytes, at, into);
     }
-    int entry = offsets.show(offset + headerLength + 4L * (index / GROUP), 2 * Integer.BYTES);
-    int start = Bytes.getInt(offsets.bytes(), entry);
-    int at = data.show(offset + start, Bytes.getInt(offsets.bytes(), entry + 4) - start);
-    byte[] group = data.bytes();
-    for (int skip = index % GROUP; skip > 0; skip--) {
-      at += table.keyLength(group, at);
+    if (labels != null) {
+      into.setLabel(into.count() - 1, labels.read(bytes, skip(bytes, at, 1) - labelBytes));
     }
-    table.unpack(group, at, into);
+  }
+
+  /**
+   * Where every 256th key of a block starts, and where the last ends. Kept in memory, they spare a
+   * read of the block's own table. Keys of one length need none.
+   */
+  public static int[] keyOffsets(byte[] block) {
+    PackedBlock header = new PackedBlock(block, 0);
+    if (header.uniform) {
+      return NO_OFFSETS;
+    }
+    int[] offsets = new int[(header.count + KEYS_PER_OFFSET - 1) / KEYS_PER_OFFSET + 1];
+    for (int i = 0; i < offsets.length; i++) {
+      int index = Math.min(i * KEYS_PER_OFFSET, header.count + GROUP - 1);
+      offsets[i] = Bytes.getInt(block, (int) header.placeOfOffset(index));
+    }
+    return offsets;
+  }
+
+  /**
+   * Bytes that hold the strings {@code from} to {@code to}. It reads the table of offsets only if
+   * it needs {@link #keyOffsets} and is given none, as in a slab from before format 4.
+   */
+  public Range locate(Window offsets, int[] keyOffsets, long offset, int from, int to) {
+    if (uniform) {
+      return new Range(offset + headerLength + (long) from * stride(), (to - from) * stride());
+    } else if (keyOffsets.length > 0) {
+      int start = keyOffsets[from / KEYS_PER_OFFSET];
+      return new Range(offset + start, keyOffsets[(to - 1) / KEYS_PER_OFFSET + 1] - start);
+    }
+    long start = locate(offsets, offset, from).offset;
+    Range last = locate(offsets, offset, to - 1);
+    return new Range(start, (int) (last.offset - start) + last.length);
+  }
+
+  /** Adds those strings to a list, from those bytes. */
+  public void read(
+      Window offsets, Window data, int[] keyOffsets, long offset, int from, int to, Strings into) {
+    Range range = locate(offsets, keyOffsets, offset, from, to);
+    int start = data.show(range.offset, range.length);
+    byte[] bytes = data.bytes();
+    int at =
+        uniform
+            ? start
+            : skip(bytes, start, from % (keyOffsets.length > 0 ? KEYS_PER_OFFSET : GROUP));
+    for (int i = from; i < to; i++, at = skip(bytes, at, 1)) {
+      add(bytes, at, into);
+    }
   }
 
   /** Whether a string is found through a table of offsets. */
@@ -168,8 +392,7 @@ public final class PackedBlock {
   /** The bytes that {@link #read} unpacks a string from. */
   public Range locate(Window offsets, long offset, int index) {
     if (uniform) {
-      int length = table.shapes[0].packedLength;
-      return new Range(offset + headerLength + (long) index * length, length);
+      return new Range(offset + headerLength + (long) index * stride(), stride());
     }
     int entry = offsets.show(offset + placeOfOffset(index), 2 * Integer.BYTES);
     int start = Bytes.getInt(offsets.bytes(), entry);

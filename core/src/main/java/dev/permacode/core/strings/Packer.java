@@ -84,6 +84,9 @@ public final class Packer {
     Strings strings = new Strings(to - from, plainBytes);
     for (int i = from; i < to; i++) {
       table.unpack(keys.bytes(), keys.start(chosen[i]), strings);
+      if (keys.hasLabels()) {
+        strings.setLabel(i - from, keys.label(chosen[i]));
+      }
     }
     return pack(strings);
   }
@@ -93,7 +96,10 @@ public final class Packer {
   }
 
   private byte[] asItIs() {
-    return isUniform() ? uniform() : varied();
+    byte[] block = isUniform() ? uniform() : varied();
+    return keys.hasLabels()
+        ? PackedBlock.withLabels(block, i -> keys.label(chosen[from + i]))
+        : block;
   }
 
   private byte[] header(byte layout, Shapes shapes) {

@@ -31,6 +31,9 @@ public final class Strings {
   private int count;
   private @Nullable BitSet nulls;
 
+  /** The words of each value's {@link Label}, as far as any has one. */
+  private long @Nullable [] labels;
+
   public Strings() {
     this(16, 256);
   }
@@ -105,6 +108,45 @@ public final class Strings {
     int length = source.length(index);
     int start = extend(length);
     Bytes.copy(source.bytes, source.start(index), bytes, start, length);
+    if (source.labels != null) {
+      setLabel(count - 1, source.label(index));
+    }
+  }
+
+  /** Whether any value is an imported one. A label goes wherever its value is copied or packed. */
+  public boolean hasLabels() {
+    return labels != null;
+  }
+
+  /** Its code is {@link Codes#NONE} if the value has no label. */
+  public Label label(int index) {
+    int at = index * Label.WORDS;
+    return labels == null || at >= labels.length
+        ? new Label(Codes.NONE, 0, 0)
+        : new Label(labels[at], labels[at + 1], labels[at + 2]);
+  }
+
+  public void setLabel(int index, Label label) {
+    int at = index * Label.WORDS;
+    if (labels == null) {
+      labels = new long[count * Label.WORDS];
+    } else if (at >= labels.length) {
+      labels = Arrays.copyOf(labels, Math.max(count * Label.WORDS, 2 * labels.length));
+    }
+    labels[at] = label.code();
+    labels[at + 1] = label.skipped();
+    labels[at + 2] = label.target();
+  }
+
+  public void dropLabels() {
+    labels = null;
+  }
+
+  /** Gives the values from an index on the labels of another list's. */
+  void copyLabels(int first, Strings source) {
+    for (int i = 0; source.labels != null && i < source.count; i++) {
+      setLabel(first + i, source.label(i));
+    }
   }
 
   /** Adds the text's UTF-8. Half a surrogate pair is refused: it would equal a question mark. */
@@ -193,6 +235,9 @@ public final class Strings {
       }
     }
     count += to - from;
+    for (int i = from; source.labels != null && i < to; i++) {
+      setLabel(count - to + i, source.label(i));
+    }
   }
 
   /** Adds the values {@code chosen[from]} to {@code chosen[to - 1]} of a list without nulls. */
@@ -202,6 +247,9 @@ public final class Strings {
     reserve(0, end - offsets[count]);
     copyChosen(source, chosen, from, to);
     count += to - from;
+    for (int i = from; source.labels != null && i < to; i++) {
+      setLabel(count - to + i, source.label(chosen[i]));
+    }
   }
 
   /** Offsets for {@link #chooseEven}, which any number of its lists can share. */
@@ -296,6 +344,7 @@ public final class Strings {
   public void clear() {
     count = 0;
     nulls = null;
+    labels = null;
   }
 
   public boolean equal(int index, Strings other, int otherIndex) {

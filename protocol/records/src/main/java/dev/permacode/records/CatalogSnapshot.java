@@ -24,4 +24,5 @@ public record CatalogSnapshot(
     @Tag(10) long[] formerClusters,
     @Tag(20) long witness,
     @Tag(55) List<RuleRecord> rules,
-    @Tag(31) StoredPosition lastResumeAt) {}
+    @Tag(31) StoredPosition lastResumeAt,
+    @Tag(400) List<Hold> holds) {}

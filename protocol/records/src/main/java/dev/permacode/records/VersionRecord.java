@@ -17,6 +17,7 @@ import java.util.List;
  *
  * @param runs the run of each part whose strings were committed
  * @param shardDigests each listed shard's digest once it holds its new segment
+ * @param lastListed for an import with gaps, the highest code that each shard's labels list
  */
 public record VersionRecord(
     @Tag(1) Kind kind,
@@ -30,13 +31,16 @@ public record VersionRecord(
     @Tag(9) int[] counts,
     @Tag(10) long[] shardDigests,
     @Tag(11) long era,
-    @Tag(12) long retired) {
+    @Tag(12) long retired,
+    @Tag(400) long[] lastListed) {
 
   public enum Kind {
     @Tag(0)
     LOAD,
     @Tag(1)
-    RESUME
+    RESUME,
+    @Tag(2)
+    IMPORT
   }
 
   /** An operator's word: the codes after the parent's, so many, are never given out. */
@@ -53,13 +57,14 @@ public record VersionRecord(
         new int[0],
         new long[0],
         era,
-        retired);
+        retired,
+        new long[0]);
   }
 
   public Version version() {
     long added = 0;
     long digest = Digests.fold(parent.digest(), attempt, rebase);
-    if (kind == Kind.RESUME) {
+    if (kind != Kind.LOAD) {
       digest = Digests.fold(digest, era, retired);
     }
     for (int i = 0; i < shards.length; i++) {
@@ -67,11 +72,22 @@ public record VersionRecord(
       digest = Digests.fold(digest, shardDigests[i]);
     }
     return new Version(
-        parent.version() + 1, loadId, added, parent.size() + added + retired, digest, era, retired);
+        parent.version() + 1,
+        loadId,
+        added,
+        parent.size() + added + retired,
+        digest,
+        era,
+        retired,
+        switch (kind) {
+          case LOAD -> Version.Kind.LOAD;
+          case RESUME -> Version.Kind.RESUME;
+          case IMPORT -> Version.Kind.IMPORT;
+        });
   }
 
   public Reply.Spread spread() {
-    return new Reply.Spread(parent.size() + 1, shards, counts, version().head());
+    return new Reply.Spread(parent.size() + 1, shards, counts, version().head(), lastListed);
   }
 
   /** The prefix sum, for some shards in rising order. */

@@ -16,7 +16,8 @@ record Contents(
     long[] blockOffsets,
     int[] blockLengths,
     List<IndexBlock> index,
-    Spans spans) {
+    Spans spans,
+    BlockGuide guide) {
 
   byte[] encode() {
     ByteWriter out = new ByteWriter(Pages.DATA_BYTES);
@@ -35,6 +36,7 @@ record Contents(
     out.writeVarints(spans.ordinals());
     out.writeVarints(spans.lengths());
     out.writeLongs(spans.codes());
+    guide.write(out);
     return out.toArray();
   }
 
@@ -54,7 +56,8 @@ record Contents(
               in.readVarint()));
     }
     Spans spans = new Spans(in.readVarints(), in.readVarints(), in.readLongs());
+    BlockGuide guide = in.remaining() == 0 ? BlockGuide.NONE : BlockGuide.read(in);
     in.requireEnd();
-    return new Contents(ordinals, offsets, lengths, List.copyOf(index), spans);
+    return new Contents(ordinals, offsets, lengths, List.copyOf(index), spans, guide);
   }
 }

@@ -60,7 +60,7 @@ final class Slab {
     PackedBlock header(int block, PageWindow window) {
       PackedBlock header = blocks.get(block);
       if (header == null) {
-        header = PackedBlock.at(window, contents.blockOffsets()[block]);
+        header = contents.guide().header(block, window, contents.blockOffsets()[block]);
         blocks.set(block, header);
       }
       return header;

@@ -1,10 +1,12 @@
 package dev.permacode.storage;
 
 import dev.permacode.core.Bytes;
+import dev.permacode.core.strings.Label;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Finds and reads strings in one slab at a time. Fastest in rising order. Not thread-safe. */
@@ -118,10 +120,53 @@ final class SlabReader {
     header.read(offsets, data, blockOffset(), indexInBlock(ordinal), into);
   }
 
+  /** The label of the string at an ordinal. */
+  Label label(int ordinal) {
+    return enterBlockOf(ordinal).label(offsets, data, blockOffset(), indexInBlock(ordinal));
+  }
+
+  /**
+   * Adds the strings {@code from} to {@code to} to a list, in one read for each of their blocks.
+   */
+  void read(int from, int to, Strings into) {
+    for (int ordinal = from, end; ordinal < to; ordinal = end) {
+      PackedBlock header = enterBlockOf(ordinal);
+      end = Math.min(to, endOfBlock());
+      header.read(
+          offsets,
+          data,
+          keyOffsets(),
+          blockOffset(),
+          indexInBlock(ordinal),
+          indexInBlock(end),
+          into);
+    }
+  }
+
+  /** Tells which bytes that takes. It reads nothing, unless the slab is from before format 4. */
+  void locate(int from, int to, Consumer<PackedBlock.Range> ranges) {
+    for (int ordinal = from, end; ordinal < to; ordinal = end) {
+      PackedBlock header = enterBlockOf(ordinal);
+      end = Math.min(to, endOfBlock());
+      ranges.accept(
+          header.locate(
+              offsets, keyOffsets(), blockOffset(), indexInBlock(ordinal), indexInBlock(end)));
+    }
+  }
+
+  private int[] keyOffsets() {
+    return opened.contents().guide().keyOffsets(stringBlock);
+  }
+
+  private int endOfBlock() {
+    int[] firsts = opened.contents().blockOrdinals();
+    return stringBlock + 1 < firsts.length ? firsts[stringBlock + 1] : slab.header().count();
+  }
+
   /** Asks the disk for the header of a string's block, unless that has been read. */
   void wantHeader(int ordinal, Prefetch pages) {
     moveToBlockOf(ordinal);
-    if (opened.blocks().get(stringBlock) == null) {
+    if (opened.contents().guide().isEmpty() && opened.blocks().get(stringBlock) == null) {
       pages.addForDisk(slab, blockOffset(), HEADER_BYTES);
     }
   }
@@ -166,7 +211,11 @@ final class SlabReader {
     int length = opened.contents().blockLengths()[block];
     slab.readAhead(opened.contents().blockOffsets()[block], length);
     int start = data.show(opened.contents().blockOffsets()[block], length);
-    return Arrays.copyOfRange(data.bytes(), start, start + length);
+    byte[] packed = Arrays.copyOfRange(data.bytes(), start, start + length);
+    if (!opened.contents().guide().isTrueOf(block, packed)) {
+      throw slab.markWrongStrings();
+    }
+    return packed;
   }
 
   Contents contents() {

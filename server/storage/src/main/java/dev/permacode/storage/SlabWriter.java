@@ -25,6 +25,7 @@ final class SlabWriter {
   private final LongStream.Builder blockOffsets = LongStream.builder();
   private final IntStream.Builder blockLengths = IntStream.builder();
   private final List<IndexBlock> index = new ArrayList<>();
+  private final BlockGuide.Builder guide = new BlockGuide.Builder();
   private final Strings unwritten = new Strings();
   private long[] entries = new long[16];
   private int entryCount;
@@ -76,6 +77,7 @@ final class SlabWriter {
     blockOrdinals.add(written);
     blockOffsets.add(length);
     blockLengths.add(packed.length);
+    guide.add(packed);
     write(packed);
     written += count;
   }
@@ -115,7 +117,8 @@ final class SlabWriter {
                 blockOffsets.build().toArray(),
                 blockLengths.build().toArray(),
                 index,
-                spans)
+                spans,
+                guide.build())
             .encode());
     SlabHeader header =
         SlabHeader.sealed(pack.spec(), shard, written, salt, length, contentsOffset, origin);

@@ -205,6 +205,8 @@ public final class StagedSegment {
     ChainReader reader = new ChainReader(spec.shards());
     List<Link> own = List.of(Link.numberedFromOne(staged));
     return (strings, hashes, from, to, _) -> {
+      // The terms to take away are those of the staged strings, which no label is part of.
+      strings.dropLabels();
       long[] numbers = new long[to];
       reader.encode(own, header.count(), strings, hashes, from, to, numbers);
       for (int i = from; i < to; i++) {

@@ -3,17 +3,25 @@ package dev.permacode.core.protocol;
 import dev.permacode.core.wire.Tag;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One history of a dictionary, up to a head, in a few words.
  *
  * @param eras oldest first. Versions before the first are in era 0.
  * @param resumptions oldest first
+ * @param imports oldest first
  */
 public record Lineage(
-    @Tag(1) Head head, @Tag(2) List<Era> eras, @Tag(3) List<Resumption> resumptions) {
+    @Tag(1) Head head,
+    @Tag(2) List<Era> eras,
+    @Tag(3) List<Resumption> resumptions,
+    @Tag(400) List<Import> imports) {
   /** Codes stay below this, so that one fits a word with 16 bits to spare. */
   public static final long CODE_LIMIT = 1L << 47;
 
@@ -28,6 +36,22 @@ public record Lineage(
     public long retired() {
       return size - sizeBefore;
     }
+  }
+
+  /**
+   * A version whose {@code count} strings came with codes of their own, above {@code sizeBefore}
+   * and up to its size. Their positions follow {@code sizeBefore} with no gap.
+   */
+  public record Import(
+      @Tag(1) long version, @Tag(2) long sizeBefore, @Tag(3) long size, @Tag(4) long count) {
+    /** How many codes in its range no string has. Only the nodes can tell which. */
+    public long retired() {
+      return size - sizeBefore - count;
+    }
+  }
+
+  public Lineage(Head head, List<Era> eras, List<Resumption> resumptions) {
+    this(head, eras, resumptions, List.of());
   }
 
   public static Lineage empty(DictionarySpec spec) {
@@ -68,7 +92,22 @@ public record Lineage(
   }
 
   public long retired() {
-    return resumptions.stream().mapToLong(Resumption::retired).sum();
+    return resumptions.stream().mapToLong(Resumption::retired).sum()
+        + imports.stream().mapToLong(Import::retired).sum();
+  }
+
+  /** The import whose range has this code or position. */
+  public @Nullable Import importOf(long code) {
+    int low = 0;
+    for (int high = imports.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (imports.get(middle).size() < code) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < imports.size() && code > imports.get(low).sizeBefore() ? imports.get(low) : null;
   }
 
   /** How many strings the head has. */
@@ -76,6 +115,7 @@ public record Lineage(
     return head.size() - spec.emptyHead().size() - retired();
   }
 
+  /** By a resumption. An import's gaps are not known here. */
   public boolean isRetired(long code) {
     for (int i = 0; i < resumptions.size(); i++) {
       if (code > resumptions.get(i).sizeBefore() && code <= resumptions.get(i).size()) {
@@ -85,23 +125,36 @@ public record Lineage(
     return false;
   }
 
-  /** The code in use that would be this one, if none had been retired. */
-  public long passRetired(long dense) {
-    long code = dense;
-    for (int i = 0; i < resumptions.size() && code > resumptions.get(i).sizeBefore(); i++) {
-      code += resumptions.get(i).retired();
-    }
-    return code;
+  /** Gives the position in use that would be its argument, if no code had been retired. */
+  public LongUnaryOperator passingRetired() {
+    NavigableMap<Long, Long> retiredAfter = new TreeMap<>();
+    resumptions.forEach(each -> retiredAfter.merge(each.sizeBefore(), each.retired(), Long::sum));
+    imports.forEach(
+        each -> retiredAfter.merge(each.sizeBefore() + each.count(), each.retired(), Long::sum));
+    retiredAfter.values().removeIf(retired -> retired == 0);
+    long[] after = retiredAfter.keySet().stream().mapToLong(Long::longValue).toArray();
+    long[] counts = retiredAfter.values().stream().mapToLong(Long::longValue).toArray();
+    return dense -> {
+      long position = dense;
+      for (int i = 0; i < after.length && position > after[i]; i++) {
+        position += counts[i];
+      }
+      return position;
+    };
   }
 
   /** This history with one more version. */
-  public Lineage then(Head next, boolean resumes) {
+  public Lineage then(Version version) {
+    Head next = version.head();
     return new Lineage(
         next,
         next.era() == head.era() ? eras : plus(eras, new Era(next.era(), next.version())),
-        resumes
+        version.kind() == Version.Kind.RESUME
             ? plus(resumptions, new Resumption(next.version(), head.size(), next.size()))
-            : resumptions);
+            : resumptions,
+        version.kind() == Version.Kind.IMPORT
+            ? plus(imports, new Import(next.version(), head.size(), next.size(), version.added()))
+            : imports);
   }
 
   private static <T> List<T> plus(List<T> list, T last) {
@@ -115,6 +168,7 @@ public record Lineage(
         : new Lineage(
             version,
             eras.stream().filter(era -> era.firstVersion() <= version.version()).toList(),
-            resumptions.stream().filter(each -> each.version() <= version.version()).toList());
+            resumptions.stream().filter(each -> each.version() <= version.version()).toList(),
+            imports.stream().filter(each -> each.version() <= version.version()).toList());
   }
 }

@@ -3,8 +3,9 @@ package dev.permacode.core.protocol;
 import dev.permacode.core.wire.Tag;
 
 /**
- * A committed version. A load's has {@code added} strings. An operator's resumption has no load id,
- * and leaves {@code retired} codes unused. {@code size} is the highest code, retired or not.
+ * A committed version. A load's or an import's has {@code added} strings. An operator's resumption
+ * has no load id. It leaves {@code retired} codes unused, as does an import with gaps. {@code size}
+ * is the highest code, retired or not.
  */
 public record Version(
     @Tag(1) long version,
@@ -13,7 +14,17 @@ public record Version(
     @Tag(4) long size,
     @Tag(5) long digest,
     @Tag(6) long era,
-    @Tag(7) long retired) {
+    @Tag(7) long retired,
+    @Tag(400) Kind kind) {
+  public enum Kind {
+    @Tag(0)
+    LOAD,
+    @Tag(1)
+    RESUME,
+    @Tag(2)
+    IMPORT
+  }
+
   public Head head() {
     return new Head(version, size, digest, era);
   }

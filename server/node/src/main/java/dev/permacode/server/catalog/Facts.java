@@ -59,7 +59,11 @@ public final class Facts {
           long head = log.head().version();
           List<Version> newest = head == 0 ? List.of() : List.of(log.read(head).version());
           return new Reply.Versions(
-              newest, log.lineage(), log.rules.now(), catalog.closure(dictionary).isPresent());
+              newest,
+              log.lineage(),
+              log.rules.now(),
+              catalog.closure(dictionary).isPresent(),
+              catalog.hold(dictionary).isPresent());
         });
   }
 
@@ -72,7 +76,8 @@ public final class Facts {
                 version == 0 ? List.of() : List.of(log.read(version).version()),
                 log.lineage().through(log.head(version)),
                 log.rules.now(),
-                false));
+                false,
+                catalog.hold(dictionary).isPresent()));
   }
 
   public Reply.Versions versions(CatalogRequest.ListVersions request) {
@@ -90,7 +95,7 @@ public final class Facts {
         request.dictionary(),
         log ->
             new Reply.Versions(
-                versions, log.lineage().through(log.head(last)), log.rules.at(last), false));
+                versions, log.lineage().through(log.head(last)), log.rules.at(last), false, false));
   }
 
   public Reply.Located locate(CatalogRequest.Locate request) {

@@ -12,6 +12,7 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.Command;
+import dev.permacode.records.Hold;
 import dev.permacode.records.VersionRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,7 +68,7 @@ final class VersionLog {
   }
 
   /** Adds the version that the commit makes of the head. */
-  void append(Command.Commit commit, Attempt attempt) {
+  void append(Command.Commit commit, Attempt attempt, Optional<Hold.Plan> plan) {
     long[] extended = new long[commit.shards().length];
     long firstCode = commit.parent().size() + 1;
     for (int i = 0; i < extended.length; firstCode += commit.counts()[i++]) {
@@ -80,7 +81,7 @@ final class VersionLog {
     }
     append(
         new VersionRecord(
-            VersionRecord.Kind.LOAD,
+            plan.isPresent() ? VersionRecord.Kind.IMPORT : VersionRecord.Kind.LOAD,
             commit.storedParent(),
             attempt.loadId(),
             attempt.id(),
@@ -91,7 +92,8 @@ final class VersionLog {
             commit.counts(),
             extended,
             commit.era(),
-            0));
+            plan.map(Hold.Plan::retired).orElse(0L),
+            plan.map(Hold.Plan::lastListed).orElse(new long[0])));
     rules.mostlyKnownLoads = commit.values().mostlyKnownLoads();
     if (commit.values().spelled()) {
       rules.survey(count(commit.parent()), count(head()), commit.values().spellings());
@@ -112,8 +114,8 @@ final class VersionLog {
       digests = Arrays.copyOf(digests, 2 * version);
       loadIdHashes = Arrays.copyOf(loadIdHashes, 2 * version);
     }
-    Head head = record.version().head();
-    lineage = lineage.then(head, record.kind() == VersionRecord.Kind.RESUME);
+    lineage = lineage.then(record.version());
+    Head head = lineage.head();
     sizes[version] = head.size();
     digests[version] = head.digest();
     loadIdHashes[version] = hash(record.loadId());

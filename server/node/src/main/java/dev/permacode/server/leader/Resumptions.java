@@ -7,12 +7,14 @@ import dev.permacode.core.env.Deadline;
 import dev.permacode.core.protocol.AlteredRule;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.protocol.Version;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
 import dev.permacode.records.StoredPosition;
@@ -50,12 +52,18 @@ final class Resumptions {
     long dictionary = layout.spec().id();
     Optional<Closure> closure = catalog.closure(dictionary);
     Lineage before = catalog.lineage(dictionary);
-    if (witnessIsMissing || closure.isPresent() || !before.isResumedAfter(request.after())) {
+    long after = request.after(before.head());
+    boolean endsHold = !request.nothingLost() && catalog.hold(dictionary).isPresent();
+    if (request.onlyHeld() && (closure.isPresent() || !endsHold)) {
+      catalog.refuseIfClosed(dictionary);
+      return Reply.Resumed.as(newest(layout.spec(), before.head()));
+    }
+    if (witnessIsMissing || closure.isPresent() || endsHold || !before.isResumedAfter(after)) {
       long highest =
           Math.max(
               closure.map(Closure::highestCode).orElse(0L),
               pulses.sightings.highestLostCode(dictionary));
-      LostHistory.requireAbove(highest, request.name(), request.after());
+      LostHistory.requireAbove(highest, request.name(), after);
       LostHistory.requireSizeCovered(request, layout.spec(), before.head());
       Optional<AlteredRule> lostRule = catalog.lostRule(dictionary);
       if (lostRule.isPresent() && !request.oldRule()) {
@@ -69,7 +77,8 @@ final class Resumptions {
               dictionary,
               before.resumptions().size(),
               closure.hashCode(),
-              witnessIsMissing ? catalog.witness() : 0);
+              witnessIsMissing ? catalog.witness() : 0,
+              endsHold ? before.head().digest() : 0);
       if (request.token() != token) {
         return Reply.Resumed.askAgainWith(token).about(layout.spec(), before);
       }
@@ -81,10 +90,11 @@ final class Resumptions {
       office.propose(
           new Command.Resume(
               dictionary,
-              request.after(),
+              after,
               office.era,
               request.oldRule(),
-              new StoredPosition(at.term(), at.index())));
+              new StoredPosition(at.term(), at.index()),
+              endsHold));
       pulses.hurry();
       awaitNodes(dictionary);
     }
@@ -93,6 +103,12 @@ final class Resumptions {
     }
     List<Lineage.Resumption> all = catalog.lineage(dictionary).resumptions();
     return Reply.Resumed.as(catalog.version(dictionary, all.getLast().version()));
+  }
+
+  private Version newest(DictionarySpec spec, Head head) {
+    return head.version() > 0
+        ? catalog.version(spec.id(), head.version())
+        : new Version(0, "", 0, head.size(), head.digest(), 0, 0, Version.Kind.LOAD);
   }
 
   /**

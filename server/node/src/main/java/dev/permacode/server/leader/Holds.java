@@ -1,0 +1,64 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.ImportPlan;
+import dev.permacode.core.protocol.Lineage;
+import dev.permacode.records.Command;
+import dev.permacode.records.Hold;
+import dev.permacode.server.catalog.Catalog;
+import java.util.Optional;
+
+/** Holds a dictionary's loads for an import, and tells writers why they can't begin. */
+final class Holds {
+  private static final String IMPORTED =
+      "Codes were imported, and the old system may have given more since.";
+
+  private Holds() {}
+
+  static void plan(Office office, long dictionary, ImportPlan plan) {
+    if (plan.count() < 1
+        || plan.size() >= Lineage.CODE_LIMIT
+        || plan.size() < plan.count()
+        || plan.size() - plan.count() < plan.parent().size()) {
+      throw PermacodeException.invalid(
+          "An import's codes must lie above the dictionary's, and below 2^47.");
+    }
+    Catalog catalog = office.catalog;
+    office.barrier();
+    catalog.refuseIfClosed(dictionary);
+    String reason = catalog.hold(dictionary).map(Hold::reason).orElse(IMPORTED);
+    office.propose(
+        new Command.HoldLoads(new Hold(dictionary, reason, Optional.of(Hold.Plan.of(plan)))));
+    if (!catalog.head(dictionary).equals(plan.parent())
+        && catalog.committed(dictionary, plan.loadId()).isEmpty()) {
+      throw PermacodeException.invalid(
+          "'%s' gained a version while the pairs were being checked, so none was imported. Stop its loads, and import again."
+              .formatted(nameOf(catalog, dictionary)));
+    }
+  }
+
+  /** A refusal is final, so it must not come from a leader that has been replaced. */
+  static void refuseIfHeld(Office office, long dictionary, String loadId) {
+    Catalog catalog = office.catalog;
+    if (catalog.mayOpen(dictionary, loadId)) {
+      return;
+    }
+    office.barrier();
+    if (catalog.mayOpen(dictionary, loadId) || catalog.committed(dictionary, loadId).isPresent()) {
+      return;
+    } else if (ImportPlan.owns(loadId)) {
+      throw PermacodeException.invalid(
+          "The import was called off: another import or a resume came between, or its strings changed on their way. Import again.");
+    }
+    throw new PermacodeException(
+        PermacodeException.Kind.HALTED,
+        "Loads into '%1$s' are held. %2$s Once it has every code that is in use, run 'permacode resume %1$s'."
+            .formatted(
+                nameOf(catalog, dictionary),
+                catalog.hold(dictionary).map(Hold::reason).orElse("")));
+  }
+
+  private static String nameOf(Catalog catalog, long dictionary) {
+    return catalog.topology().layout(dictionary).spec().name();
+  }
+}

@@ -38,7 +38,7 @@ The leader's `WitnessRound` lists the folder, judges each entry by its content, 
 - **The default on loopback** is never adopted, so it only adds doubt. Refusing `init` wherever it has an entry would break every script that makes a test cluster on fixed ports. All of the nodes are on one
   machine, so it links to their folders, and knows a cluster only while one exists.
 
-A `resume` is still a choice between histories. If both ran, the chosen one may hold a version that it never confirmed, with codes that the other did. Marks tell them apart, but [it is a fault](bugs/resume-keeps-an-unwitnessed-version.md), and the model excuses it.
+A `resume` is still a choice between histories. One that holds a version which it never confirmed, with codes that the other did, [can't be chosen](bugs/resume-keeps-an-unwitnessed-version.md).
 
 ## Cost
 
@@ -48,7 +48,7 @@ These are counts. [The hour](cost-of-the-fixes.md#the-witness-revisions-and-form
 
 ## Checks
 
-`witness.pml` has two leaders, restores, a listing that is no picture of one moment, and three versions. It finds no violation in 25 million states, and one without each of seven rules. Half of the
+`witness.pml` has two leaders, restores, a listing that is no picture of one moment, and three versions. It finds no violation in 30 million states, and one without each of eight rules. Half of the
 simulator's seeds have a witness that fails, hangs and is unmounted, and some end by restoring every disk. `WitnessPlants` has the bugs that they must catch.
 
 ## Wrong guesses

@@ -24,6 +24,7 @@ mtype = {
   read_again,    /* and only if no other entry has appeared since the first listing */
   label,         /* an empty folder vouches for nothing */
   least_code,    /* a resume goes on above the witness's highest code */
+  no_fork,       /* and keeps no code up to there from a version that the entry doesn't know */
   only_replaced, /* a leader deletes only the entries that it judged before it wrote */
   barrier        /* a leader that has been replaced stops nothing */
 }
@@ -37,9 +38,10 @@ typedef History {
   byte resume;   /* the bit of its last resume */
   byte retired;  /* its size at that */
   bit stopped;
+  bit forked;    /* by its last listing */
   byte least     /* the highest code that it knows to be lost */
 };
-typedef Entry { byte versions; byte size };
+typedef Entry { byte versions; byte size; byte known /* with those that it has given up */ };
 
 History history[2];
 History snapshot;
@@ -57,7 +59,9 @@ byte own[2];
 Entry written[2];
 bit vouched[2];
 
-byte codeOf[VERSIONS];
+byte heard[2];     /* the versions of the entries in the first listing */
+
+byte codeOf[VERSIONS]; /* 0 for a resume */
 byte told;         /* a bit for each version */
 byte confirmed;    /* a bit for each code */
 byte made;
@@ -70,18 +74,20 @@ hidden byte k;
 #define BIT(n) (1 << (n))
 #define IS(set, n) ((set) & BIT(n))
 #define H history[me]
-#define GIVEN_UP(e) (H.resume != 0 && e.size <= H.retired && !(e.versions & H.resume))
+#define CLASH(e, v) (v < VERSIONS && IS(H.versions & ~e.known, v) && codeOf[v % VERSIONS] != 0 && codeOf[v % VERSIONS] <= e.size)
+#define FORKS(e) (RULE(no_fork) && (CLASH(e, 0) || CLASH(e, 1) || CLASH(e, 2) || CLASH(e, 3)))
+#define GIVEN_UP(e) (H.resume != 0 && e.size <= H.retired && !(e.versions & H.resume) && !FORKS(e))
 #define LACKS(e) ((e.versions & ~H.versions) && !GIVEN_UP(e))
 #define MAY_COMMIT (!IS(deposed, me) && made < VERSIONS)
 
 inline copy(to, from) {
   to.versions = from.versions; to.size = from.size; to.resume = from.resume;
-  to.retired = from.retired; to.stopped = from.stopped; to.least = from.least
+  to.retired = from.retired; to.stopped = from.stopped; to.least = from.least; to.forked = 0
 }
 
 inline endRound() {
   step[me] = idle; cursor[me] = 0; before[me] = 0; after[me] = 0; own[me] = 0;
-  written[me].versions = 0; written[me].size = 0
+  written[me].versions = 0; written[me].size = 0; written[me].known = 0; heard[me] = 0
 }
 
 inline begin() {
@@ -92,7 +98,7 @@ inline begin() {
 
 inline remove(slot) {
   present = present & ~BIT(slot);
-  entry[slot].versions = 0; entry[slot].size = 0
+  entry[slot].versions = 0; entry[slot].size = 0; entry[slot].known = 0
 }
 
 /* No name is used twice, so a slot stays empty while any listing has it. */
@@ -101,7 +107,7 @@ inline remove(slot) {
 inline confirm(set) {
   for (k : 0 .. VERSIONS - 1) {
     if
-    :: IS(set & ~told, k) ->
+    :: IS(set & ~told, k) && codeOf[k] != 0 ->
        assert(!IS(confirmed, codeOf[k]));
        confirmed = confirmed | BIT(codeOf[k]); told = told | BIT(k)
     :: else
@@ -113,6 +119,7 @@ inline confirm(set) {
 inline write(slot) {
   present = present | BIT(slot); own[me] = BIT(slot);
   entry[slot].versions = written[me].versions; entry[slot].size = written[me].size;
+  entry[slot].known = written[me].known;
   step[me] = checking
 }
 
@@ -141,13 +148,11 @@ refused: skip
        if :: !RULE(write_first) -> confirm(H.versions) :: else fi
      }
   :: d_step {
-       vouched[me] && H.stopped && MAY_COMMIT && step[me] == idle ->
+       vouched[me] && H.stopped && !H.forked && MAY_COMMIT && step[me] == idle ->
        H.resume = BIT(made); H.versions = H.versions | H.resume; made++;
        H.size = (RULE(least_code) && H.least > H.size -> H.least : H.size);
        H.retired = (H.least > H.size -> H.least : H.size);
-       H.stopped = 0; H.least = 0;
-       /* The operator has chosen this history, with any code that it had committed and not told. */
-       told = told | H.versions
+       H.stopped = 0; H.least = 0
      }
 
   /* The witness fails a call, after the write has landed. */
@@ -156,19 +161,23 @@ refused: skip
   :: d_step {
        IS(runs, me) && IS(unmounted, me) && !RULE(label) -> vouched[me] = 1; confirm(H.versions)
      }
-  :: d_step { IS(runs, me) && !IS(unmounted, me) && step[me] == idle -> step[me] = listing }
+  :: d_step { IS(runs, me) && !IS(unmounted, me) && step[me] == idle -> step[me] = listing; H.forked = 0 }
   :: d_step {
        step[me] == listing && cursor[me] < SLOTS ->
        k = cursor[me]; cursor[me]++;
        before[me] = before[me] | IS(present, k);
+       heard[me] = heard[me] | entry[k].versions;
        if
        :: IS(present, k) && LACKS(entry[k]) && RULE(judge) ->
           if
           :: IS(deposed, me) && RULE(barrier) -> endRound()
           :: else ->
              assert(wentBack);
+             H.forked = H.forked || FORKS(entry[k]);
              H.stopped = 1; H.least = (entry[k].size > H.least -> entry[k].size : H.least)
           fi
+       :: IS(present, k) && !LACKS(entry[k]) && !(heard[me] & ~entry[k].known) ->
+          written[me].known = entry[k].known
        :: else
        fi
      }
@@ -179,6 +188,8 @@ refused: skip
        :: before[me] != 0 && H.stopped -> vouched[me] = 1; endRound()
        :: else ->
           written[me].versions = H.versions; written[me].size = H.size;
+          written[me].known = H.versions | (heard[me] & ~written[me].known -> 0 : written[me].known);
+          heard[me] = 0;
           cursor[me] = 0; step[me] = writing
        fi
      }

@@ -6,8 +6,8 @@ import java.util.List;
 /**
  * One file of a cluster's witness: how far each dictionary had come.
  *
- * @param lost what earlier entries said, and the catalog lacks. It is carried on until an operator
- *     has given it up.
+ * @param lost what earlier entries said, and the catalog lacks or has forked from. It is carried on
+ *     until an operator has given it up.
  * @param apart copies or originals of this cluster that have run beside it, and so go their own way
  */
 public record WitnessEntry(
@@ -16,17 +16,23 @@ public record WitnessEntry(
    * A dictionary's newest version and rule.
    *
    * @param resumptions an id for each version by which an operator had resumed it
+   * @param eras those of its history, and of histories that it has given up. No code has two
+   *     strings in all of their versions.
    */
   public record Reached(
       @Tag(1) long dictionary,
       @Tag(2) String name,
       @Tag(3) StoredHead head,
       @Tag(4) StoredAlteredRule rule,
-      @Tag(5) long[] resumptions) {
+      @Tag(5) long[] resumptions,
+      @Tag(6) List<Era> eras) {
 
     /** Of two that are in one history. */
     public boolean isAsFarAs(Reached other) {
       return head.version() >= other.head.version() && rule.number() >= other.rule.number();
     }
   }
+
+  /** The versions that one leader committed, up to this one. */
+  public record Era(@Tag(1) long id, @Tag(2) long lastVersion) {}
 }

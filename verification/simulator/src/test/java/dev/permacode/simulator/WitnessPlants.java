@@ -16,7 +16,7 @@ final class WitnessPlants {
               new Edit(LEADER, "witness.confirm(dictionary, load.version().version());", "")),
           new Plant(
               "the witness is not held against the catalog",
-              new Edit(ROUND, "new ArrayList<>(contents.reached())", "new ArrayList<>()")),
+              new Edit(ROUND, "new ArrayList<>(before.reached())", "new ArrayList<>()")),
           new Plant(
               "an empty folder vouches as the witness",
               new Edit(ROUND, "before.vouchesAs(identity)", "true")),
@@ -27,7 +27,8 @@ final class WitnessPlants {
               "a version that the witness lacks is called the latest",
               "test WitnessTest aVersionThatItLacksIsNotTheLatest",
               new Edit(KEEPER, "version < head && !isStopped(dictionary)", "false"),
-              new Edit(LEADER, "witness.requireRecordOf(dictionary, head);", "")),
+              new Edit(LEADER, "witness.requireRecordOf(dictionary, head);", ""),
+              new Edit(LEADER, "witness.requireFitToRead(dictionary, head);", "")),
           new Plant(
               "the witness is not read again after a write",
               "test WitnessTest ofTwoHistoriesThatBothRunOnlyOneConfirmsACode",
@@ -35,7 +36,7 @@ final class WitnessPlants {
           new Plant(
               "an entry forgets what another dictionary has lost",
               "test WitnessTest theResumeOfOneDictionaryKeepsWhatAnotherHasLost",
-              new Edit(ROUND, "(standing.ofAll(), lost,", "(standing.ofAll(), List.of(),")),
+              new Edit(ROUND, "(reached, lost,", "(reached, List.of(),")),
           new Plant(
               "a catalog that is not vouched for abandons a load",
               "test WitnessTest aConfirmedLoadThatARestoreReopensIsNotAbandoned",
@@ -48,6 +49,14 @@ final class WitnessPlants {
               "an earlier resume excuses a lost version",
               "test WitnessTest aLostVersionThatAddedNoCodeIsStillLost",
               new Edit("server.witness.Standing", "id == own[own.length - 1]", "false")),
+          new Plant(
+              "a resume keeps a code that another history has confirmed",
+              "test WitnessTest aResumeKeepsNoCodeThatAnotherHistoryHasConfirmed",
+              new Edit("server.witness.Standing", "code <= Math.min(", "code < Math.min(")),
+          new Plant(
+              "a forked dictionary's head is written to the witness",
+              "test WitnessTest theResumeOfAnotherDictionaryConfirmsNoFork",
+              new Edit(ROUND, "fork(it.dictionary()).isEmpty()", "true")),
           new Plant(
               "the word on a missing witness opens every dictionary",
               "test WitnessTest theWordOnOneDictionaryDoesNotVouchForAnother",

@@ -23,7 +23,6 @@ import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,8 +116,8 @@ class WitnessTest {
     assertThat(load(IDS, "cherry")).isEqualTo(3);
   }
 
-  @Test
-  void aResumeKeepsNoCodeThatAnotherHistoryHasConfirmed() throws Exception {
+  /** Returns disks on which cherry has code 2, unconfirmed. The cluster goes on from before. */
+  private List<Drive.Image> putAsideAnUnconfirmedLoad() {
     List<Drive.Image> old = scene.copyDisks();
     witness.setHealth(Health.HANGING);
     failure(Kind.OUTCOME_UNKNOWN, it -> load(it, IDS, "cherry"));
@@ -126,12 +125,79 @@ class WitnessTest {
     cluster.hosts().forEach(Host::losePower);
     witness.setHealth(Health.SOUND);
     restore(old);
-    long banana = load(IDS, "banana");
+    return putAside;
+  }
+
+  @Test
+  void aResumeKeepsNoCodeThatAnotherHistoryHasConfirmed() {
+    List<Drive.Image> putAside = putAsideAnUnconfirmedLoad();
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    List<Drive.Image> confirmed = scene.copyDisks();
     restore(putAside);
-    call(it -> it.resume(IDS, banana));
-    long cherry = load(IDS, "cherry");
-    KnownIssue.expectFailure(
-        "resume-keeps-an-unwitnessed-version", () -> assertThat(cherry).isNotEqualTo(banana));
+
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2)))
+        .contains("After version 1 they gave code 2");
+    failure(Kind.INVALID, it -> it.resume(IDS, 1000));
+    failure(Kind.INVALID, Permacode::resumeWithNothingLost);
+    failure(Kind.HALTED, it -> load(it, IDS, "cherry"));
+    failure(Kind.HALTED, it -> it.dictionary(IDS).at(2));
+    assertThat(this.<Long>call(it -> it.dictionary(IDS).at(1).size())).isEqualTo(1);
+
+    restore(confirmed);
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
+  }
+
+  @Test
+  void norOneThatWasConfirmedAndHasBeenRetiredSince() {
+    List<Drive.Image> old = scene.copyDisks();
+    List<Drive.Image> putAside = putAsideAnUnconfirmedLoad();
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    List<Drive.Image> confirmed = scene.copyDisks();
+    restore(old);
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "date")).isEqualTo(3);
+
+    restore(putAside);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 3))).contains("gave code 2");
+
+    restore(confirmed);
+    call(it -> it.resume(IDS, 3));
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    assertThat(load(IDS, "cherry")).isEqualTo(4);
+  }
+
+  @Test
+  void norOneOfAnotherDictionaryOfItsName() {
+    List<Drive.Image> old = scene.copyDisks();
+    create("twice");
+    witness.setHealth(Health.HANGING);
+    failure(Kind.OUTCOME_UNKNOWN, it -> load(it, "twice", "cherry"));
+    List<Drive.Image> putAside = scene.copyDisks();
+    cluster.hosts().forEach(Host::losePower);
+    witness.setHealth(Health.SOUND);
+    restore(old);
+    call(it -> it.resume(IDS, 1));
+    create("twice");
+    assertThat(load("twice", "banana")).isEqualTo(1);
+
+    restore(putAside);
+    assertThat(failure(Kind.INVALID, it -> it.resume("twice", 1))).contains("gave code 1");
+  }
+
+  @Test
+  void theResumeOfAnotherDictionaryConfirmsNoFork() {
+    create("other");
+    List<Drive.Image> putAside = putAsideAnUnconfirmedLoad();
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    List<Drive.Image> confirmed = scene.copyDisks();
+    restore(putAside);
+    call(it -> it.resume("other", 0));
+    assertThat(load("other", "date")).isEqualTo(1);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("gave code 2");
+
+    restore(confirmed);
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "cherry")).isEqualTo(3);
   }
 
   @Test

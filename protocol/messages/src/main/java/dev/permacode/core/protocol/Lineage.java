@@ -143,6 +143,17 @@ public record Lineage(
     };
   }
 
+  /** The next code that is not retired. It may be beyond the head. */
+  public long firstInUseAbove(long code) {
+    long last = code;
+    for (Resumption each : resumptions) {
+      if (last >= each.sizeBefore()) {
+        last = Math.max(last, each.size());
+      }
+    }
+    return last + 1;
+  }
+
   /** This history with one more version. */
   public Lineage then(Version version) {
     Head next = version.head();

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.WitnessState;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.Standing;
 import dev.permacode.server.witness.Witness;
 import java.lang.System.Logger.Level;
@@ -211,12 +212,22 @@ final class WitnessKeeper {
 
   /**
    * The same, unless this leader has never reached the witness. It then can't tell which versions
-   * were confirmed, and reads of those come first.
+   * were confirmed, and reads of those come first. Nothing after a fork is fit.
    */
   void requireFitToRead(long dictionary, long version) {
-    if (!await(() -> has(dictionary, version) || isStopped(dictionary)) && records.isPresent()) {
+    if (!await(() -> has(dictionary, version) || (isStopped(dictionary) && hasVouched()))
+        && records.isPresent()) {
       throw whyLoadsWait();
     }
+    Optional<Fork> fork = fork(dictionary).filter(it -> version > it.version());
+    if (fork.isPresent()) {
+      throw new PermacodeException(PermacodeException.Kind.HALTED, fork.get().advice());
+    }
+  }
+
+  /** By the last check. */
+  Optional<Fork> fork(long dictionary) {
+    return round.fork(dictionary);
   }
 
   /** Returns only if the version can't be lost unnoticed. */

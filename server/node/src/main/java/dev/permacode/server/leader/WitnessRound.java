@@ -6,6 +6,7 @@ import dev.permacode.records.Command;
 import dev.permacode.records.WitnessEntry;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.Kin;
 import dev.permacode.server.witness.Standing;
 import dev.permacode.server.witness.Witness;
@@ -43,6 +44,8 @@ final class WitnessRound {
   /** What has come to light as lost, and stands in the way of a word that nothing is. */
   private volatile List<Reached> losses = List.of();
 
+  private volatile Map<Long, Fork> forks = Map.of();
+
   WitnessRound(Office office, Sightings sightings, Witness witness) {
     this.office = office;
     this.catalog = office.catalog;
@@ -66,7 +69,10 @@ final class WitnessRound {
     long origin = witness.isNamed() ? catalog.origin() : 0;
     while (true) {
       Contents before = files.read(cluster, origin);
-      List<Reached> lost = judge(before);
+      List<Reached> seen = new ArrayList<>(before.reached());
+      seen.addAll(kin.toAnswerFor(before, catalog.isAnyOpen()));
+      List<Reached> lost = judge(before, seen);
+
       if (identity != 0 && !(witness.isNamed() && before.vouchesAs(identity))) {
         return false;
       } else if (!catalog.isAnyOpen() && !catalog.topology().layouts().isEmpty()) {
@@ -74,7 +80,9 @@ final class WitnessRound {
         tell.accept(standing.furthestHeld(before.reached()));
         return true;
       }
-      WitnessEntry entry = new WitnessEntry(standing.ofAll(), lost, kin.apart());
+      List<Reached> reached =
+          standing.toReplace(seen).stream().filter(it -> fork(it.dictionary()).isEmpty()).toList();
+      WitnessEntry entry = new WitnessEntry(reached, lost, kin.apart());
       if (!office.isHeld()) {
         // A state that is being rebuilt is old, and the lead is given up before that begins.
         throw PermacodeException.unavailable("This node no longer leads the catalog.");
@@ -103,13 +111,12 @@ final class WitnessRound {
   }
 
   /** Stops what could give a code again. Returns what the next entry must carry on. */
-  private List<Reached> judge(Contents contents) {
-    List<Reached> seen = new ArrayList<>(contents.reached());
-    seen.addAll(kin.toAnswerFor(contents, catalog.isAnyOpen()));
+  private List<Reached> judge(Contents contents, List<Reached> seen) {
     if (seen.stream().anyMatch(standing::lacks)) {
       // It may only be from a later leader.
       office.barrier();
     }
+    forks = standing.forks(seen);
     Map<List<Object>, Reached> lost = new LinkedHashMap<>();
     seen.stream().filter(standing::lacks).forEach(each -> lost.put(keyOf(each), each));
     Set<Long> carried = new HashSet<>();
@@ -132,7 +139,17 @@ final class WitnessRound {
     lost.values().forEach(this::noteHighestCode);
     sightings.hearRules(
         "the witness", lost.values().stream().map(it -> it.rule().toAlteredRule()).toList());
+    forks.forEach(this::stopAll);
+    // Nothing is written of a forked dictionary, so what the witness had of it must stay.
+    seen.stream()
+        .filter(each -> forks.containsKey(each.dictionary()))
+        .forEach(each -> lost.put(keyOf(each), each));
     return List.copyOf(lost.values());
+  }
+
+  /** By the last round. */
+  Optional<Fork> fork(long dictionary) {
+    return Optional.ofNullable(forks.get(dictionary));
   }
 
   private static List<Object> keyOf(Reached seen) {
@@ -144,6 +161,12 @@ final class WitnessRound {
     if (catalog.isAnyOpen() && catalog.closure(lost.dictionary()).isEmpty()) {
       LOG.log(Level.ERROR, evidenceOf(lost));
       office.propose(new Command.Halt(evidenceOf(lost)));
+    }
+  }
+
+  private void stopAll(long dictionary, Fork fork) {
+    if (catalog.closure(dictionary).isEmpty()) {
+      office.propose(new Command.Halt(fork.advice()));
     }
   }
 

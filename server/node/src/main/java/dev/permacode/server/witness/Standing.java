@@ -2,17 +2,21 @@ package dev.permacode.server.witness;
 
 import dev.permacode.core.Digests;
 import dev.permacode.core.protocol.AlteredRule;
+import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.records.StoredAlteredRule;
 import dev.permacode.records.StoredHead;
+import dev.permacode.records.WitnessEntry.Era;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 
 /** How far a catalog is, in the witness's terms, and whether it has what the witness tells of. */
 public final class Standing {
@@ -23,16 +27,25 @@ public final class Standing {
   }
 
   public List<Reached> ofAll() {
-    return catalog.topology().layouts().stream().map(this::of).toList();
+    return toReplace(List.of());
+  }
+
+  /** The records that take the place of these. */
+  public List<Reached> toReplace(List<Reached> seen) {
+    Map<Long, List<Reached>> byId =
+        seen.stream().collect(Collectors.groupingBy(Reached::dictionary));
+    return catalog.topology().layouts().stream()
+        .map(it -> of(it, byId.getOrDefault(it.spec().id(), List.of())))
+        .toList();
   }
 
   public Reached of(long dictionary) {
     // The catalog's own words for a dictionary that it lacks.
     catalog.head(dictionary);
-    return of(catalog.topology().layout(dictionary));
+    return of(catalog.topology().layout(dictionary), List.of());
   }
 
-  private Reached of(Layout layout) {
+  private Reached of(Layout layout, List<Reached> seen) {
     long id = layout.spec().id();
     Lineage lineage = catalog.lineage(id);
     return new Reached(
@@ -40,7 +53,23 @@ public final class Standing {
         layout.spec().name(),
         StoredHead.of(lineage.head()),
         StoredAlteredRule.of(catalog.alteredRule(id)),
-        resumptionsOf(lineage));
+        resumptionsOf(lineage),
+        VersionSet.of(lineage).addAll(erasToInherit(id, seen)).eras());
+  }
+
+  /**
+   * So that the folders of a history that was given up can still be put back. Of two records that
+   * know nothing of each other, either may never have been confirmed, and so neither is inherited.
+   */
+  private List<Era> erasToInherit(long dictionary, List<Reached> seen) {
+    for (Reached each : seen) {
+      VersionSet versions = VersionSet.of(each.eras());
+      if (seen.stream().allMatch(other -> versions.contains(other.head().toHead()))
+          && (catalog.knows(dictionary, each.head().toHead()) || isGivenUp(each, dictionary))) {
+        return each.eras();
+      }
+    }
+    return List.of();
   }
 
   private static long[] resumptionsOf(Lineage lineage) {
@@ -49,7 +78,10 @@ public final class Standing {
         .toArray();
   }
 
-  /** Of what was seen, the furthest in each dictionary that is part of the catalog's history. */
+  /**
+   * Of what was seen, the furthest in each dictionary that is part of the catalog's history. A
+   * forked dictionary has none: its own entry may be one that was never confirmed.
+   */
   public Map<Long, Reached> furthestHeld(List<Reached> seen) {
     Map<Long, Reached> furthest = new LinkedHashMap<>();
     for (Reached each : seen) {
@@ -57,7 +89,45 @@ public final class Standing {
         furthest.merge(each.dictionary(), each, (one, other) -> one.isAsFarAs(other) ? one : other);
       }
     }
+    furthest.keySet().removeAll(forks(seen).keySet());
     return furthest;
+  }
+
+  /** The earliest fork of each dictionary that has one. */
+  public Map<Long, Fork> forks(List<Reached> seen) {
+    Map<Long, Fork> forks = new LinkedHashMap<>();
+    for (Reached each : seen) {
+      for (long heir : heirOf(each).stream().toArray()) {
+        forkFrom(each, heir)
+            .ifPresent(
+                fork ->
+                    forks.merge(
+                        heir,
+                        fork,
+                        (one, other) -> one.version() <= other.version() ? one : other));
+      }
+    }
+    return forks;
+  }
+
+  /** Each of the heir's codes up to the record's highest must be from a version that it knows. */
+  private Optional<Fork> forkFrom(Reached seen, long heir) {
+    Head theirs = seen.head().toHead();
+    Lineage own = catalog.lineage(heir);
+    if (theirs.version() == 0 || catalog.knows(heir, theirs)) {
+      return Optional.empty();
+    }
+    VersionSet known = VersionSet.of(heir == seen.dictionary() ? seen.eras() : List.of());
+    VersionSet held = VersionSet.of(own);
+    if (held.contains(theirs)) {
+      // They part within an era: under format 1, or from an image of a leader's memory.
+      known.removeEra(theirs.era());
+    }
+    long shared = held.lastSharedWith(known);
+    long code = own.firstInUseAbove(catalog.head(heir, shared).size());
+    return code <= Math.min(own.head().size(), theirs.size())
+        ? Optional.of(new Fork(seen.name(), shared, code))
+        : Optional.empty();
   }
 
   /** Whether the records reach these, in every dictionary that takes loads. */
@@ -92,11 +162,12 @@ public final class Standing {
             || isGivenUp(seen, seen.dictionary()));
   }
 
-  /** By a resume that came after the two histories had parted. */
+  /** By a resume that came after the two histories had parted, and left no code to both. */
   private boolean isGivenUp(Reached seen, long heir) {
     Lineage lineage = catalog.lineage(heir);
     long[] own = resumptionsOf(lineage);
     return lineage.isResumedAfter(seen.head().size())
-        && Arrays.stream(seen.resumptions()).noneMatch(id -> id == own[own.length - 1]);
+        && Arrays.stream(seen.resumptions()).noneMatch(id -> id == own[own.length - 1])
+        && forkFrom(seen, heir).isEmpty();
   }
 }

@@ -78,7 +78,7 @@ final class LimitsTest {
       exit.after(
           () -> {
             if (args[0].equals("committed")) {
-              exit.loadCommitted("hour", 1);
+              exit.loadCommitted("hour", "version 1");
             }
             CompletableFuture<Integer> length = new CompletableFuture<>();
             new Thread(() -> length.complete(new long[Integer.MAX_VALUE].length)).start();

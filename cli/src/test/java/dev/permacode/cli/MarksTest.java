@@ -39,7 +39,7 @@ final class MarksTest extends Workbench {
     Mark other = new Mark(mark.dictionary(), 1, 2, ",0000000000000007@1");
     try (OutputStream out = Files.newOutputStream(folder.resolve("other.parquet"))) {
       SpareCores cores = new SpareCores(new SystemScheduler(), 0);
-      Formats.copyMarked(source, "code", new Destination(out, cores, other.toString()));
+      Formats.copyMarked(source, "code", new Destination(out, cores, List.of(other.toString())));
     }
     return "other.parquet";
   }

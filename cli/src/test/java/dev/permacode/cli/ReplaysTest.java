@@ -157,14 +157,14 @@ final class ReplaysTest extends Workbench {
     ClientOptions options = pipeline.limit(ClientOptions.defaults());
     Semaphore room = new Semaphore(2);
     LoadTask.Committer committer =
-        load -> {
+        (_, load) -> {
           assertThat(room.tryAcquire()).isTrue();
           LoadResult result = load.commit();
           room.release();
           return result;
         };
     try (Permacode client = Permacode.connect(Address.parseList(cluster.address()), options)) {
-      Target target = new Target(() -> client.dictionary(dictionary), null);
+      Target target = new Target(dictionary, () -> client.dictionary(dictionary), null);
       Parallel.forEach(
           IntStream.range(0, 8).boxed().toList(),
           hour -> {
@@ -184,7 +184,14 @@ final class ReplaysTest extends Workbench {
             try (FolderOutlet outlet =
                 FolderOutlet.begin(out, request, files.paths(), new SystemScheduler())) {
               pipeline.run(
-                  new LoadTask(coding, "h" + hour, Part.WHOLE, false, outlet, committer),
+                  new LoadTask(
+                      coding,
+                      "h" + hour,
+                      Part.WHOLE,
+                      false,
+                      LoadTask.Terms.USUAL,
+                      outlet,
+                      committer),
                   Progress.NONE);
             }
           });

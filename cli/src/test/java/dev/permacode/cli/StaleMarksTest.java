@@ -33,7 +33,7 @@ final class StaleMarksTest extends Workbench {
     String first = markOf("first/part-00000.parquet").toString();
     try (OutputStream out = Files.newOutputStream(folder.resolve(MERGED))) {
       SpareCores cores = new SpareCores(new SystemScheduler(), 0);
-      Formats.copyMarked(both, "code", new Destination(out, cores, first));
+      Formats.copyMarked(both, "code", new Destination(out, cores, List.of(first)));
     }
   }
 

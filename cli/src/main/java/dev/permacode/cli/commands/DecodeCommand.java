@@ -2,10 +2,16 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.permacode.client.Permacode;
+import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.tasks.DecodeTask;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,6 +19,7 @@ import picocli.CommandLine.Option;
 
 @Command(description = "Write the strings that a column of codes, or a bitmap, stands for.")
 final class DecodeCommand extends FileCommand {
+  @Mixin final AlsoOption also = new AlsoOption();
   @Mixin final VersionOption version = new VersionOption();
 
   @Option(names = "--values-only", description = "Write only the column of values.")
@@ -36,11 +43,24 @@ final class DecodeCommand extends FileCommand {
       description = "What a bitmap's strings are written as. Default: txt.")
   @Nullable Ending to;
 
-  record Report(String dictionary, long version, long rows) {}
+  record Report(
+      String dictionary,
+      long version,
+      long rows,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Also> also) {}
+
+  record Also(String dictionary, String column, long version) {}
+
+  @Override
+  List<AlsoOption.Also> also() {
+    return also.columns;
+  }
 
   @Override
   void checkUsage() {
     super.checkUsage();
+    also.checkUsage(column);
+    also.checkVersion(name, version);
     output.require();
   }
 
@@ -50,19 +70,27 @@ final class DecodeCommand extends FileCommand {
         runTask(
             permacode,
             "stdin",
-            (selection, target, progress) ->
+            (selection, targets, progress) ->
                 new DecodeTask(
                     selection,
-                    target,
+                    targets,
                     framing.toReadCodes(exact),
                     assumeSame,
                     version::of,
-                    layout(valuesOnly),
+                    valuesOnly ? Layout.NEW_COLUMN_ONLY : Layout.WHOLE_TABLE,
                     to == null ? null : to.name().toLowerCase(Locale.ROOT),
                     output.outlet(printer, progress)));
+    List<Also> others = new ArrayList<>();
+    Set<String> versions =
+        new LinkedHashSet<>(List.of(versionOf(name, result.versions().getFirst())));
+    for (AlsoOption.Also each : also()) {
+      long number = result.versions().get(others.size() + 1);
+      others.add(new Also(each.dictionary(), each.column(), number));
+      versions.add(versionOf(each.dictionary(), number));
+    }
     printer.print(
-        new Report(name, result.version(), result.rows()),
-        "Decoded %s at version %d of %s."
-            .formatted(counted(result.rows(), "row"), result.version(), name));
+        new Report(name, result.versions().getFirst(), result.rows(), others),
+        "Decoded %s at %s."
+            .formatted(counted(result.rows(), "row"), String.join(" and ", versions)));
   }
 }

@@ -2,9 +2,12 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.permacode.client.Permacode;
 import dev.permacode.pipeline.tasks.EncodeTask;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,8 +22,8 @@ final class EncodeCommand extends FileCommand {
   @Mixin final VersionOption version = new VersionOption();
   @Mixin final ReadingOptions values = new ReadingOptions();
 
-  @Option(names = "--codes-only", description = "Write only the column of codes.")
-  boolean codesOnly;
+  @Mixin final AlsoOption also = new AlsoOption();
+  @Mixin final KeptColumns kept = new KeptColumns();
 
   @Option(
       names = "--missing",
@@ -35,11 +38,19 @@ final class EncodeCommand extends FileCommand {
       long nulls,
       long missing,
       boolean replayed,
-      long invalid) {}
+      long invalid,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EncodeTask.Counts> also) {}
+
+  @Override
+  List<AlsoOption.Also> also() {
+    return also.columns;
+  }
 
   @Override
   void checkUsage() {
     super.checkUsage();
+    also.checkUsage(column);
+    also.checkVersion(name, version);
     output.require();
   }
 
@@ -49,29 +60,37 @@ final class EncodeCommand extends FileCommand {
         runTask(
             permacode,
             "stdin",
-            (selection, target, progress) ->
+            (selection, targets, progress) ->
                 new EncodeTask(
-                    coding(selection, target, values, codesOnly),
+                    coding(selection, targets, values, kept.layout()),
                     version::of,
                     missing == Missing.NULL,
                     output.outlet(printer, progress)));
+    EncodeTask.Counts first = result.columns().getFirst();
     printer.print(
         new Report(
             name,
-            result.version(),
-            result.rows(),
-            result.nulls(),
-            result.misses(),
+            first.version(),
+            first.rows(),
+            first.nulls(),
+            first.missing(),
             result.replayed(),
-            result.invalid()),
-        "Encoded %s at version %d of %s: %,d null, %,d missing.%s%s"
-            .formatted(
-                counted(result.rows(), "row"),
-                result.version(),
-                name,
-                result.nulls(),
-                result.misses(),
-                noteOnInvalid(result.invalid(), result.invalidList()),
-                noteOf(result.replayed())));
+            first.invalid(),
+            result.columns().stream().skip(1).toList()),
+        result.columns().stream()
+                .map(each -> summaryOf(each, result))
+                .collect(Collectors.joining("\n"))
+            + noteOf(result.replayed()));
+  }
+
+  private String summaryOf(EncodeTask.Counts counts, EncodeTask.Result result) {
+    return "%sEncoded %s at %s: %,d null, %,d missing.%s"
+        .formatted(
+            labelOf(counts.column()),
+            counted(counts.rows(), "row"),
+            versionOf(counts.dictionary(), counts.version()),
+            counts.nulls(),
+            counts.missing(),
+            noteOnInvalid(counts.invalid(), result.invalidList()));
   }
 }

@@ -4,8 +4,8 @@ import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.client.ClientOptions;
-import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
+import dev.permacode.formats.Columns;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Part;
@@ -18,6 +18,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,7 +53,7 @@ abstract class FileCommand extends DictionaryCommand {
   /** Makes the command's task. */
   @FunctionalInterface
   interface TaskMaker<R> {
-    Task<R> make(Selection selection, Target target, ProgressLine progress);
+    Task<R> make(Selection selection, List<Target> targets, ProgressLine progress);
   }
 
   @Override
@@ -74,9 +75,11 @@ abstract class FileCommand extends DictionaryCommand {
   <R> R runTask(Permacode permacode, String standardInputStem, TaskMaker<R> maker)
       throws IOException, InterruptedException {
     // The cluster is asked while files are being opened, but before standard input is used up.
-    Parallel.Pending<Dictionary> found = Parallel.start(() -> dictionary(permacode));
+    List<Target> targets = targets(permacode);
     if (paths.contains(PathOptions.STANDARD_STREAM)) {
-      var _ = found.get();
+      for (Target target : targets) {
+        var _ = target.dictionary().get();
+      }
     }
     try (var opened = input.open(paths, standardInputStem, format, memory.spillFolder());
         ProgressLine progress = new ProgressLine()) {
@@ -84,24 +87,41 @@ abstract class FileCommand extends DictionaryCommand {
           format != null || !opened.standardInputLooksStructured(),
           "Standard input's first line doesn't look like one value. Give its --format, such as csv,"
               + " jsonl.gz or parquet, or --format txt to take each line whole.");
-      Task<R> task =
-          maker.make(output.asReader(opened.selection()), new Target(found, column), progress);
+      Task<R> task = maker.make(output.asReader(opened.selection()), targets, progress);
       return memory.pipeline().run(task, progress);
     }
   }
 
-  Coding coding(Selection selection, Target target, ReadingOptions values, boolean codesOnly) {
-    return new Coding(
-        selection,
-        List.of(target),
-        values.reading(),
-        framing.framing(),
-        framing.asIs,
-        layout(codesOnly));
+  /** The columns after the first. */
+  List<AlsoOption.Also> also() {
+    return List.of();
   }
 
-  static Layout layout(boolean newColumnOnly) {
-    return newColumnOnly ? Layout.NEW_COLUMN_ONLY : Layout.WHOLE_TABLE;
+  private List<Target> targets(Permacode permacode) {
+    return Stream.concat(
+            Stream.of(new Target(name, Parallel.start(() -> dictionary(permacode)), column)),
+            also().stream()
+                .map(
+                    it ->
+                        new Target(
+                            it.dictionary(),
+                            Parallel.start(() -> permacode.dictionary(it.dictionary())),
+                            it.column())))
+        .toList();
+  }
+
+  Coding coding(Selection selection, List<Target> targets, ReadingOptions values, Layout layout) {
+    return new Coding(
+        selection, targets, values.reading(), framing.framing(), framing.asIs, layout);
+  }
+
+  /** What starts a column's line of a summary, if there are several. */
+  String labelOf(@Nullable String chosen) {
+    return also().isEmpty() ? "" : "Column " + Columns.show(String.valueOf(chosen)) + ": ";
+  }
+
+  static String versionOf(String dictionary, long version) {
+    return "version " + version + " of " + dictionary;
   }
 
   static String noteOnInvalid(long rows, @Nullable String list) {

@@ -2,6 +2,7 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Times;
@@ -10,6 +11,7 @@ import dev.permacode.client.LoadResult;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.LoadTask;
@@ -17,8 +19,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,8 +37,21 @@ final class LoadCommand extends FileCommand {
   @Option(names = "--split", description = "Read only this writer's share of the files.")
   boolean split;
 
-  @Option(names = "--codes-only", description = "Write only the column of codes.")
-  boolean codesOnly;
+  @Option(names = "--dry-run", description = "Report the counts, and commit and write nothing.")
+  boolean dryRun;
+
+  @Option(
+      names = "--max-new",
+      paramLabel = "N",
+      converter = RuleOptions.Limits.class,
+      description = "Insist on up to N new strings in each dictionary, and refuse more.")
+  @Nullable Long maxNew;
+
+  @Option(names = "--allow-empty", description = "Commit a version for a folder with no files.")
+  boolean allowEmpty;
+
+  @Mixin final AlsoOption also = new AlsoOption();
+  @Mixin final KeptColumns kept = new KeptColumns();
 
   @Mixin final ReadingOptions values = new ReadingOptions();
 
@@ -48,7 +66,9 @@ final class LoadCommand extends FileCommand {
       Map<String, Double> seconds,
       int strikes,
       boolean replayed,
-      long invalid) {}
+      long invalid,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LoadTask.Counts> also,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dryRun) {}
 
   private final Exit exit;
   private final long startNanos = System.nanoTime();
@@ -60,15 +80,21 @@ final class LoadCommand extends FileCommand {
   }
 
   @Override
+  List<AlsoOption.Also> also() {
+    return also.columns;
+  }
+
+  @Override
   void checkUsage() {
     super.checkUsage();
+    also.checkUsage(column);
     UsageException.check(
         givenPart == null || givenId != null, "--part needs --id, the same for every writer.");
     UsageException.check(!split || givenPart != null, "--split needs --part I/N.");
     UsageException.check(
         !split || !paths.contains(PathOptions.STANDARD_STREAM),
         "--split can't share out standard input.");
-    if (codesOnly
+    if (kept.layout() != Layout.WHOLE_TABLE
         || output.append
         || (output.revision != null && givenId == null)
         || output.isGiven()) {
@@ -78,7 +104,9 @@ final class LoadCommand extends FileCommand {
 
   @Override
   Closeable beginOutput() throws IOException {
-    return output.begin(givenId, Objects.requireNonNullElse(givenPart, Part.WHOLE), paths);
+    return dryRun
+        ? () -> {}
+        : output.begin(givenId, Objects.requireNonNullElse(givenPart, Part.WHOLE), paths);
   }
 
   @Override
@@ -87,7 +115,10 @@ final class LoadCommand extends FileCommand {
       print(load(permacode));
     } catch (PermacodeException e) {
       // Without the cluster's word, an earlier run of this id may be what committed.
-      if (givenId != null && !commitAsked && e.kind() == Kind.UNAVAILABLE) {
+      if (givenId != null
+          && !commitAsked
+          && !dryRun
+          && (e.kind() == Kind.UNAVAILABLE || e.kind() == Kind.OUTCOME_UNKNOWN)) {
         exit.loadMayCommit(retryOf(givenId));
       }
       // Exit adds the advice, in the command line's terms.
@@ -102,24 +133,29 @@ final class LoadCommand extends FileCommand {
     return runTask(
         permacode,
         part.count() == 1 ? "stdin" : "stdin-" + part.index(),
-        (selection, target, progress) -> {
+        (selection, targets, progress) -> {
           beforeTask = Times.since(startNanos);
           return new LoadTask(
-              coding(selection, target, values, codesOnly),
+              coding(selection, targets, values, kept.layout()),
               givenId == null ? null : output.revisionOf(givenId).loadId(),
               part,
               split,
-              output.isGiven() ? output.outlet(printer, progress) : null,
+              new LoadTask.Terms(Optional.ofNullable(maxNew), allowEmpty, dryRun),
+              output.isGiven() && !dryRun ? output.outlet(printer, progress) : null,
               this::commit);
         });
   }
 
-  private LoadResult commit(Load load) throws InterruptedException {
+  private LoadResult commit(String dictionary, Load load) throws InterruptedException {
     exit.loadMayCommit(retryOf(load.id()));
     commitAsked = true;
     try {
       LoadResult result = load.commit();
-      exit.loadCommitted(retryOf(load.id()), result.version());
+      exit.loadCommitted(
+          retryOf(load.id()),
+          also.namesAnotherThan(name)
+              ? versionOf(dictionary, result.version())
+              : "version " + result.version());
       return result;
     } catch (PermacodeException e) {
       if (e.kind() != Kind.OUTCOME_UNKNOWN) {
@@ -140,7 +176,7 @@ final class LoadCommand extends FileCommand {
   }
 
   private void print(LoadTask.Result run) {
-    LoadResult result = run.load();
+    LoadTask.Counts result = run.columns().getFirst();
     Map<String, Duration> phases = new LinkedHashMap<>(run.phases());
     phases.merge("prepare", beforeTask, Duration::plus);
     Map<String, Double> seconds = new LinkedHashMap<>();
@@ -150,27 +186,35 @@ final class LoadCommand extends FileCommand {
     printer.print(
         new Report(
             name,
-            result.loadId(),
+            run.loadId(),
             result.version(),
             result.rows(),
             result.nulls(),
             result.added(),
             result.size(),
             seconds,
-            result.strikes(),
+            run.strikes(),
             run.replayed(),
-            result.invalid()),
-        "Load %s is version %d of %s: %s, %,d null, %s, %,d in all (%.1f s).%s%s"
-            .formatted(
-                result.loadId(),
-                result.version(),
-                name,
-                counted(result.rows(), "row"),
-                result.nulls(),
-                counted(result.added(), "new string"),
-                result.size(),
-                total,
-                noteOnInvalid(result.invalid(), run.invalidList()),
-                noteOf(run.replayed())));
+            result.invalid(),
+            run.columns().stream().skip(1).toList(),
+            dryRun),
+        run.columns().stream()
+                .map(each -> summaryOf(each, run, total))
+                .collect(Collectors.joining("\n"))
+            + noteOf(run.replayed()));
+  }
+
+  private String summaryOf(LoadTask.Counts counts, LoadTask.Result run, double seconds) {
+    return "%s%s %s: %s, %,d null, %s, %,d in all (%.1f s).%s"
+        .formatted(
+            labelOf(counts.column()),
+            dryRun ? "Nothing is committed. The load would be" : "Load " + run.loadId() + " is",
+            versionOf(counts.dictionary(), counts.version()),
+            counted(counts.rows(), "row"),
+            counts.nulls(),
+            counted(counts.added(), "new string"),
+            counts.size(),
+            seconds,
+            noteOnInvalid(counts.invalid(), run.invalidList()));
   }
 }

@@ -3,6 +3,7 @@ package dev.permacode.cli.commands;
 import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.client.Permacode;
+import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.MarkTask;
 import java.io.IOException;
@@ -38,9 +39,9 @@ final class MarkCommand extends FileCommand {
         runTask(
             permacode,
             "stdin",
-            (selection, target, progress) ->
+            (selection, targets, progress) ->
                 new MarkTask(
-                    coding(selection, target, values, false),
+                    coding(selection, targets, values, Layout.WHOLE_TABLE),
                     codeColumn,
                     output.outlet(printer, progress)));
     long version = result.mark().version();

@@ -9,6 +9,8 @@ import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
@@ -34,6 +36,8 @@ public final class Exit {
   private final Caller caller;
   private volatile boolean interruptible = true;
   private @Nullable String unsettled;
+  private final List<String> versionsCommitted = new ArrayList<>();
+  private @Nullable String adviceAfterLastCommit;
 
   public Exit() {
     this(new ThisProcess());
@@ -127,18 +131,29 @@ public final class Exit {
    * @param retry such as "Run it again with --id X"
    */
   public synchronized void loadMayCommit(String retry) throws InterruptedException {
-    String advice = "The load may have committed. " + retry + " to settle it.";
+    String outcome =
+        versionsCommitted.isEmpty()
+            ? "The load may have committed. "
+            : committed() + ", and perhaps in another dictionary. ";
+    String advice = outcome + retry + " to settle it.";
     caller.ifCutShort(advice);
     caller.refuseIfAskedToStop();
     unsettled = advice;
   }
 
-  public synchronized void loadCommitted(String retry, long version) {
-    unsettled = "The load committed as version %d. %s to get its codes.".formatted(version, retry);
+  /** Call it for each dictionary, with such words as "version 7". */
+  public synchronized void loadCommitted(String retry, String version) {
+    versionsCommitted.add(version);
+    adviceAfterLastCommit = "%s. %s to get its codes.".formatted(committed(), retry);
+    unsettled = adviceAfterLastCommit;
+  }
+
+  private String committed() {
+    return "The load committed as " + String.join(" and ", versionsCommitted);
   }
 
   public synchronized void loadRefused() {
-    unsettled = null;
+    unsettled = adviceAfterLastCommit;
   }
 
   /** Tells the user what went wrong, and returns the exit status. */

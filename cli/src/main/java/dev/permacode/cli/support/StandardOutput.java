@@ -4,12 +4,14 @@ import dev.permacode.client.Mark;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.SpareCores;
+import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.output.Plan;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a task's one file to standard output. */
@@ -28,10 +30,11 @@ public record StandardOutput(Caller caller, ProgressLine progress) implements Ou
     }
     return new Output() {
       @Override
-      public void write(@Nullable Mark mark, Contents contents) throws InterruptedException {
+      public void write(@Nullable Mark mark, List<Origin> also, Contents contents)
+          throws InterruptedException {
         progress.hide();
-        Destination to =
-            new Destination(caller.output(), cores, mark == null ? null : mark.toString());
+        List<String> marks = Origin.marksOf(mark, also).map(Mark::toString).toList();
+        Destination to = new Destination(caller.output(), cores, marks);
         try {
           // On another thread, as a full pipe ignores interrupts.
           Parallel.forEach(Collections.nCopies(files, 0), file -> contents.write(file, to));

@@ -3,7 +3,9 @@ package dev.permacode.formats;
 import static java.util.stream.Collectors.joining;
 
 import dev.permacode.core.PermacodeException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for column names, which are the same in every format. */
@@ -53,15 +55,32 @@ public final class Columns {
       Source source, List<String> names, String wanted, String usualAdvice) {
     boolean nearMiss = names.stream().anyMatch(n -> clash(n, wanted));
     String advice = nearMiss ? "Spaces count, in names and in values." : usualAdvice;
-    return source.invalid(
-        "it has no column " + show(wanted) + ", only " + list(names) + ". " + advice);
+    PermacodeException refusal =
+        source.invalid(
+            "it has no column " + show(wanted) + ", only " + list(names) + ". " + advice);
+    return new PermacodeException(
+        refusal.kind(), refusal.getMessage(), new NoSuchFieldException(wanted));
   }
 
-  public static void checkAbsent(Source source, List<String> names, String newName) {
-    for (String name : names) {
-      if (clash(name, newName)) {
-        throw source.invalid(alreadyHas(name, newName));
+  static boolean isAboutAMissingOne(PermacodeException refusal) {
+    return refusal.getCause() instanceof NoSuchFieldException;
+  }
+
+  /** The names of a file's columns. One that has one value a line has none. */
+  public static List<String> namesOf(List<Input> columns) {
+    return columns.stream().flatMap(column -> Stream.ofNullable(column.columnName())).toList();
+  }
+
+  /** Refuses new columns that are named like a kept one, or like each other. */
+  public static void checkAbsent(Source source, List<String> kept, List<String> newNames) {
+    List<String> names = new ArrayList<>(kept);
+    for (String newName : newNames) {
+      for (String name : names) {
+        if (clash(name, newName)) {
+          throw source.invalid(alreadyHas(name, newName));
+        }
       }
+      names.add(newName);
     }
   }
 

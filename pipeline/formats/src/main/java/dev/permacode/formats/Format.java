@@ -10,6 +10,9 @@ public interface Format {
   /** Opens the named column, or with null the only one. */
   Input open(Source source, @Nullable String column, ReadOptions options);
 
+  /** Opens the rows alone, for a column that is not in the file. */
+  TableFile openRows(Source source, ReadOptions options);
+
   /** Whether even a file with no rows has some bytes. */
   default boolean needsBytes() {
     return true;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The way into this module: it chooses a format by the end of a file's name. */
@@ -63,6 +64,27 @@ public final class Formats {
 
   public static Input open(Source source, @Nullable String column) {
     return open(source, column, ReadOptions.DEFAULT);
+  }
+
+  /** Like {@link #open}, but a column that the table lacks may be a {@link Partition}. */
+  public static Input openOrPartition(Source source, @Nullable String column, ReadOptions options) {
+    if (column == null || !hasColumns(source.name())) {
+      return open(source, column, options);
+    }
+    try {
+      Input own = open(source, column, options);
+      return own.isAbsent() ? partition(source, column, options).orElse(own) : own;
+    } catch (PermacodeException e) {
+      if (!Columns.isAboutAMissingOne(e)) {
+        throw e;
+      }
+      return partition(source, column, options).orElseThrow(() -> e);
+    }
+  }
+
+  private static Optional<Input> partition(Source source, String column, ReadOptions options) {
+    return Optional.ofNullable(Partition.folderOf(source, column))
+        .map(folder -> new Partition(source, of(source.name()).openRows(source, options), folder));
   }
 
   public static boolean hasColumns(String fileName) {

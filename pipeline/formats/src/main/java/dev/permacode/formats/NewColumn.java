@@ -1,5 +1,7 @@
 package dev.permacode.formats;
 
+import java.util.List;
+
 /** The column that an output gains. */
 public enum NewColumn {
   CODE("_code"),
@@ -13,5 +15,9 @@ public enum NewColumn {
 
   public String nameFor(String column) {
     return column + suffix;
+  }
+
+  public List<String> namesFor(List<String> columns) {
+    return columns.stream().map(this::nameFor).toList();
   }
 }

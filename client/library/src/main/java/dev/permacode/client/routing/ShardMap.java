@@ -43,8 +43,17 @@ public final class ShardMap {
     this.relayed = new RelayedCatalog(context.scheduler(), context.transport(), context.catalog());
   }
 
+  private ShardMap(ShardMap other, ClientContext context) {
+    this.context = context;
+    this.topology = other.topology;
+    this.spec = other.spec;
+    this.hash = other.hash;
+    this.seen = other.seen;
+    this.relayed = other.relayed;
+  }
+
   public ShardMap sharingMemory(int ways) {
-    return new ShardMap(context.sharingMemory(ways), topology);
+    return new ShardMap(this, context.sharingMemory(ways));
   }
 
   public Topology topology() {

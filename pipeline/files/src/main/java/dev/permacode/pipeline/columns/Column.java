@@ -3,8 +3,6 @@ package dev.permacode.pipeline.columns;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
-import dev.permacode.formats.Input.Layout;
-import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
 import dev.permacode.pipeline.input.InputFile;
@@ -12,10 +10,12 @@ import dev.permacode.pipeline.input.Listed;
 import dev.permacode.pipeline.output.Plan;
 import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The chosen column of one input file. */
@@ -61,14 +61,17 @@ public record Column(InputFile file, Input input) {
   /** An output has no lines above its rows, and its manifest knows if it is a list of codes. */
   private static Input open(InputFile file, @Nullable String name, ReadOptions options) {
     Listed listed = file.listed();
-    if (listed == null) {
+    if (file.real() == null) {
       return Formats.open(file.source(), name, options);
+    } else if (listed == null) {
+      return Formats.openOrPartition(file.source(), name, options);
     }
     boolean listsCodes =
         !Formats.hasColumns(file.name())
             && listed.manifest().origin() != null
             && listed.manifest().codeColumnsOf(listed.name()).isEmpty();
-    return Formats.open(file.source(), listsCodes ? null : name, options.fromFirstLine());
+    return Formats.openOrPartition(
+        file.source(), listsCodes ? null : name, options.fromFirstLine());
   }
 
   /** Opens a second column of the same files, in the same order. The option is what named it. */
@@ -93,16 +96,17 @@ public record Column(InputFile file, Input input) {
     return columns;
   }
 
-  /** The file again, with a new column. It refuses a table that can't be given that. */
-  public Plan.File output(NewColumn kind, Layout layout, Plan.@Nullable Fingerprint fingerprint) {
-    input.checkWritable(kind, layout);
-    List<String> added = Optional.ofNullable(input.newColumnName(kind, layout)).stream().toList();
-    return new Plan.File(
-        file.name(),
-        List.of(file),
-        new Plan.NewColumns(added, kind == NewColumn.CODE ? added : List.of()),
-        layout == Layout.WHOLE_TABLE ? Provenance.codeColumnsOf(this) : Map.of(),
-        fingerprint);
+  /** Opens {@code --column} and each of {@code --also}. All have the files in one order. */
+  public static List<List<Column>> openEach(
+      List<InputFile> files, List<@Nullable String> names, IntFunction<ReadOptions> options)
+      throws IOException, InterruptedException {
+    List<List<Column>> columns =
+        new ArrayList<>(List.of(open(files, names.getFirst(), options.apply(0))));
+    for (int i = 1; i < names.size(); i++) {
+      columns.add(
+          openAnother(files, Objects.requireNonNull(names.get(i)), "--also", options.apply(i)));
+    }
+    return columns;
   }
 
   /** The file as it is, with this column's codes called the job's. */

@@ -1,7 +1,5 @@
 package dev.permacode.pipeline.columns;
 
-import dev.permacode.client.BulkEncoder;
-import dev.permacode.client.Mark;
 import dev.permacode.client.Origin;
 import dev.permacode.client.RowStream;
 import dev.permacode.client.Snapshot;
@@ -10,14 +8,9 @@ import dev.permacode.core.env.Spool;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Cursor;
-import dev.permacode.formats.Input.Layout;
-import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.support.Parallel;
-import dev.permacode.pipeline.support.Progress;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -26,24 +19,18 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sends files' values to a load or an encoder, and afterwards writes the files with their codes.
- */
+/** One column of some files, on its way through a load or an encoder. */
 public final class Encoding {
   private final List<Column> columns;
-  private final Progress progress;
+
   private final List<List<Section>> sectionsByFile = new ArrayList<>();
   private final LongAdder rowsWritten = new LongAdder();
   private final LongAdder rowsWithoutCode = new LongAdder();
 
   /** The spool is for the invalid rows, and null if they are not to be listed. */
   public Encoding(
-      List<Column> columns,
-      Function<Origin, RowStream> streams,
-      @Nullable Spool spool,
-      Progress progress) {
+      List<Column> columns, Function<Origin, RowStream> streams, @Nullable Spool spool) {
     this.columns = columns;
-    this.progress = progress;
     for (Column column : columns) {
       List<Section> sections = new ArrayList<>();
       while (sections.size() < column.input().sections()) {
@@ -53,27 +40,15 @@ public final class Encoding {
     }
   }
 
-  /** Reads the columns into the encoder, and finishes that. */
-  public static Encoding lookUp(
-      List<Column> columns, BulkEncoder encoder, @Nullable Spool spool, Progress progress)
-      throws IOException, InterruptedException {
-    Encoding encoding = new Encoding(columns, encoder::newStream, spool, progress);
-    encoding.read();
-    progress.show("Looking up");
-    encoder.finish();
-    return encoding;
+  List<Column> files() {
+    return columns;
   }
 
-  /** Returns how many rows there are. */
-  public long read() throws IOException, InterruptedException {
-    progress.show("Reading", () -> Column.bytesRead(columns), Column.totalBytes(columns));
-    Comparator<Section> bySize =
-        Comparator.comparingLong(each -> each.column.input().sectionBytes(each.index));
-    Parallel.forEach(sections().stream().sorted(bySize.reversed()).toList(), Section::read);
-    return rows();
+  long rowsWritten() {
+    return rowsWritten.sum();
   }
 
-  private List<Section> sections() {
+  List<Section> sections() {
     return sectionsByFile.stream().flatMap(List::stream).toList();
   }
 
@@ -88,36 +63,9 @@ public final class Encoding {
       OptionalLong miss = section.stream.firstMiss();
       if (miss.isPresent()) {
         throw PermacodeException.invalid(
-            "%s: this value is not in version %d. Load it first, or use --missing null."
-                .formatted(section.place(miss.getAsLong()), snapshot.version()));
+            "%s: this value is not in %s. Load it first, or use --missing null."
+                .formatted(section.place(miss.getAsLong()), snapshot));
       }
-    }
-  }
-
-  /**
-   * Writes the codes as they come: a row without one is a null. Returns where the invalid rows are
-   * listed, if they are.
-   */
-  public @Nullable String write(Output output, Mark mark, Layout layout)
-      throws IOException, InterruptedException {
-    progress.show("Writing", rowsWritten::sum, rows());
-    String list = invalid() == 0 ? null : output.listInvalid(out -> listInvalid(layout, out));
-    output.write(
-        mark,
-        (file, to) -> {
-          List<Section> sections = sectionsByFile.get(file);
-          columns
-              .get(file)
-              .input()
-              .writeCodes(to, layout, index -> codesOf(sections.get(index).stream));
-          return rowsOf(file);
-        });
-    return list;
-  }
-
-  private void listInvalid(Layout layout, OutputStream out) throws IOException {
-    for (Section section : sections()) {
-      section.listInvalid(layout, out);
     }
   }
 
@@ -176,6 +124,10 @@ public final class Encoding {
   /** Known once the codes are written. */
   public long misses() {
     return rowsWithoutCode.sum() - nulls() - invalid();
+  }
+
+  Batches<Codes> codesOf(int file, int section) {
+    return codesOf(sectionsByFile.get(file).get(section).stream);
   }
 
   private Batches<Codes> codesOf(RowStream stream) {

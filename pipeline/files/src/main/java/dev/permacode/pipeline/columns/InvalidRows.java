@@ -26,7 +26,12 @@ final class InvalidRows {
 
   /** A value that is not UTF-8 is given in hex. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  private record Line(String file, long row, @Nullable String value, @Nullable String hex) {}
+  private record Line(
+      String file,
+      @Nullable String column,
+      long row,
+      @Nullable String value,
+      @Nullable String hex) {}
 
   private final Spool spool;
   private final List<Supplier<byte[]>> blocks = new ArrayList<>();
@@ -53,7 +58,8 @@ final class InvalidRows {
   }
 
   /** Writes a line of JSON for each row that was flushed. The section's first has that number. */
-  void list(String file, long firstNumber, boolean withValues, OutputStream out)
+  void list(
+      String file, @Nullable String column, long firstNumber, boolean withValues, OutputStream out)
       throws IOException {
     for (Supplier<byte[]> kept : blocks) {
       StringBuilder lines = new StringBuilder();
@@ -64,7 +70,7 @@ final class InvalidRows {
         boolean isText = Utf8.isValid(cell, 0, cell.length);
         String value = withValues && isText ? new String(cell, UTF_8) : null;
         String hex = withValues && !isText ? HexFormat.of().formatHex(cell) : null;
-        lines.append(Json.of(new Line(file, row, value, hex))).append('\n');
+        lines.append(Json.of(new Line(file, column, row, value, hex))).append('\n');
       }
       out.write(lines.toString().getBytes(UTF_8));
     }

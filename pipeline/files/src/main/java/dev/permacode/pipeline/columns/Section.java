@@ -69,10 +69,15 @@ final class Section implements Origin {
   }
 
   /** Codes alone may go to people who are not to see the values, and so may this list. */
-  void listInvalid(Layout layout, OutputStream out) throws IOException {
+  void listInvalid(Layout layout, boolean namesColumn, OutputStream out) throws IOException {
     if (invalidRows != null && firstInvalid != null) {
       boolean withValues = layout == Layout.WHOLE_TABLE && column.input().columnName() != null;
-      invalidRows.list(column.fileName(), numberOf(0), withValues, out);
+      invalidRows.list(
+          column.fileName(),
+          namesColumn ? column.input().columnName() : null,
+          numberOf(0),
+          withValues,
+          out);
     }
   }
 

@@ -39,7 +39,12 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
 
   /** For a load or an encoder. A writer that is given a part of an output needs no other part. */
   public static Inputs ofValues(Selection selection, Part reader) throws IOException {
-    return find(selection, false, reader).requireFiles();
+    return ofValuesOrNone(selection, reader).requireFiles();
+  }
+
+  /** The same, but its folders may have no files. */
+  public static Inputs ofValuesOrNone(Selection selection, Part reader) throws IOException {
+    return find(selection, false, reader);
   }
 
   /** There may be none, as a finished output may have no files. */

@@ -29,10 +29,16 @@ import org.jspecify.annotations.Nullable;
  * name.
  *
  * @param mark of the job's own codes
+ * @param also the same for its further columns
  * @param listing stands for the files that the job's parts shared out, if they did
  */
 public record Manifest(
-    Job job, Place place, @Nullable Mark mark, long listing, SortedMap<String, Entry> files) {
+    Job job,
+    Place place,
+    @Nullable Mark mark,
+    List<Origin> also,
+    long listing,
+    SortedMap<String, Entry> files) {
   static final int FORMAT = 2;
 
   /** Beside JSON data, a manifest has a first line that no reader of JSON takes. */
@@ -106,6 +112,7 @@ public record Manifest(
       Map<String, Long> files,
       List<CodeColumn> codeColumns,
       Optional<String> mark,
+      Optional<List<Also>> also,
       Optional<List<String>> marks,
       Optional<Map<String, Content>> contents,
       Optional<String> listing,
@@ -114,6 +121,17 @@ public record Manifest(
       Optional<String> removedBy,
       Optional<Map<String, Input>> withdrawn,
       Optional<Map<String, Input>> withdrawnEmpty) {
+    record Also(String dictionary, long version, long size, String mark) {
+      static Also of(Origin origin) {
+        Mark mark = origin.mark();
+        return new Also(origin.dictionary(), mark.version(), mark.size(), mark.toString());
+      }
+
+      Origin origin() {
+        return new Origin(dictionary, Mark.parse(mark));
+      }
+    }
+
     record Standing(String name, Optional<Manner> manner) {}
 
     record Manner(String options) {}
@@ -173,6 +191,7 @@ public record Manifest(
         stored.job.withOptions(stored.job.options().or(() -> earlierOptions)),
         stored.place(),
         stored.mark.isPresent() ? Mark.parse(stored.mark.get()) : unmarked,
+        stored.also.orElse(List.of()).stream().map(Stored.Also::origin).toList(),
         stored.listing.map(HexFormat::fromHexDigitsToLong).orElse(0L),
         files);
   }
@@ -213,7 +232,7 @@ public record Manifest(
   }
 
   public Manifest with(Place newPlace, SortedMap<String, Entry> newFiles) {
-    return new Manifest(job, newPlace, mark, listing, newFiles);
+    return new Manifest(job, newPlace, mark, also, listing, newFiles);
   }
 
   /** Whether all that it does is to say that its job was withdrawn. */
@@ -248,6 +267,9 @@ public record Manifest(
             sizes,
             CodeColumn.listOf(origins, marks),
             Optional.ofNullable(mark).map(Mark::toString),
+            also.isEmpty()
+                ? Optional.empty()
+                : Optional.of(also.stream().map(Stored.Also::of).toList()),
             Optional.of(marks),
             Optional.of(contents),
             listing == 0 ? Optional.empty() : Optional.of(HexFormat.of().toHexDigits(listing)),
@@ -273,5 +295,11 @@ public record Manifest(
   /** Of the codes that the job itself gave out or summed up, if it did and that is known. */
   public @Nullable Origin origin() {
     return mark == null || job.writesValues() ? null : new Origin(job.dictionary(), mark);
+  }
+
+  /** The same, for each of its columns. */
+  public List<Origin> origins() {
+    Origin first = origin();
+    return first == null ? List.of() : Stream.concat(Stream.of(first), also.stream()).toList();
   }
 }

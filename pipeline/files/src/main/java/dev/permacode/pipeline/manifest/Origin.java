@@ -1,6 +1,9 @@
 package dev.permacode.pipeline.manifest;
 
 import dev.permacode.client.Mark;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The dictionary, and the history of it, that some codes are from.
@@ -8,6 +11,11 @@ import dev.permacode.client.Mark;
  * @param dictionary its name, or empty if only a mark tells of it
  */
 public record Origin(String dictionary, Mark mark) {
+  /** Of each of a job's columns. */
+  public static Stream<Mark> marksOf(@Nullable Mark first, List<Origin> also) {
+    return Stream.concat(Stream.ofNullable(first), also.stream().map(Origin::mark));
+  }
+
   /** Such as "out/a.csv (user_id)", for messages. */
   public String describe(String holder) {
     return dictionary.isEmpty() ? holder : holder + " (" + dictionary + ")";

@@ -10,6 +10,7 @@ import dev.permacode.pipeline.manifest.LogEntry;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.ManifestName;
 import dev.permacode.pipeline.manifest.Note;
+import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
@@ -302,9 +303,12 @@ final class Change {
     if (takes) {
       state = state.raisedTo(revision.number(), Optional.of(revision.id())).withNoMarks();
     }
+    for (Origin origin : manifest.origins()) {
+      state = state.having(origin);
+    }
     return new LogEntry(
         run,
-        state.having(manifest.origin()),
+        state,
         // Another id could take such a name, and then lose it to a deletion that had stalled.
         List.copyOf(takes ? deletedStrangers : deleted),
         drafts.stream().filter(draft -> !living.contains(OutputFolder.runOf(draft))).toList(),

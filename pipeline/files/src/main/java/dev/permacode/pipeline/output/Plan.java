@@ -64,7 +64,7 @@ public record Plan(Job job, @Nullable Inputs sharedOut, List<File> files) {
       InputFile file, @Nullable Input input, Layout layout, List<String> request) {
     /** Once the output is written, this reads next to nothing. */
     Manifest.Input take() {
-      boolean whole = layout == Layout.WHOLE_TABLE;
+      boolean whole = layout != Layout.NEW_COLUMN_ONLY;
       long content =
           whole || input == null ? file.source().fingerprint() : input.fingerprintOfColumn();
       return new Manifest.Input(

@@ -1,23 +1,20 @@
 package dev.permacode.pipeline.tasks;
 
-import dev.permacode.client.Dictionary;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input.Layout;
-import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Provenance;
+import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.output.Plan;
-import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 
 /**
  * Which values are to get codes, and how their files are read.
@@ -32,47 +29,39 @@ public record Coding(
     Framing framing,
     boolean asIs,
     Layout layout) {
-  public Coding {
-    UsageException.check(targets.size() == 1, "One pass over the files codes one column.");
-  }
 
   Target target() {
     return targets.getFirst();
   }
 
   /** Stands for the options with which the same inputs would give other files. */
-  String options() {
-    return Job.digestOf(reading, framing, selection.format(), layout == Layout.NEW_COLUMN_ONLY);
+  String options() throws IOException, InterruptedException {
+    Object columnsKept =
+        layout == Layout.WITHOUT_ORIGINALS ? layout : layout == Layout.NEW_COLUMN_ONLY;
+    return Target.addTo(Job.digestOf(reading, framing, selection.format(), columnsKept), targets);
   }
 
   /**
-   * Opens the column in one writer's share of a table's files. It refuses one that holds codes,
-   * whose digits would be taken for ids.
+   * Opens each target's column in one writer's share of a table's files. It refuses one that holds
+   * codes, whose digits would be taken for ids.
    */
-  List<Column> open(Inputs share, Supplier<ValueKind> kind)
+  List<List<Column>> open(Inputs share, IntFunction<ValueKind> kindOfTarget)
       throws IOException, InterruptedException {
-    ReadOptions options = new ReadOptions(framing, kind, asIs || reading.exact());
-    List<Column> columns = Column.open(share.checked(), target().column(), options);
-    columns.forEach(Provenance::checkHoldsValues);
+    List<List<Column>> columns =
+        Column.openEach(
+            share.checked(),
+            Target.columnsOf(targets),
+            target ->
+                new ReadOptions(
+                    framing, () -> kindOfTarget.apply(target), asIs || reading.exact()));
+    columns.stream().flatMap(List::stream).forEach(Provenance::checkHoldsValues);
     return columns;
   }
 
-  /**
-   * The files again, with the column's codes.
-   *
-   * @param request what else the codes depend on, besides the dictionary and the column
-   */
-  List<Plan.File> outputsOf(List<Column> columns, Dictionary dictionary, String request) {
-    List<Plan.File> files = new ArrayList<>();
-    for (Column column : columns) {
-      List<String> words =
-          List.of(dictionary.identity(), String.valueOf(column.input().columnName()), request);
-      files.add(
-          column.output(
-              NewColumn.CODE,
-              layout,
-              new Plan.Fingerprint(column.file(), column.input(), layout, words)));
-    }
-    return files;
+  /** The request is what else the codes depend on, besides the dictionaries and the columns. */
+  List<Plan.File> plansOf(List<Table> tables, String request)
+      throws IOException, InterruptedException {
+    String identity = target().dictionary().get().identity();
+    return tables.stream().map(table -> table.plan(table.fingerprint(identity, request))).toList();
   }
 }

@@ -11,10 +11,12 @@ import dev.permacode.pipeline.columns.Decoding;
 import dev.permacode.pipeline.columns.EntriesOfCodes;
 import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
+import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.output.Plan;
@@ -24,18 +26,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the strings that a column of codes, or some bitmaps, stand for.
+ * Writes the strings that some columns of codes, or some bitmaps, stand for.
  *
  * @param assumeSame whether codes that no mark vouches for are this dictionary's
  * @param bitmapsAs the ending of the files that bitmaps become, or null for plain text
  */
 public record DecodeTask(
     Selection selection,
-    Target target,
+    List<Target> targets,
     ReadOptions options,
     boolean assumeSame,
     Function<Dictionary, Snapshot> version,
@@ -45,28 +48,27 @@ public record DecodeTask(
     implements Task<DecodeTask.Result> {
   private static final String TEXT = "txt";
 
-  public record Result(long version, long rows) {}
+  /** The versions are those of each target. */
+  public record Result(List<Long> versions, long rows) {}
 
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
     Inputs inputs = Inputs.ofCodes(selection).requireFiles();
-    Dictionary dictionary = target.dictionary().get();
-    Snapshot snapshot = version.apply(dictionary);
-    Job job =
-        Job.read(
-            "decode",
-            dictionary,
-            Job.digestOf(
-                target.column(), options.framing(), selection.format(), layout, bitmapsAs));
+    Target target = targets.getFirst();
+    List<Snapshot> snapshots = Target.pin(targets, version);
+    String digest =
+        Job.digestOf(target.column(), options.framing(), selection.format(), layout, bitmapsAs);
+    Job job = Job.read("decode", target.dictionary().get(), Target.addTo(digest, targets));
     LongAdder rows = new LongAdder();
     if (inputs.files().stream().anyMatch(file -> BitmapFormat.of(file.name()) != null)) {
-      decodeBitmaps(inputs, snapshot, job, means, rows);
+      UsageException.check(targets.size() == 1, "A bitmap has no column for --also.");
+      decodeBitmaps(inputs, snapshots.getFirst(), job, means, rows);
     } else {
       UsageException.check(
           bitmapsAs == null, "--to is for bitmaps. Other files keep their format.");
-      decodeColumns(inputs, snapshot, job, means, rows);
+      decodeColumns(inputs, snapshots, job, means, rows);
     }
-    return new Result(snapshot.version(), rows.sum());
+    return new Result(snapshots.stream().map(Snapshot::version).toList(), rows.sum());
   }
 
   /** A pipe brings no manifest, so its codes are taken as they are, as are those of text. */
@@ -74,35 +76,49 @@ public record DecodeTask(
     return file.real() == null;
   }
 
-  private void decodeColumns(Inputs inputs, Snapshot snapshot, Job job, Means means, LongAdder rows)
+  private void decodeColumns(
+      Inputs inputs, List<Snapshot> snapshots, Job job, Means means, LongAdder rows)
       throws IOException, InterruptedException {
     outlet.checkApart(inputs);
-    List<Column> columns = Column.open(inputs.checked(), target.column(), options);
-    Provenance.ofCodes(columns, options).checkMixesWith(snapshot);
-    List<Column> markable =
-        columns.stream().filter(it -> it.input().keepsMarks() && !isPiped(it.file())).toList();
-    Provenance.ofCodes(markable, options).requireMarks(snapshot, assumeSame);
-    List<Plan.File> files =
-        columns.stream().map(column -> column.output(NewColumn.VALUE, layout, null)).toList();
-    try (Output out = outlet.open(new Plan(job, files), means.cores())) {
-      means
-          .progress()
-          .show("Decoding", () -> Column.bytesRead(columns), Column.totalBytes(columns));
+    List<List<Column>> columns =
+        Column.openEach(inputs.checked(), Target.columnsOf(targets), _ -> options);
+    for (int i = 0; i < columns.size(); i++) {
+      checkMarks(columns.get(i), snapshots.get(i));
+    }
+    List<Table> tables = Table.of(columns, NewColumn.VALUE, layout);
+    Plan plan = new Plan(job, tables.stream().map(table -> table.plan(null)).toList());
+    List<Origin> also =
+        IntStream.range(1, targets.size())
+            .mapToObj(i -> new Origin(targets.get(i).name(), snapshots.get(i).mark()))
+            .toList();
+    try (Output out = outlet.open(plan, means.cores())) {
+      List<Column> first = columns.getFirst();
+      means.progress().show("Decoding", () -> Column.bytesRead(first), Column.totalBytes(first));
       out.write(
-          snapshot.mark(),
+          snapshots.getFirst().mark(),
+          also,
           (file, to) -> {
-            Column column = columns.get(file);
-            LongAdder inFile = new LongAdder();
-            column
-                .input()
+            Table table = tables.get(file);
+            LongAdder cells = new LongAdder();
+            table
+                .rewrite()
                 .writeValues(
                     to,
-                    layout,
-                    section -> new Decoding(column, section, snapshot, assumeSame, inFile));
-            rows.add(inFile.sum());
-            return inFile.sum();
+                    (i, section) ->
+                        new Decoding(
+                            table.columns().get(i), section, snapshots.get(i), assumeSame, cells));
+            long inFile = cells.sum() / targets.size();
+            rows.add(inFile);
+            return inFile;
           });
     }
+  }
+
+  private void checkMarks(List<Column> files, Snapshot snapshot) {
+    Provenance.ofCodes(files, options).checkMixesWith(snapshot);
+    List<Column> markable =
+        files.stream().filter(it -> it.input().keepsMarks() && !isPiped(it.file())).toList();
+    Provenance.ofCodes(markable, options).requireMarks(snapshot, assumeSame);
   }
 
   private void decodeBitmaps(Inputs inputs, Snapshot snapshot, Job job, Means means, LongAdder rows)

@@ -1,27 +1,38 @@
 package dev.permacode.pipeline.tasks;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
+import dev.permacode.client.Prepared;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Spool;
+import dev.permacode.formats.NewColumn;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Encoding;
-import dev.permacode.pipeline.columns.PendingLoad;
+import dev.permacode.pipeline.columns.Pass;
+import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,22 +40,44 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id null for a random one
  * @param split whether every part is given the same files, and takes its share of them
- * @param outlet null if no codes are wanted
+ * @param outlet null if no codes are wanted, as in a dry run
  */
 public record LoadTask(
     Coding coding,
     @Nullable String id,
     Part part,
     boolean split,
+    Terms terms,
     @Nullable Outlet outlet,
     Committer committer)
     implements Task<LoadTask.Result> {
 
+  /**
+   * When the job may commit.
+   *
+   * @param maxNew see {@link LoadOptions#withMaxNew}. It holds for each dictionary.
+   * @param allowsEmpty whether it may have no files
+   */
+  public record Terms(Optional<Long> maxNew, boolean allowsEmpty, boolean isDryRun) {
+    public static final Terms USUAL = new Terms(Optional.empty(), false, false);
+  }
+
   /** Commits a load. A caller that must know whether a failure came after that wraps the call. */
   @FunctionalInterface
   public interface Committer {
-    LoadResult commit(Load load) throws InterruptedException;
+    LoadResult commit(String dictionary, Load load) throws InterruptedException;
   }
+
+  /** This writer's rows of one column, and the version that its dictionary got, or would get. */
+  public record Counts(
+      String dictionary,
+      @Nullable String column,
+      long version,
+      long rows,
+      long nulls,
+      @JsonProperty("new") long added,
+      long size,
+      long invalid) {}
 
   /**
    * A finished run.
@@ -54,7 +87,9 @@ public record LoadTask(
    * @param phases where the time went, in order
    */
   public record Result(
-      LoadResult load,
+      String loadId,
+      List<Counts> columns,
+      int strikes,
       boolean replayed,
       @Nullable String invalidList,
       Map<String, Duration> phases) {}
@@ -63,73 +98,168 @@ public record LoadTask(
   public Result run(Means means) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Map<String, Duration> phases = new LinkedHashMap<>();
-    String loadId = id == null ? LoadOptions.defaults().id() : id;
-    LoadOptions options =
-        new LoadOptions(loadId, part.index(), part.count(), outlet != null)
-            .withReading(coding.reading());
-    Inputs table;
-    // This one begins only to tell the other parts of a refusal.
-    try (PendingLoad unlisted = new PendingLoad(coding.target().dictionary(), options)) {
-      table = unlisted.takingInput(this::listInputs);
+    LoadOptions options = options();
+    Inputs inputs;
+    // These begin only to tell the other parts of a refusal.
+    try (PendingLoads unlisted = new PendingLoads(coding.targets(), options)) {
+      inputs = unlisted.takingInput(this::listInputs);
     }
-    options = options.withListing(split ? table.listing() : 0);
-    try (PendingLoad pending = new PendingLoad(coding.target().dictionary(), options)) {
-      List<Column> columns =
-          pending.takingInput(() -> coding.open(split ? table.share(part) : table, pending::kind));
+    try (PendingLoads loads =
+        new PendingLoads(coding.targets(), options.withListing(split ? inputs.listing() : 0))) {
+      List<List<Column>> columns =
+          loads.takingInput(
+              () ->
+                  coding.open(
+                      split ? inputs.share(part) : inputs,
+                      i -> loads.kindOf(coding.targets().get(i))));
+      List<Table> tables =
+          outlet == null
+              ? List.of()
+              : loads.takingInput(() -> Table.of(columns, NewColumn.CODE, coding.layout()));
       try (Output out =
               outlet == null
                   ? null
-                  : pending.takingInput(() -> open(outlet, columns, table, loadId, means));
+                  : loads.takingInput(() -> open(outlet, tables, inputs, options.id(), means));
           Spool spool = means.spoolFor(outlet)) {
         if (out != null) {
-          var _ = pending.takingInput(() -> checkHistory(out));
+          for (Target target : Target.onePerDictionary(coding.targets())) {
+            var _ = loads.takingInput(() -> checkHistory(out, target));
+          }
         }
-        Load load = pending.get();
+        List<Encoding> encodings = new ArrayList<>();
+        for (Target target : coding.targets()) {
+          encodings.add(
+              new Encoding(columns.get(encodings.size()), loads.of(target)::newStream, spool));
+        }
         phases.put("prepare", since(startNanos));
-        Encoding encoding = new Encoding(columns, load::newStream, spool, means.progress());
-        pending.takingInput(encoding::read);
-        means
-            .progress()
-            .show(part.count() == 1 ? "Committing" : "Waiting for all parts, and the commit");
-        LoadResult result =
-            out == null ? committer.commit(load) : out.commit(() -> committer.commit(load));
-        phases.putAll(result.phases());
-        String invalidList = null;
-        if (out != null) {
-          long writeStartNanos = System.nanoTime();
-          invalidList = encoding.write(out, result.mark(), coding.layout());
-          phases.put("write", since(writeStartNanos));
-        }
-        boolean replayed = load.wasCommittedByAnother() || (out != null && out.isReplay());
-        return new Result(result, replayed, invalidList, phases);
+        Pass pass = new Pass(encodings, means.progress());
+        loads.takingInput(pass::read);
+        return terms.isDryRun()
+            ? rehearse(loads, pass, phases)
+            : commitAndWrite(loads, pass, tables, out, phases);
       }
     }
   }
 
+  /** A dry run is a load of its own, so that it can't get in the way of the real one. */
+  private LoadOptions options() {
+    LoadOptions own =
+        LoadOptions.defaults().withWantCodes(outlet != null).withReading(coding.reading());
+    LoadOptions options =
+        terms.isDryRun()
+            ? own
+            : own.withId(Objects.requireNonNullElse(id, own.id()))
+                .withPart(part.index(), part.count());
+    return terms.maxNew().map(options::withMaxNew).orElse(options);
+  }
+
+  private Result rehearse(PendingLoads loads, Pass pass, Map<String, Duration> phases)
+      throws IOException, InterruptedException {
+    pass.progress().show("Checking");
+    Map<Load, Prepared> prepared = prepare(loads);
+    List<Counts> counts = new ArrayList<>();
+    for (Target target : coding.targets()) {
+      Prepared load = Objects.requireNonNull(prepared.get(loads.of(target)));
+      counts.add(countsOf(pass, counts.size(), load.version(), load.added(), load.size()));
+    }
+    return new Result(Objects.toString(id, ""), counts, 0, false, null, phases);
+  }
+
+  private static Map<Load, Prepared> prepare(PendingLoads loads)
+      throws IOException, InterruptedException {
+    Map<Load, Prepared> prepared = new ConcurrentHashMap<>();
+    Parallel.forEach(List.copyOf(loads.all().values()), load -> prepared.put(load, load.prepare()));
+    return prepared;
+  }
+
+  private Result commitAndWrite(
+      PendingLoads loads,
+      Pass pass,
+      List<Table> tables,
+      @Nullable Output out,
+      Map<String, Duration> phases)
+      throws IOException, InterruptedException {
+    pass.progress()
+        .show(part.count() == 1 ? "Committing" : "Waiting for all parts, and the commit");
+    SequencedMap<String, LoadResult> results =
+        out == null ? commit(loads) : out.commit(() -> commit(loads));
+    // The last one's phases include its wait for the others.
+    phases.putAll(results.lastEntry().getValue().phases());
+    List<Counts> counts = new ArrayList<>();
+    List<Origin> origins = new ArrayList<>();
+    for (Target target : coding.targets()) {
+      LoadResult load = Objects.requireNonNull(results.get(target.name()));
+      counts.add(countsOf(pass, counts.size(), load.version(), load.added(), load.size()));
+      origins.add(new Origin(target.name(), load.mark()));
+    }
+    String invalidList = null;
+    if (out != null) {
+      long startNanos = System.nanoTime();
+      invalidList = pass.write(out, tables, origins);
+      phases.put("write", since(startNanos));
+    }
+    boolean replayed =
+        loads.all().values().stream().allMatch(Load::wasCommittedByAnother)
+            || (out != null && out.isReplay());
+    int strikes = results.values().stream().mapToInt(LoadResult::strikes).sum();
+    return new Result(
+        loads.of(coding.target()).id(), counts, strikes, replayed, invalidList, phases);
+  }
+
+  /** No commit can be undone, so several are all staged and checked before the first. */
+  private SequencedMap<String, LoadResult> commit(PendingLoads loads)
+      throws IOException, InterruptedException {
+    if (loads.all().size() > 1) {
+      var _ = prepare(loads);
+    }
+    SequencedMap<String, LoadResult> results = new LinkedHashMap<>();
+    for (var load : loads.all().entrySet()) {
+      results.put(load.getKey(), committer.commit(load.getKey(), load.getValue()));
+    }
+    return results;
+  }
+
+  private Counts countsOf(Pass pass, int index, long version, long added, long size) {
+    Target target = coding.targets().get(index);
+    Encoding column = pass.columns().get(index);
+    return new Counts(
+        target.name(),
+        target.column(),
+        version,
+        column.rows(),
+        column.nulls(),
+        added,
+        size,
+        column.invalid());
+  }
+
   private Inputs listInputs() throws IOException, InterruptedException {
-    Inputs table = Inputs.ofValues(coding.selection(), split ? Part.WHOLE : part);
+    Inputs table = Inputs.ofValuesOrNone(coding.selection(), split ? Part.WHOLE : part);
+    if (!terms.allowsEmpty()) {
+      table.requireFiles();
+    }
     if (outlet != null) {
       outlet.checkApart(table);
     }
     return table;
   }
 
-  private Output open(Outlet to, List<Column> columns, Inputs table, String loadId, Means means)
+  private Output open(Outlet to, List<Table> tables, Inputs table, String loadId, Means means)
       throws IOException, InterruptedException {
     Dictionary dictionary = coding.target().dictionary().get();
     Job job = Job.load(dictionary, coding.target().column(), loadId, part, coding.options());
-    List<Plan.File> files = coding.outputsOf(columns, dictionary, "");
+    List<Plan.File> files = coding.plansOf(tables, "");
     return to.open(new Plan(job, split ? table : null, files), means.cores());
   }
 
   /** The output is a witness too: it may show what a restored cluster no longer knows. */
-  private Output checkHistory(Output out) throws IOException, InterruptedException {
-    Map<Mark, String> held = out.heldMarks();
+  private Output checkHistory(Output out, Target target) throws IOException, InterruptedException {
+    Map<Mark, String> held = out.heldMarks(target.name());
     if (held.isEmpty()) {
       return out;
     }
     // It is asked after the folders, so that it has every version that they do.
-    Snapshot latest = coding.target().dictionary().get().latest();
+    Snapshot latest = target.dictionary().get().latest();
     held.forEach(
         (mark, folder) -> {
           if (!mark.dictionary().equals(latest.mark().dictionary())) {

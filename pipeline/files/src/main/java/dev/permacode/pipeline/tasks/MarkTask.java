@@ -10,6 +10,7 @@ import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Encoding;
+import dev.permacode.pipeline.columns.Pass;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.output.Outlet;
@@ -38,7 +39,7 @@ public record MarkTask(Coding coding, @Nullable String codeColumn, Outlet outlet
     outlet.checkApart(inputs);
     Dictionary dictionary = coding.target().dictionary().get();
     Snapshot snapshot = dictionary.latest().reading(coding.reading());
-    List<Column> values = coding.open(inputs, snapshot.rule()::kind);
+    List<Column> values = coding.open(inputs, _ -> snapshot.rule().kind()).getFirst();
     String name = Objects.requireNonNullElseGet(codeColumn, this::usualCodeColumn);
     ReadOptions asCodes = new ReadOptions(coding.framing(), () -> ValueKind.BYTES, true);
     List<Column> codes = Column.openAnother(inputs.files(), name, "--code-column", asCodes);
@@ -48,8 +49,10 @@ public record MarkTask(Coding coding, @Nullable String codeColumn, Outlet outlet
     Plan plan = new Plan(job, codes.stream().map(Column::markedCopy).toList());
     try (Output out = outlet.open(plan, means.cores());
         BulkEncoder encoder = snapshot.bulkEncoder()) {
-      Encoding encoding = Encoding.lookUp(values, encoder, null, means.progress());
+      Encoding encoding = new Encoding(values, encoder::newStream, null);
+      new Pass(List.of(encoding), means.progress()).read();
       means.progress().show("Comparing");
+      encoder.finish();
       encoding.checkAgainst(codes, snapshot);
       out.write(
           snapshot.mark(),

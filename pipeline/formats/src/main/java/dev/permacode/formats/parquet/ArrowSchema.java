@@ -5,9 +5,12 @@ import com.google.flatbuffers.Table;
 import dev.permacode.core.MarkKeys;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.arrow.flatbuf.Binary;
@@ -23,9 +26,9 @@ import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds a field or a note to Arrow's stored schema, which alone has the other columns' time zones,
- * durations and categories. The new message holds the old one whole and points at its fields, so
- * types that this code has never heard of survive.
+ * Changes the fields or a note of Arrow's stored schema, which alone has the other columns' time
+ * zones, durations and categories. The new message holds the old one whole and points at its
+ * fields, so types that this code has never heard of survive.
  */
 final class ArrowSchema {
   static final String KEY = "ARROW:schema";
@@ -52,10 +55,18 @@ final class ArrowSchema {
   static @Nullable String extend(String base64, SchemaElement added) {
     return rewrite(
         base64,
-        added,
-        null,
+        (copy, _, fields) -> fields.add(field(copy.builder, added)),
         PandasLabels.KEY,
         old -> old == null ? null : PandasLabels.extend(old, added.name));
+  }
+
+  /** The same, for leaving out the field that the path of names leads to. */
+  static @Nullable String without(String base64, List<String> path) {
+    return rewrite(
+        base64,
+        (copy, parsed, fields) -> copy.remove(parsed, fields, path),
+        PandasLabels.KEY,
+        old -> old == null ? null : PandasLabels.without(old, path));
   }
 
   /**
@@ -65,7 +76,12 @@ final class ArrowSchema {
   static String withMark(String base64, String column, String mark) {
     String key = MarkKeys.inTable(column);
     return Objects.requireNonNullElse(
-        rewrite(base64, null, new Marking(column, mark), key, _ -> mark), base64);
+        rewrite(
+            base64,
+            (copy, parsed, fields) -> copy.mark(parsed, fields, column, mark),
+            key,
+            _ -> mark),
+        base64);
   }
 
   /** Each field's own metadata, by its name. */
@@ -114,7 +130,10 @@ final class ArrowSchema {
     @Nullable String change(@Nullable String old);
   }
 
-  private record Marking(String column, String mark) {}
+  /** Changes the builder's offsets of the schema's fields. */
+  private interface Edit {
+    void apply(Copy copy, Field.Vector parsed, List<Integer> fields);
+  }
 
   private static ByteBuffer unframed(String base64) {
     ByteBuffer framed = littleEndian(Base64.getDecoder().decode(base64));
@@ -133,14 +152,9 @@ final class ArrowSchema {
     return schema;
   }
 
-  private static @Nullable String rewrite(
-      String base64,
-      @Nullable SchemaElement added,
-      @Nullable Marking marking,
-      String key,
-      Note note) {
+  private static @Nullable String rewrite(String base64, Edit edit, String key, Note note) {
     try {
-      byte[] message = rewrite(unframed(base64), added, marking, key, note);
+      byte[] message = rewrite(unframed(base64), edit, key, note);
       int padded = Math.ceilDiv(message.length, Long.BYTES) * Long.BYTES;
       byte[] result = new byte[PREFIX_BYTES + padded];
       littleEndian(result).putInt(CONTINUATION).putInt(padded).put(message);
@@ -154,12 +168,7 @@ final class ArrowSchema {
     return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private static byte[] rewrite(
-      ByteBuffer old,
-      @Nullable SchemaElement added,
-      @Nullable Marking marking,
-      String key,
-      Note note) {
+  private static byte[] rewrite(ByteBuffer old, Edit edit, String key, Note note) {
     Schema parsed = schemaIn(old);
     Message message = Message.getRootAsMessage(old);
     OldTable schema = (OldTable) message.header(new OldTable());
@@ -170,18 +179,10 @@ final class ArrowSchema {
     }
     // The builder counts its offsets back from the end.
     int oldStart = builder.offset();
-    int[] fields = schema.elements(FIELDS, oldStart, added == null ? 0 : 1);
-    if (added != null) {
-      fields[fields.length - 1] = field(builder, added);
-    }
-    for (int i = 0; marking != null && i < parsed.fieldsLength(); i++) {
-      if (marking.column().equals(parsed.fields(i).name())) {
-        OldTable field = schema.tableAt(oldStart - fields[i]);
-        fields[i] = marked(builder, parsed.fields(i), field, oldStart, marking.mark());
-      }
-    }
-    int fieldVector = Schema.createFieldsVector(builder, fields);
-    int[] notes = schema.elements(CUSTOM_METADATA, oldStart, 0);
+    List<Integer> fields = listOf(schema.elements(FIELDS, oldStart));
+    edit.apply(new Copy(builder, schema, oldStart), parsed.fieldsVector(), fields);
+    int fieldVector = Schema.createFieldsVector(builder, arrayOf(fields));
+    int[] notes = schema.elements(CUSTOM_METADATA, oldStart);
     int at = 0;
     while (at < notes.length && !key.equals(parsed.customMetadata(at).key())) {
       at++;
@@ -202,26 +203,65 @@ final class ArrowSchema {
     return builder.sizedByteArray();
   }
 
-  /** A new field that points at the parts of the old one, but for its marks. */
-  private static int marked(
-      FlatBufferBuilder builder, Field parsed, OldTable field, int oldStart, String mark) {
-    int[] notes = field.elements(NOTES_OF_FIELD, oldStart, 0);
-    for (int i = 0; i < notes.length; i++) {
-      String key = parsed.customMetadata(i).key();
-      if (MarkKeys.OF_COLUMN.equals(key) || MarkKeys.OF_FIRST_RELEASE.equals(key)) {
-        int newKey = builder.createString(MarkKeys.OF_COLUMN);
-        notes[i] = KeyValue.createKeyValue(builder, newKey, builder.createString(mark));
+  private static List<Integer> listOf(int[] offsets) {
+    return new ArrayList<>(Arrays.stream(offsets).boxed().toList());
+  }
+
+  private static int[] arrayOf(List<Integer> offsets) {
+    return offsets.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** The old message in the builder. A changed field is a new one that points at its old parts. */
+  private record Copy(FlatBufferBuilder builder, OldTable schema, int oldStart) {
+    void mark(Field.Vector parsed, List<Integer> fields, String column, String mark) {
+      for (int i = 0; i < fields.size(); i++) {
+        Field field = parsed.get(i);
+        if (column.equals(field.name())) {
+          OldTable old = schema.tableAt(oldStart - fields.get(i));
+          fields.set(
+              i, changed(field, old, old.part(CHILDREN, oldStart), markedNotes(field, old, mark)));
+        }
       }
     }
-    return Field.createField(
-        builder,
-        field.part(NAME, oldStart),
-        parsed.nullable(),
-        parsed.typeType(),
-        field.part(TYPE, oldStart),
-        field.part(DICTIONARY, oldStart),
-        field.part(CHILDREN, oldStart),
-        Field.createCustomMetadataVector(builder, notes));
+
+    private int markedNotes(Field parsed, OldTable field, String mark) {
+      int[] notes = field.elements(NOTES_OF_FIELD, oldStart);
+      for (int i = 0; i < notes.length; i++) {
+        String key = parsed.customMetadata(i).key();
+        if (MarkKeys.OF_COLUMN.equals(key) || MarkKeys.OF_FIRST_RELEASE.equals(key)) {
+          int newKey = builder.createString(MarkKeys.OF_COLUMN);
+          notes[i] = KeyValue.createKeyValue(builder, newKey, builder.createString(mark));
+        }
+      }
+      return Field.createCustomMetadataVector(builder, notes);
+    }
+
+    void remove(Field.Vector parsed, List<Integer> fields, List<String> path) {
+      for (int i = fields.size() - 1; i >= 0; i--) {
+        Field field = parsed.get(i);
+        if (path.equals(Collections.singletonList(field.name()))) {
+          fields.remove(i);
+        } else if (path.getFirst().equals(field.name())) {
+          OldTable old = schema.tableAt(oldStart - fields.get(i));
+          List<Integer> children = listOf(old.elements(CHILDREN, oldStart));
+          remove(field.childrenVector(), children, path.subList(1, path.size()));
+          int vector = Field.createChildrenVector(builder, arrayOf(children));
+          fields.set(i, changed(field, old, vector, old.part(NOTES_OF_FIELD, oldStart)));
+        }
+      }
+    }
+
+    private int changed(Field parsed, OldTable old, int children, int notes) {
+      return Field.createField(
+          builder,
+          old.part(NAME, oldStart),
+          parsed.nullable(),
+          parsed.typeType(),
+          old.part(TYPE, oldStart),
+          old.part(DICTIONARY, oldStart),
+          children,
+          notes);
+    }
   }
 
   private static int field(FlatBufferBuilder builder, SchemaElement column) {
@@ -258,11 +298,11 @@ final class ArrowSchema {
       return offset == 0 ? 0 : oldStart - checkInside(__indirect(bb_pos + offset));
     }
 
-    /** The builder's offsets of a vector's elements, followed by spare places. */
-    int[] elements(int vector, int oldStart, int spare) {
+    /** The builder's offsets of a vector's elements. */
+    int[] elements(int vector, int oldStart) {
       int offset = __offset(vector);
       int count = offset == 0 ? 0 : __vector_len(offset);
-      int[] elements = new int[checkInside(count) + spare];
+      int[] elements = new int[checkInside(count)];
       for (int i = 0; i < count; i++) {
         elements[i] = oldStart - checkInside(__indirect(__vector(offset) + i * Integer.BYTES));
       }

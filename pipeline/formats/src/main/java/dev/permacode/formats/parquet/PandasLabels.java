@@ -1,5 +1,6 @@
 package dev.permacode.formats.parquet;
 
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,6 +44,21 @@ final class PandasLabels {
         columns.forEach(PandasLabels::keepInteger);
       }
       frame.putArray(LEVELS);
+    }
+    return JsonMapper.shared().writeValueAsString(frame);
+  }
+
+  /** A field of a struct has no label. */
+  static String without(String text, List<String> path) {
+    if (path.size() > 1 || !(StoredSchemas.parseJson(text) instanceof ObjectNode frame)) {
+      return text;
+    }
+    JsonNode name = frame.stringNode(path.getFirst());
+    if (frame.path("columns") instanceof ArrayNode columns) {
+      columns.removeIf(column -> column.path("field_name").equals(name));
+    }
+    if (frame.path("index_columns") instanceof ArrayNode index) {
+      index.removeIf(name::equals);
     }
     return JsonMapper.shared().writeValueAsString(frame);
   }

@@ -11,9 +11,10 @@ import dev.permacode.formats.Input;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
+import dev.permacode.formats.TableFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Objects;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,12 @@ public final class ParquetFormat implements Format {
 
   @Override
   public Input open(Source source, @Nullable String column, ReadOptions options) {
-    return new ParquetInput(source, column, options);
+    return new ParquetInput(source, Footer.read(source), column, options);
+  }
+
+  @Override
+  public TableFile openRows(Source source, ReadOptions options) {
+    return new ParquetRows(source, Footer.read(source));
   }
 
   @Override
@@ -45,13 +51,13 @@ public final class ParquetFormat implements Format {
         table.endRowGroup(group.rows, null);
       }
     } while (!group.last);
-    table.finish(to.mark());
+    table.finish(to.marksOf(List.of(Formats.EXPORTED_CODES)));
   }
 
   @Override
   public void copyMarked(Source source, String column, Destination to) throws IOException {
     Footer footer = Footer.read(source);
-    FooterMarks.write(footer.metadata(), column, Objects.requireNonNull(to.mark()));
+    FooterMarks.write(footer.metadata(), column, to.marks().getFirst());
     try (RangeReader file = new RangeReader(source)) {
       file.select(0, footer.start());
       file.copyRemaining(to.out());

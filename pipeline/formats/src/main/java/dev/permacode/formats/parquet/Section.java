@@ -9,6 +9,7 @@ import java.util.Set;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
@@ -31,34 +32,45 @@ record Section(long firstRow, List<Section.Chunk> chunks) {
       Set<Encoding> encodings,
       @Nullable Bounds bounds) {}
 
+  /** The row groups of each of a file's sections. */
+  static List<List<RowGroup>> groupsOf(FileMetaData file) {
+    List<List<RowGroup>> sections = new ArrayList<>();
+    long rows = LEAST_ROWS;
+    for (RowGroup group : file.row_groups) {
+      if (rows >= LEAST_ROWS) {
+        sections.add(new ArrayList<>());
+        rows = 0;
+      }
+      sections.getLast().add(group);
+      rows += group.num_rows;
+    }
+    return sections;
+  }
+
   /** With a null {@code boundsOf}, the chunks have no bounds. */
   static List<Section> of(Footer footer, Footer.Column column, @Nullable ValueType boundsOf) {
     List<Section> sections = new ArrayList<>();
-    List<Chunk> chunks = new ArrayList<>();
     long firstRow = 0;
-    long endRow = 0;
-    for (RowGroup group : footer.metadata().row_groups) {
-      ColumnMetaData chunk =
-          Objects.requireNonNull(group.columns.get(column.chunkIndex()).meta_data);
-      if (chunk.type != column.element().type || chunk.num_values != group.num_rows) {
-        throw BadData.damaged("a column disagrees with the rest of the footer");
-      }
-      chunks.add(
-          new Chunk(
-              Footer.startOf(chunk),
-              chunk.total_compressed_size,
-              chunk.codec,
-              group.num_rows,
-              encodingsOf(chunk),
-              boundsOf == null ? null : Bounds.of(chunk.statistics, chunk.type, boundsOf)));
-      endRow += group.num_rows;
-      if (endRow - firstRow >= LEAST_ROWS || endRow == footer.metadata().num_rows) {
-        sections.add(new Section(firstRow, List.copyOf(chunks)));
-        chunks.clear();
-        firstRow = endRow;
-      }
+    for (List<RowGroup> groups : groupsOf(footer.metadata())) {
+      List<Chunk> chunks = groups.stream().map(group -> chunkOf(group, column, boundsOf)).toList();
+      sections.add(new Section(firstRow, chunks));
+      firstRow += chunks.stream().mapToLong(Chunk::rows).sum();
     }
     return sections;
+  }
+
+  private static Chunk chunkOf(RowGroup group, Footer.Column column, @Nullable ValueType boundsOf) {
+    ColumnMetaData chunk = Objects.requireNonNull(group.columns.get(column.chunkIndex()).meta_data);
+    if (chunk.type != column.element().type || chunk.num_values != group.num_rows) {
+      throw BadData.damaged("a column disagrees with the rest of the footer");
+    }
+    return new Chunk(
+        Footer.startOf(chunk),
+        chunk.total_compressed_size,
+        chunk.codec,
+        group.num_rows,
+        encodingsOf(chunk),
+        boundsOf == null ? null : Bounds.of(chunk.statistics, chunk.type, boundsOf));
   }
 
   /** By the chunk's counts of pages. Its list won't do: some writers give a fixed one, or none. */

@@ -3,10 +3,12 @@ package dev.permacode.formats.parquet;
 import dev.permacode.formats.Source;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,23 +19,19 @@ final class SectionPages implements AutoCloseable {
   private static final int MOST_BYTES_AHEAD = 64 << 20;
 
   private final Source source;
-  private final Section section;
+
   private final Supplier<PageEncoder> opener;
-  private final Iterator<Section.Chunk> chunks;
+  private final Iterator<RowGroup> groups;
   private final Queue<Page> ahead = new ArrayDeque<>();
   private @Nullable PageEncoder encoder;
   private long rowsLeftInChunk;
   private boolean closed;
 
-  SectionPages(Source source, Section section, Supplier<PageEncoder> opener) {
+  SectionPages(Source source, List<RowGroup> section, Supplier<PageEncoder> opener) {
     this.source = source;
-    this.section = section;
-    this.opener = opener;
-    chunks = section.chunks().iterator();
-  }
 
-  Section section() {
-    return section;
+    this.opener = opener;
+    groups = section.iterator();
   }
 
   synchronized SectionPages workAhead(BooleanSupplier pays) {
@@ -50,7 +48,7 @@ final class SectionPages implements AutoCloseable {
   }
 
   private boolean hasMore() {
-    return rowsLeftInChunk > 0 || chunks.hasNext();
+    return rowsLeftInChunk > 0 || groups.hasNext();
   }
 
   private Page encode() {
@@ -61,7 +59,7 @@ final class SectionPages implements AutoCloseable {
       encoder = opener.get();
     }
     if (rowsLeftInChunk == 0) {
-      rowsLeftInChunk = chunks.next().rows();
+      rowsLeftInChunk = groups.next().num_rows;
     }
     Page page = encoder.next(rowsLeftInChunk);
     if (page == null) {

@@ -1,5 +1,6 @@
 package dev.permacode.formats.parquet;
 
+import java.util.List;
 import java.util.Optional;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
@@ -47,6 +48,23 @@ final class SparkSchema {
     ObjectNode metadata = field.put("nullable", true).putObject("metadata");
     if (column.isSetField_id()) {
       metadata.put("parquet.field.id", column.field_id);
+    }
+  }
+
+  void remove(List<String> path) {
+    JsonNode fields = struct.path("fields");
+    for (String name : path.subList(0, path.size() - 1)) {
+      fields =
+          fields
+              .valueStream()
+              .filter(field -> isNamed(field, name))
+              .findFirst()
+              .orElseGet(struct::missingNode)
+              .path("type")
+              .path("fields");
+    }
+    if (fields instanceof ArrayNode list) {
+      list.removeIf(field -> isNamed(field, path.getLast()));
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
@@ -35,16 +36,25 @@ final class StoredSchemas {
     stored.keySet().removeAll(DROPPED);
     stored.computeIfPresent(ArrowSchema.KEY, (_, text) -> ArrowSchema.extend(text, added));
     stored.computeIfPresent(PandasLabels.KEY, (_, text) -> PandasLabels.extend(text, added.name));
-    stored.computeIfPresent(SparkSchema.KEY, (_, text) -> extendSpark(text, added));
+    stored.computeIfPresent(SparkSchema.KEY, (_, text) -> changeSpark(text, it -> it.add(added)));
     return asList(stored);
   }
 
-  private static @Nullable String extendSpark(String text, SchemaElement added) {
+  /** The path has the names of the structs around the column, and then its own. */
+  static List<KeyValue> without(List<KeyValue> metadata, List<String> path) {
+    Map<String, String> stored = asMap(metadata);
+    stored.computeIfPresent(ArrowSchema.KEY, (_, text) -> ArrowSchema.without(text, path));
+    stored.computeIfPresent(PandasLabels.KEY, (_, text) -> PandasLabels.without(text, path));
+    stored.computeIfPresent(SparkSchema.KEY, (_, text) -> changeSpark(text, it -> it.remove(path)));
+    return asList(stored);
+  }
+
+  private static @Nullable String changeSpark(String text, Consumer<SparkSchema> change) {
     SparkSchema schema = SparkSchema.parse(text);
     if (schema == null) {
       return null;
     }
-    schema.add(added);
+    change.accept(schema);
     return schema.toString();
   }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
@@ -36,7 +37,9 @@ final class TableWriter {
 
   private final OutputStream out;
   private final FileMetaData metadata;
+  private final List<SchemaElement> added = new ArrayList<>();
   private long position;
+  private int nextFieldId;
   private List<ColumnChunk> chunks = new ArrayList<>();
 
   /** Starts a table that has no columns yet. */
@@ -45,14 +48,18 @@ final class TableWriter {
         out,
         new FileMetaData(1, List.of(new SchemaElement("schema").setNum_children(0)), 0, List.of())
             .setColumn_orders(List.of())
-            .setCreated_by(CREATED_BY));
+            .setCreated_by(CREATED_BY),
+        0);
   }
 
   /**
    * Starts a table with another's columns. It keeps that file's {@code created_by}, by which
    * readers know the quirks of the chunks that are copied.
+   *
+   * @param nextFieldId for the first new column, or 0 if the columns have no ids
    */
-  TableWriter(OutputStream out, FileMetaData original) throws IOException {
+  TableWriter(OutputStream out, FileMetaData original, int nextFieldId) throws IOException {
+    this.nextFieldId = nextFieldId;
     this.out = new BufferedOutputStream(out, BUFFER_BYTES);
     metadata =
         new FileMetaData(original.version, new ArrayList<>(original.schema), 0, new ArrayList<>())
@@ -133,13 +140,11 @@ final class TableWriter {
   Column addColumn(String name, NewColumn kind) {
     Column column = new Column(name, kind);
     // Readers that go by ids, as Iceberg's do, pass over a column that has none.
-    metadata.schema.stream()
-        .skip(1)
-        .filter(SchemaElement::isSetField_id)
-        .mapToInt(element -> element.field_id)
-        .max()
-        .ifPresent(highest -> column.element.setField_id(highest + 1));
+    if (nextFieldId > 0) {
+      column.element.setField_id(nextFieldId++);
+    }
     metadata.schema.add(column.element);
+    added.add(column.element);
     SchemaElement root = metadata.schema.getFirst();
     root.setNum_children(root.num_children + 1);
     if (metadata.isSetColumn_orders()) {
@@ -180,15 +185,14 @@ final class TableWriter {
     chunks = new ArrayList<>();
   }
 
-  /** Writes the footer, with any mark for the last column, and flushes. */
-  void finish(@Nullable String mark) throws IOException {
+  /** Writes the footer, with these marks by their columns' names, and flushes. */
+  void finish(Map<String, String> marks) throws IOException {
     if (metadata.isSetKey_value_metadata()) {
-      metadata.setKey_value_metadata(
-          StoredSchemas.extend(metadata.key_value_metadata, metadata.schema.getLast()));
+      for (SchemaElement column : added) {
+        metadata.setKey_value_metadata(StoredSchemas.extend(metadata.key_value_metadata, column));
+      }
     }
-    if (mark != null) {
-      FooterMarks.write(metadata, metadata.schema.getLast().name, mark);
-    }
+    marks.forEach((column, mark) -> FooterMarks.write(metadata, column, mark));
     writeFooter(metadata, out);
     out.flush();
   }

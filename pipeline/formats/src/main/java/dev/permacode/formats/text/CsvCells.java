@@ -8,9 +8,11 @@ final class CsvCells implements OutputStyle.ValueWriter {
 
   private final CellStyle style;
   private final Delimiter delimiter;
+  private final boolean delimiterFollows;
   private final boolean[] isSpecial = new boolean[256];
 
-  CsvCells(CellStyle style, Delimiter delimiter) {
+  CsvCells(CellStyle style, Delimiter delimiter, boolean delimiterFollows) {
+    this.delimiterFollows = delimiterFollows;
     this.delimiter = delimiter;
     this.style = style;
     // A spreadsheet may split at any of these, whatever the file's own delimiter is.
@@ -28,7 +30,7 @@ final class CsvCells implements OutputStyle.ValueWriter {
     boolean special =
         start == end || (style.hasQuotes() && FORMULA_STARTS.indexOf(bytes[start]) >= 0);
     for (int at = start; at < end; at++) {
-      special |= isSpecial[bytes[at] & 0xff] || delimiter.isAt(bytes, at, end);
+      special |= isSpecial[bytes[at] & 0xff] || startsDelimiter(bytes, at, end);
     }
     if (!special) {
       out.add(bytes, start, end);
@@ -41,6 +43,15 @@ final class CsvCells implements OutputStyle.ValueWriter {
           "the value is empty, or has a delimiter or a line break in it, which needs quotes or"
               + " escapes. Leave out --quote none, or use Parquet.");
     }
+  }
+
+  /** One of several bytes may begin in the cell, and end in the delimiter after it. */
+  private boolean startsDelimiter(byte[] bytes, int at, int end) {
+    return delimiter.isAt(bytes, at, end)
+        || (delimiterFollows
+            && end - at < delimiter.bytes.length
+            && (bytes[at] & 0xff) == delimiter.first
+            && delimiter.startsEarlyAfter(bytes, at, end));
   }
 
   private void writeQuoted(byte[] bytes, int start, int end, Sink out) {
@@ -58,7 +69,7 @@ final class CsvCells implements OutputStyle.ValueWriter {
   private void writeEscaped(byte[] bytes, int start, int end, Sink out) {
     for (int at = start; at < end; at++) {
       int next = bytes[at] & 0xff;
-      if (isSpecial[next] || delimiter.isAt(bytes, at, end)) {
+      if (isSpecial[next] || startsDelimiter(bytes, at, end)) {
         out.add('\\');
         next = next == '\n' ? 'n' : next == '\r' ? 'r' : next == '\t' ? 't' : next;
       }

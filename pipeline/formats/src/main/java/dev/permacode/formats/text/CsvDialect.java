@@ -10,7 +10,10 @@ import dev.permacode.formats.Columns;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,6 +29,7 @@ final class CsvDialect extends TableDialect {
   /** What an output repeats from before the header: a byte order mark, and Excel's line. */
   private final String opening;
 
+  private final long headerStart;
   private final byte[] lineBreak;
 
   /** Set once an output is to copy the rows, so that reading refuses one that it can't extend. */
@@ -34,8 +38,9 @@ final class CsvDialect extends TableDialect {
   private record FirstRow(
       RowShape shape, List<String> cells, byte[] bytes, byte[] lineBreak, long end) {}
 
-  private CsvDialect(Table table, String opening, byte[] lineBreak) {
+  private CsvDialect(Table table, String opening, long headerStart, byte[] lineBreak) {
     super(table);
+    this.headerStart = headerStart;
     this.opening = opening;
     this.lineBreak = lineBreak;
   }
@@ -44,6 +49,15 @@ final class CsvDialect extends TableDialect {
    * Opens a file whose delimiter is one of those given, the likeliest first, unless it is known.
    */
   static Dialect open(TextFile file, @Nullable String column, List<String> usualDelimiters) {
+    return open(file, column, usualDelimiters, false);
+  }
+
+  static Dialect openRows(TextFile file, List<String> usualDelimiters) {
+    return open(file, null, usualDelimiters, true);
+  }
+
+  private static Dialect open(
+      TextFile file, @Nullable String column, List<String> usualDelimiters, boolean anyColumn) {
     Framing framing = file.framing();
     String head = file.head();
     long top = file.start();
@@ -64,8 +78,10 @@ final class CsvDialect extends TableDialect {
       return new PlainDialect(file, framing.header() ? first.end() : top);
     }
     Table table =
-        framing.header() ? withHeader(file, first, column, top) : bare(file, first, column, top);
-    return new CsvDialect(table, opening, first.lineBreak());
+        framing.header()
+            ? withHeader(file, first, anyColumn ? first.cells().getFirst() : column, top)
+            : bare(file, first, anyColumn ? "1" : column, top);
+    return new CsvDialect(table, opening, top, first.lineBreak());
   }
 
   private static Table withHeader(
@@ -175,54 +191,105 @@ final class CsvDialect extends TableDialect {
   }
 
   @Override
-  public String newColumnName(NewColumn column, Layout layout) {
-    if (table.hasHeader()) {
-      return column.nameFor(table.name());
-    }
-    return Integer.toString(layout == Layout.WHOLE_TABLE ? table.shape().columns() + 1 : 1);
+  public Rows rowsToCopy(Window window, List<String> dropped) {
+    return new CsvRows(window, table.shape(), table.names(), gainsColumn)
+        .dropping(positionsOf(dropped));
+  }
+
+  /** A partition has none. */
+  private BitSet positionsOf(List<String> columns) {
+    List<String> names = table.hasHeader() ? table.names() : numbers(1, table.shape().columns());
+    BitSet positions = new BitSet();
+    columns.stream().mapToInt(names::indexOf).filter(at -> at >= 0).forEach(positions::set);
+    return positions;
+  }
+
+  private int keptColumns(List<String> originals, Layout layout) {
+    return switch (layout) {
+      case WHOLE_TABLE -> table.shape().columns();
+      case WITHOUT_ORIGINALS -> table.shape().columns() - positionsOf(originals).cardinality();
+      case NEW_COLUMN_ONLY -> 0;
+    };
   }
 
   @Override
-  public OutputStyle output(NewColumn column, Layout layout) {
+  public List<String> newNames(List<String> originals, NewColumn kind, Layout layout) {
+    return table.hasHeader()
+        ? kind.namesFor(originals)
+        : numbers(keptColumns(originals, layout) + 1, originals.size());
+  }
+
+  @Override
+  public String keptName(String column, List<String> dropped) {
+    int at = positionsOf(List.of(column)).nextSetBit(0);
+    return table.hasHeader() || at < 0
+        ? column
+        : Integer.toString(at + 1 - positionsOf(dropped).get(0, at).cardinality());
+  }
+
+  @Override
+  public boolean agreesWith(Dialect other) {
+    return other instanceof CsvDialect csv
+        && Arrays.equals(table.shape().delimiter().bytes, csv.table.shape().delimiter().bytes);
+  }
+
+  @Override
+  public OutputStyle output(List<String> originals, NewColumn kind, Layout layout) {
     RowShape shape = table.shape();
-    boolean whole = layout == Layout.WHOLE_TABLE;
-    CsvCells cells = new CsvCells(shape.style(), shape.delimiter());
-    byte[] ending = whole ? lineBreak : LINE_FEED;
+    boolean copies = keptColumns(originals, layout) > 0;
+    List<String> dropped = layout == Layout.WITHOUT_ORIGINALS ? originals : List.of();
+    CsvCells cells = new CsvCells(shape.style(), shape.delimiter(), originals.size() > 1);
+    List<byte[]> openings =
+        new ArrayList<>(Collections.nCopies(originals.size(), shape.delimiter().bytes));
+    openings.set(0, NOTHING);
+    byte[] ending = copies ? lineBreak : LINE_FEED;
     Sink top = new Sink();
-    if (whole) {
+    if (copies) {
       gainsColumn = true;
       top.add(opening.getBytes(ISO_8859_1));
     }
     if (table.hasHeader()) {
-      String name = newColumnName(column, layout);
-      if (whole) {
-        Columns.checkAbsent(table.file().source(), table.names(), name);
-        checkHeaderExtends();
-        top.add(shape.header());
-        top.add(shape.delimiter().bytes);
+      List<String> names = kind.namesFor(originals);
+      Columns.checkAbsent(table.file().source(), copies ? table.names() : List.of(), names);
+      if (copies) {
+        copyHeader(dropped, top);
       }
-      byte[] nameBytes = name.getBytes(UTF_8);
-      cells.write(nameBytes, 0, nameBytes.length, top);
+      for (int i = 0; i < names.size(); i++) {
+        byte[] name = names.get(i).getBytes(UTF_8);
+        top.add(openings.get(i));
+        cells.write(name, 0, name.length, top);
+      }
       top.add(ending);
     }
-    if (whole) {
-      return new OutputStyle(
-          top.toArray(), true, NOTHING, cells.nullCell(), false, ending, ending, cells);
+    byte[] none = cells.nullCell();
+    boolean keepsEmptyLines = !copies;
+    if (!copies && originals.size() == 1) {
+      // Many readers skip an empty line, and the cells after it would move up to other rows. Two
+      // quotes can stand for no code, but as a value they are the empty string.
+      keepsEmptyLines = kind == NewColumn.CODE || none.length == 0;
+      if (kind == NewColumn.CODE) {
+        none = LONE_NULL;
+      } else if (none.length == 0 && !table.file().options().exact()) {
+        none = null;
+      }
     }
-    // Many readers skip an empty line, and the cells after it would move up to other rows. Two
-    // quotes can stand for no code, but as a value they are the empty string.
-    byte[] none = column == NewColumn.CODE ? LONE_NULL : cells.nullCell();
-    boolean emptyIsNull = column == NewColumn.CODE || none.length == 0;
-    boolean holdsNulls = none.length > 0 || table.file().options().exact();
     return new OutputStyle(
-        top.toArray(),
-        false,
-        NOTHING,
-        holdsNulls ? none : null,
-        emptyIsNull,
-        ending,
-        ending,
-        cells);
+        top.toArray(), copies, dropped, openings, none, keepsEmptyLines, ending, ending, cells);
+  }
+
+  private void copyHeader(List<String> dropped, Sink top) {
+    checkHeaderExtends();
+    if (dropped.isEmpty()) {
+      top.add(table.shape().header());
+      top.add(table.shape().delimiter().bytes);
+      return;
+    }
+    try (Window window = table.file().window(Span.from(headerStart))) {
+      CsvRows rows =
+          new CsvRows(window, table.shape(), List.of(), false).dropping(positionsOf(dropped));
+      var _ = rows.readCells();
+      var _ = rows.copyOpenEnded(top);
+    }
   }
 
   private void checkHeaderExtends() {

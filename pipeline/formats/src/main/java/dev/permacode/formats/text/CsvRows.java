@@ -3,6 +3,7 @@ package dev.permacode.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,10 @@ final class CsvRows extends Rows {
   private final CellText text;
   private final Header header;
   private @Nullable List<String> names;
+  private BitSet dropped = new BitSet();
+
+  /** Where each cell of the row ends, if any is dropped. */
+  private int[] cellEnds = {};
 
   /** With {@code gainsColumn}, it refuses a row that {@link #copyOpenEnded} would spoil. */
   CsvRows(Window window, RowShape shape, List<String> headerCells, boolean gainsColumn) {
@@ -41,6 +46,13 @@ final class CsvRows extends Rows {
     checksLastCell = gainsColumn && delimiter.bytes.length > 1;
     text = new CellText(shape);
     header = new Header(headerCells, shape);
+  }
+
+  /** Has copies of rows leave out the cells at these positions. */
+  CsvRows dropping(BitSet positions) {
+    dropped = positions;
+    cellEnds = new int[positions.isEmpty() ? 0 : shape.columns()];
+    return this;
   }
 
   /** The cells of the next row that isn't an empty line, or none at the end of the file. */
@@ -102,6 +114,9 @@ final class CsvRows extends Rows {
         text.take(bytes, start, at, quoted, this);
       }
       hasNullMarker |= CellText.isNullMarker(bytes, start, at);
+      if (cells < cellEnds.length) {
+        cellEnds[cells] = at;
+      }
       cells++;
     } while (at < limit && delimiter.isAt(bytes, at, limit));
     endRow(at, cells);
@@ -240,12 +255,25 @@ final class CsvRows extends Rows {
   }
 
   @Override
+  boolean isEmptyLine() {
+    return rowEnd == rowStart && shape.columns() > 1;
+  }
+
+  @Override
   boolean copyOpenEnded(Sink out) {
-    if (rowEnd == rowStart && shape.columns() > 1) {
+    if (isEmptyLine()) {
       return false;
     }
-    out.add(window.bytes, rowStart, rowEnd);
-    out.add(delimiter.bytes);
+    int start = rowStart;
+    int width = delimiter.bytes.length;
+    for (int cell = -1; (cell = dropped.nextSetBit(cell + 1)) >= 0; ) {
+      out.add(window.bytes, start, cell == 0 ? start : cellEnds[cell - 1] + width);
+      start = cellEnds[cell] + width;
+    }
+    if (start <= rowEnd) {
+      out.add(window.bytes, start, rowEnd);
+      out.add(delimiter.bytes);
+    }
     return true;
   }
 }

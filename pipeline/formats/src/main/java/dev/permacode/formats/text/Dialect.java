@@ -3,6 +3,7 @@ package dev.permacode.formats.text;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
+import dev.permacode.formats.Rewrite;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +12,19 @@ import org.jspecify.annotations.Nullable;
 interface Dialect {
   @Nullable String columnName();
 
-  /** See {@link Input#newColumnName}. */
-  default @Nullable String newColumnName(NewColumn column, Layout layout) {
-    String name = columnName();
-    return name == null ? null : column.nameFor(name);
+  /** See {@link Rewrite#newNames}. */
+  default List<String> newNames(List<String> originals, NewColumn kind, Layout layout) {
+    return kind.namesFor(originals);
+  }
+
+  /** See {@link Rewrite#keptName}. */
+  default String keptName(String column, List<String> dropped) {
+    return column;
+  }
+
+  /** Whether another column's dialect cuts the file into the same rows and cells. */
+  default boolean agreesWith(Dialect other) {
+    return getClass() == other.getClass();
   }
 
   /** See {@link Input#emptyMayBeNull}. */
@@ -30,11 +40,13 @@ interface Dialect {
   /** Gives the check for one pass over a section, by its number. */
   IntFunction<RowCheck> checks(int sections);
 
-  /** The same rows, which need not be checked or have their values found. */
-  default Rows rowsToCopy(Window window) {
+  /**
+   * The same rows, which need not be checked or have their values found. Copies lack those columns.
+   */
+  default Rows rowsToCopy(Window window, List<String> dropped) {
     return rows(window);
   }
 
-  /** How to write the file's output. Refuses a table that has the new column already. */
-  OutputStyle output(NewColumn column, Layout layout);
+  /** How to write the file's output. Refuses a table that has a new column already. */
+  OutputStyle output(List<String> originals, NewColumn kind, Layout layout);
 }

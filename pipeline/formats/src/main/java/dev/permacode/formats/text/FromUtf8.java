@@ -12,7 +12,8 @@ record FromUtf8(Chunks chunks, Charset encoding) implements Chunks {
     return new OutputStyle(
         new String(style.header(), UTF_8).getBytes(encoding),
         style.copiesRows(),
-        style.opening(),
+        style.dropped(),
+        style.openings(),
         style.none(),
         style.keepsEmptyLines(),
         style.closing(),

@@ -8,6 +8,7 @@ import dev.permacode.formats.Columns;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Utf8;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,8 +26,8 @@ final class JsonDialect implements Dialect {
   private final boolean mustBeAlone;
   private final List<String> firstNames;
 
-  /** With no header to ask, every row that is read is checked for the output's new column. */
-  private volatile @Nullable String newName;
+  /** With no header to ask, every row that is read is checked for the output's new columns. */
+  private volatile List<String> newNames = List.of();
 
   private JsonDialect(
       TextFile file, long start, List<String> firstNames, String column, boolean mustBeAlone) {
@@ -70,6 +71,12 @@ final class JsonDialect implements Dialect {
     return new JsonDialect(file, start, found, only, true);
   }
 
+  /** Its column has a name that no valid row has: half of a surrogate pair. */
+  static Dialect openRows(TextFile file) {
+    return new JsonDialect(
+        file, file.start(), List.of(), String.valueOf(Character.MIN_SURROGATE), false);
+  }
+
   /** Spark leaves nulls out, so a file that never has the field may be all nulls, or renamed. */
   private static String nameIn(TextFile file, List<String> found, String column) {
     if (Columns.has(found, column)) {
@@ -103,6 +110,10 @@ final class JsonDialect implements Dialect {
     return column;
   }
 
+  boolean lacksColumn() {
+    return !firstNames.contains(column);
+  }
+
   @Override
   public boolean emptyMayBeNull() {
     return false;
@@ -115,16 +126,16 @@ final class JsonDialect implements Dialect {
 
   @Override
   public Rows rows(Window window) {
-    String taken = newName;
+    List<String> taken = newNames;
     return new JsonRows(window, file.options(), column, name -> isWanted(name, taken));
   }
 
   @Override
-  public Rows rowsToCopy(Window window) {
-    return new JsonLines(window);
+  public Rows rowsToCopy(Window window, List<String> dropped) {
+    return dropped.isEmpty() ? new JsonLines(window) : new JsonWithout(window, dropped);
   }
 
-  private boolean isWanted(String name, @Nullable String taken) {
+  private boolean isWanted(String name, List<String> taken) {
     if (name.equals(column)) {
       return true;
     }
@@ -136,30 +147,39 @@ final class JsonDialect implements Dialect {
               + Columns.show(name)
               + ". Choose one with --column.");
     }
-    if (taken != null && Columns.clash(name, taken)) {
-      throw new BadRow(Columns.alreadyHas(name, taken));
+    for (int i = 0; i < taken.size(); i++) {
+      if (Columns.clash(name, taken.get(i))) {
+        throw new BadRow(Columns.alreadyHas(name, taken.get(i)));
+      }
     }
     return false;
   }
 
   @Override
-  public OutputStyle output(NewColumn newColumn, Layout layout) {
-    String name = newColumn.nameFor(column);
-    boolean whole = layout == Layout.WHOLE_TABLE;
-    if (whole) {
-      Columns.checkAbsent(file.source(), firstNames, name);
-      newName = name;
+  public OutputStyle output(List<String> originals, NewColumn kind, Layout layout) {
+    List<String> names = kind.namesFor(originals);
+    boolean copies = layout != Layout.NEW_COLUMN_ONLY;
+    Columns.checkAbsent(file.source(), copies ? firstNames : List.of(), names);
+    if (copies) {
+      newNames = names;
     }
-    Sink opening = new Sink();
-    if (!whole) {
-      opening.add('{');
+    List<byte[]> openings = new ArrayList<>();
+    for (String name : names) {
+      Sink opening = new Sink();
+      if (!openings.isEmpty()) {
+        opening.add(',');
+      } else if (!copies) {
+        opening.add('{');
+      }
+      writeEscaped(name, opening);
+      opening.add(':');
+      openings.add(opening.toArray());
     }
-    writeEscaped(name, opening);
-    opening.add(':');
     return new OutputStyle(
         NOTHING,
-        whole,
-        opening.toArray(),
+        copies,
+        layout == Layout.WITHOUT_ORIGINALS ? originals : List.of(),
+        openings,
         "null".getBytes(UTF_8),
         true,
         "}\n".getBytes(UTF_8),

@@ -48,7 +48,7 @@ class JsonLines extends Rows {
   }
 
   @Override
-  final boolean copyOpenEnded(Sink out) {
+  boolean copyOpenEnded(Sink out) {
     if (rowEnd == rowStart) {
       return false;
     }

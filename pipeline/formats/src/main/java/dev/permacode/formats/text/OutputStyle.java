@@ -1,22 +1,25 @@
 package dev.permacode.formats.text;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How to write a file with a new column.
+ * How to write a file with new columns.
  *
  * @param header what comes before the first row
  * @param copiesRows whether each row starts with the input's row
- * @param opening what comes before the new cell
+ * @param dropped the columns that such a copy lacks
+ * @param openings what comes before each new cell
  * @param none the cell for a null, unless the file can't hold one
  * @param keepsEmptyLines whether an empty line of the input stays one, where rows are not copied
- * @param closing what comes after the new cell, with the line break
+ * @param closing what comes after the last new cell, with the line break
  * @param lineBreak all that is written for an empty line
  */
 record OutputStyle(
     byte[] header,
     boolean copiesRows,
-    byte[] opening,
+    List<String> dropped,
+    List<byte[]> openings,
     byte @Nullable [] none,
     boolean keepsEmptyLines,
     byte[] closing,

@@ -54,12 +54,18 @@ final class PlainDialect extends TableDialect {
   }
 
   @Override
-  public OutputStyle output(NewColumn column, Layout layout) {
+  public List<String> newNames(List<String> originals, NewColumn kind, Layout layout) {
+    return List.of();
+  }
+
+  @Override
+  public OutputStyle output(List<String> originals, NewColumn kind, Layout layout) {
     CellStyle style = table.shape().style();
-    CsvCells cells = new CsvCells(style, Delimiter.NONE);
-    byte[] none = column == NewColumn.VALUE ? cells.nullCell() : NOTHING;
+    CsvCells cells = new CsvCells(style, Delimiter.NONE, false);
+    byte[] none = kind == NewColumn.VALUE ? cells.nullCell() : NOTHING;
     OutputStyle.ValueWriter values = style == CellStyle.RAW ? PlainDialect::writeValue : cells;
-    return new OutputStyle(NOTHING, false, NOTHING, none, false, LINE_FEED, LINE_FEED, values);
+    return new OutputStyle(
+        NOTHING, false, List.of(), List.of(NOTHING), none, false, LINE_FEED, LINE_FEED, values);
   }
 
   static void writeValue(byte[] bytes, int start, int end, Sink out) {

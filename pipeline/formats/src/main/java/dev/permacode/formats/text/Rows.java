@@ -48,6 +48,11 @@ abstract class Rows {
    */
   abstract boolean copyOpenEnded(Sink out);
 
+  /** Whether the current line is no row of the table. */
+  boolean isEmptyLine() {
+    return rowEnd == rowStart;
+  }
+
   /** Where in the file the current row starts, also when it could not be parsed. */
   final long rowOffset() {
     return window.offsetOf(rowStart);

@@ -1,6 +1,7 @@
 package dev.permacode.formats.text;
 
 import dev.permacode.core.PermacodeException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -39,8 +40,8 @@ final class Section {
   }
 
   /** Like {@link #open}, for rows that another pass reads first and that are now only copied. */
-  Rows openToCopy() {
-    return dialect.rowsToCopy(file.window(span));
+  Rows openToCopy(List<String> dropped) {
+    return dialect.rowsToCopy(file.window(span), dropped);
   }
 
   void noteProgress(Window window) {

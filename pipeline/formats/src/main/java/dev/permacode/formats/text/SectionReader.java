@@ -4,6 +4,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Decimals;
+import dev.permacode.formats.TableFile;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,9 @@ abstract class SectionReader<T> implements Batches<T> {
   private long rowsRead;
   private boolean ended;
 
-  private SectionReader(Section section) {
+  private SectionReader(Section section, RowCheck check) {
     this.section = section;
-    check = section.check();
+    this.check = check;
     rows = section.open();
   }
 
@@ -27,6 +28,30 @@ abstract class SectionReader<T> implements Batches<T> {
 
   static Batches<Codes> codes(Section section) {
     return new OfCodes(section);
+  }
+
+  /** See {@link TableFile#repeat}. No cell becomes a value, so none is doubted. */
+  static Batches<Strings> repeating(Section section, byte @Nullable [] value) {
+    Strings batch = new Strings();
+    return new SectionReader<>(section, _ -> {}) {
+      @Override
+      int fill() {
+        batch.clear();
+        while (batch.count() < ROWS && rows.next()) {
+          if (value == null || rows.isEmptyLine()) {
+            batch.addNull();
+          } else {
+            batch.add(value, 0, value.length);
+          }
+        }
+        return batch.count();
+      }
+
+      @Override
+      Strings batch() {
+        return batch;
+      }
+    };
   }
 
   /** Reads the next batch, and gives its number of rows. */
@@ -65,7 +90,7 @@ abstract class SectionReader<T> implements Batches<T> {
     private final Strings batch = new Strings();
 
     OfValues(Section section) {
-      super(section);
+      super(section, section.check());
     }
 
     @Override
@@ -112,7 +137,7 @@ abstract class SectionReader<T> implements Batches<T> {
     private int count;
 
     OfCodes(Section section) {
-      super(section);
+      super(section, section.check());
     }
 
     @Override

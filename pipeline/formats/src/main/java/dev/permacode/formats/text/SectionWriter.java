@@ -4,9 +4,12 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Cursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one section's output, a chunk at a time, from the cells of the new column. */
+/** Makes one section's output, a chunk at a time, from the cells of the new columns. */
 final class SectionWriter<T> implements Chunks {
   /** Writes one row of a batch as a cell. */
   interface CellWriter<T> {
@@ -15,7 +18,8 @@ final class SectionWriter<T> implements Chunks {
 
   private final Section section;
   private final OutputStyle style;
-  private final Cursor<T> cells;
+  private final List<Cursor<T>> columns = new ArrayList<>();
+  private final IntFunction<Cursor<T>> opener;
   private final CellWriter<T> cellWriter;
 
   private @Nullable Rows rows;
@@ -23,17 +27,21 @@ final class SectionWriter<T> implements Chunks {
   private @Nullable Rows lagging;
   private long rowsLagged;
 
-  SectionWriter(Section section, OutputStyle style, Cursor<T> cells, CellWriter<T> cellWriter) {
+  SectionWriter(
+      Section section, OutputStyle style, IntFunction<Cursor<T>> opener, CellWriter<T> cellWriter) {
     this.section = section;
     this.style = style;
-    this.cells = cells;
+    this.opener = opener;
     this.cellWriter = cellWriter;
   }
 
   @Override
   public boolean fill(Sink out) {
+    while (columns.size() < style.openings().size()) {
+      columns.add(opener.apply(columns.size()));
+    }
     if (rows == null && style.copiesRows()) {
-      rows = section.openToCopy();
+      rows = section.openToCopy(style.dropped());
     }
     boolean startsFile = rowsWritten == 0 && section.isFirst() && style.header().length == 0;
     boolean hasMore = true;
@@ -56,7 +64,7 @@ final class SectionWriter<T> implements Chunks {
   /** Says whether more rows may follow. */
   private boolean addStride(@Nullable Rows input, Sink out) {
     for (int i = 0; i < Batches.STRIDE && !out.isFull(); i++) {
-      boolean more = cells.advance();
+      boolean more = advance();
       if (input != null && input.next() != more) {
         throw section.changed();
       }
@@ -64,8 +72,11 @@ final class SectionWriter<T> implements Chunks {
         return false;
       }
       if (input == null ? !wasEmptyLine() : input.copyOpenEnded(out)) {
-        out.add(style.opening());
-        cellWriter.write(cells.batch(), cells.row(), style, out);
+        for (int column = 0; column < columns.size(); column++) {
+          Cursor<T> cells = columns.get(column);
+          out.add(style.openings().get(column));
+          cellWriter.write(cells.batch(), cells.row(), style, out);
+        }
         out.add(style.closing());
       } else {
         out.add(style.lineBreak());
@@ -75,11 +86,22 @@ final class SectionWriter<T> implements Chunks {
     return true;
   }
 
+  private boolean advance() {
+    boolean more = columns.getFirst().advance();
+    for (int column = 1; column < columns.size(); column++) {
+      if (columns.get(column).advance() != more) {
+        throw section.changed();
+      }
+    }
+    return more;
+  }
+
   /**
    * A column alone has an empty line just where its table has one, so that the two stay in step for
    * readers that skip those. The table is read again only as far as its last null.
    */
   private boolean wasEmptyLine() {
+    Cursor<T> cells = columns.getFirst();
     boolean isNull =
         cells.batch() instanceof Strings values
             ? values.isNull(cells.row())
@@ -88,7 +110,7 @@ final class SectionWriter<T> implements Chunks {
       return false;
     }
     if (lagging == null) {
-      lagging = section.openToCopy();
+      lagging = section.openToCopy(List.of());
     }
     for (; rowsLagged <= rowsWritten; rowsLagged++) {
       if (!lagging.next()) {
@@ -118,12 +140,14 @@ final class SectionWriter<T> implements Chunks {
 
   @Override
   public void close() {
-    try (cells) {
+    try {
       if (rows != null) {
         rows.window.close();
       } else if (lagging != null) {
         lagging.window.close();
       }
+    } finally {
+      columns.forEach(Cursor::close);
     }
   }
 }

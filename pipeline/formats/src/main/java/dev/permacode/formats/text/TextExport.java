@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class TextExport implements Chunks {
   private final Batches<Entries> entries;
   private final boolean csv;
-  private final CsvCells cells = new CsvCells(CellStyle.RFC_4180, new Delimiter(","));
+  private final CsvCells cells = new CsvCells(CellStyle.RFC_4180, new Delimiter(","), false);
 
   private @Nullable Entries batch;
   private int row;

@@ -9,6 +9,7 @@ import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
+import dev.permacode.formats.TableFile;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -79,6 +80,16 @@ public final class TextFormat implements Format {
                   ? PlainDialect.open(file)
                   : CsvDialect.open(file, column, TAB_FIRST);
         };
+    return new TextInput(file, dialect, sectionBytes);
+  }
+
+  @Override
+  public TableFile openRows(Source source, ReadOptions options) {
+    TextFile file = TextFile.open(source, compression, options);
+    Dialect dialect =
+        syntax == Syntax.JSON_LINES
+            ? JsonDialect.openRows(file)
+            : CsvDialect.openRows(file, syntax == Syntax.CSV ? COMMA_FIRST : TAB_FIRST);
     return new TextInput(file, dialect, sectionBytes);
   }
 

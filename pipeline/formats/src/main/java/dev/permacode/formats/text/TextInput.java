@@ -1,17 +1,12 @@
 package dev.permacode.formats.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
-import dev.permacode.formats.Cursor;
-import dev.permacode.formats.Destination;
+import dev.permacode.formats.Columns;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.NewColumn;
-import dev.permacode.formats.text.SectionWriter.CellWriter;
-import java.io.IOException;
-import java.nio.charset.Charset;
+import dev.permacode.formats.Rewrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -40,13 +35,13 @@ final class TextInput implements Input {
   }
 
   @Override
-  public boolean emptyMayBeNull() {
-    return dialect.emptyMayBeNull();
+  public boolean isAbsent() {
+    return dialect instanceof JsonDialect json && json.lacksColumn();
   }
 
   @Override
-  public @Nullable String newColumnName(NewColumn column, Layout layout) {
-    return dialect.newColumnName(column, layout);
+  public boolean emptyMayBeNull() {
+    return dialect.emptyMayBeNull();
   }
 
   @Override
@@ -82,54 +77,24 @@ final class TextInput implements Input {
   }
 
   @Override
-  public void checkWritable(NewColumn column, Layout layout) {
-    var _ = dialect.output(column, layout);
+  public Batches<Strings> repeat(int section, byte @Nullable [] value) {
+    return SectionReader.repeating(sections.get(section), value);
   }
 
   @Override
-  public void writeCodes(Destination to, Layout layout, IntFunction<Batches<Codes>> codes)
-      throws IOException {
-    OutputStyle style = dialect.output(NewColumn.CODE, layout);
-    write(to, style, section -> Cursor.overCodes(codes.apply(section)), TextInput::writeCode);
-  }
-
-  @Override
-  public void writeValues(Destination to, Layout layout, IntFunction<Batches<Strings>> values)
-      throws IOException {
-    OutputStyle style = dialect.output(NewColumn.VALUE, layout);
-    write(to, style, section -> Cursor.overValues(values.apply(section)), TextInput::writeValue);
-  }
-
-  private <T> void write(
-      Destination to, OutputStyle inUtf8, IntFunction<Cursor<T>> cells, CellWriter<T> cellWriter)
-      throws IOException {
-    Charset encoding = inUtf8.copiesRows() ? file.encoding() : UTF_8;
-    OutputStyle style = encoding.equals(UTF_8) ? inUtf8 : FromUtf8.adapt(inUtf8, encoding);
-    TextOutput.write(
-        to,
-        file.compression(),
-        style.header(),
-        sections.size(),
-        i -> {
-          Chunks rows = new SectionWriter<>(sections.get(i), style, cells.apply(i), cellWriter);
-          return encoding.equals(UTF_8) ? rows : new FromUtf8(rows, encoding);
-        });
-  }
-
-  private static void writeCode(Codes codes, int row, OutputStyle style, Sink out) {
-    if (codes.has(row)) {
-      out.addDecimal(codes.get(row));
-    } else {
-      style.writeNull(out);
+  public Rewrite rewrite(List<Input> columns, NewColumn kind, Layout layout) {
+    if (columns.stream()
+        .anyMatch(it -> it instanceof TextInput other && !dialect.agreesWith(other.dialect))) {
+      throw file.source()
+          .invalid(
+              "no one delimiter gives all of these columns. Say which it has, with --delimiter.");
     }
-  }
-
-  private static void writeValue(Strings values, int row, OutputStyle style, Sink out) {
-    if (values.isNull(row)) {
-      style.writeNull(out);
-    } else {
-      int start = values.start(row);
-      style.values().write(values.bytes(), start, start + values.length(row), out);
-    }
+    List<String> originals = Columns.namesOf(columns);
+    return new TextRewrite(
+        file,
+        dialect,
+        sections,
+        dialect.output(originals, kind, layout),
+        dialect.newNames(originals, kind, layout));
   }
 }

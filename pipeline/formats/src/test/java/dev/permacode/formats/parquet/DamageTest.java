@@ -13,6 +13,7 @@ import com.google.flatbuffers.FlatBufferBuilder;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
+import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Source;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -139,7 +140,9 @@ class DamageTest {
     Files.writeString(file, Files.readString(file, ISO_8859_1).replace("abcd", raw), ISO_8859_1);
     Input input = open(file, "id");
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    input.writeCodes(new Destination(out), Input.Layout.WHOLE_TABLE, input::readCodes);
+    input
+        .rewrite(NewColumn.CODE, Input.Layout.WHOLE_TABLE)
+        .writeCodes(new Destination(out), (_, section) -> input.readCodes(section));
     assertThat(out.toString(ISO_8859_1)).contains(raw);
   }
 
@@ -224,7 +227,9 @@ class DamageTest {
     Input input = open(file, "id");
     Path output = file.resolveSibling("codes.parquet");
     try (OutputStream out = Files.newOutputStream(output)) {
-      input.writeCodes(new Destination(out), Input.Layout.NEW_COLUMN_ONLY, input::readCodes);
+      input
+          .rewrite(NewColumn.CODE, Input.Layout.NEW_COLUMN_ONLY)
+          .writeCodes(new Destination(out), (_, section) -> input.readCodes(section));
     }
     byte[] bytes = Files.readAllBytes(output);
     bytes[bytes.length / 2]++;
@@ -294,10 +299,11 @@ class DamageTest {
       try {
         assertThat(readValues(file, "id")).hasSize(300);
         Input input = open(file, "id");
-        input.writeValues(
-            new Destination(OutputStream.nullOutputStream()),
-            Input.Layout.WHOLE_TABLE,
-            input::readValues);
+        input
+            .rewrite(NewColumn.VALUE, Input.Layout.WHOLE_TABLE)
+            .writeValues(
+                new Destination(OutputStream.nullOutputStream()),
+                (_, section) -> input.readValues(section));
       } catch (PermacodeException e) {
         assertThat(e.kind()).isEqualTo(PermacodeException.Kind.INVALID);
         assertThat(e).hasMessageContaining("ids.parquet");

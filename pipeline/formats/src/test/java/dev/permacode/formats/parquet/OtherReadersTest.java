@@ -8,6 +8,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
+import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.SpareCores;
 import java.io.ByteArrayOutputStream;
@@ -43,13 +44,15 @@ class OtherReadersTest {
   }
 
   private static Destination marked(OutputStream stream, String mark) {
-    return new Destination(stream, new SpareCores(new SystemScheduler(), 0), mark);
+    return new Destination(stream, new SpareCores(new SystemScheduler(), 0), List.of(mark));
   }
 
   private void encode(String column) throws IOException {
     Input input = Tables.open(in, column);
     try (OutputStream stream = Files.newOutputStream(out)) {
-      input.writeCodes(marked(stream, MARK), Input.Layout.WHOLE_TABLE, input::readCodes);
+      input
+          .rewrite(NewColumn.CODE, Input.Layout.WHOLE_TABLE)
+          .writeCodes(marked(stream, MARK), (_, section) -> input.readCodes(section));
     }
   }
 
@@ -153,6 +156,33 @@ class OtherReadersTest {
     encode(column);
     assertThat(python("f = pd.read_parquet('out.parquet'); print(list(f), f.values.tolist())"))
         .isEqualTo(after + " [[1, 2, 1]]\n");
+  }
+
+  @ParameterizedTest
+  @EnabledIfEnvironmentVariable(named = PYTHON, matches = ".+")
+  @ValueSource(strings = {"id", "s.a", "s.t.b", "only.c"})
+  void pandasKeepsItsTypesWhenAColumnIsLeftOut(String column) throws Exception {
+    python(
+        """
+  pd.DataFrame({'id': [1], 's': [{'a': 2, 't': {'b': 3}}], 'only': [{'c': 4}],
+    'at': pd.to_datetime(['2026-01-05']).tz_localize('Asia/Tokyo')}).to_parquet('in.parquet')""");
+    Input input = Tables.open(in, column);
+    try (OutputStream stream = Files.newOutputStream(out)) {
+      input
+          .rewrite(NewColumn.CODE, Input.Layout.WITHOUT_ORIGINALS)
+          .writeCodes(marked(stream, MARK), (_, section) -> input.readCodes(section));
+    }
+    String cells =
+        "print(*pd.json_normalize(pd.read_parquet('%s').to_dict('records')).iloc[0].items(), sep='\\n')";
+    assertThat(python(cells.formatted(out)).lines())
+        .hasSize(5)
+        .containsExactlyInAnyOrderElementsOf(
+            python(cells.formatted(in))
+                .replace("'" + column + "'", "'" + column + "_code'")
+                .lines()
+                .toList());
+    assertThat(Tables.javaColumn(out, column + "_code"))
+        .isEqualTo(duck(in, "SELECT f." + column + " FROM $ f"));
   }
 
   private String python(String script) throws Exception {

@@ -6,6 +6,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
+import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.SpareCores;
 import java.io.ByteArrayInputStream;
@@ -47,9 +48,13 @@ class StoredSchemasTest {
     Input input = Tables.open(in, null);
     try (OutputStream stream = Files.newOutputStream(out)) {
       if (codes) {
-        input.writeCodes(new Destination(stream), Input.Layout.WHOLE_TABLE, input::readCodes);
+        input
+            .rewrite(NewColumn.CODE, Input.Layout.WHOLE_TABLE)
+            .writeCodes(new Destination(stream), (_, section) -> input.readCodes(section));
       } else {
-        input.writeValues(new Destination(stream), Input.Layout.WHOLE_TABLE, input::readValues);
+        input
+            .rewrite(NewColumn.VALUE, Input.Layout.WHOLE_TABLE)
+            .writeValues(new Destination(stream), (_, section) -> input.readValues(section));
       }
     }
     try (ParquetFileReader reader = Tables.javaReader(out)) {
@@ -136,7 +141,7 @@ class StoredSchemasTest {
   private static void copyMarked(Path in, String column, Path out) throws IOException {
     try (OutputStream stream = Files.newOutputStream(out)) {
       SpareCores cores = new SpareCores(new SystemScheduler(), 0);
-      Formats.copyMarked(new Source(in), column, new Destination(stream, cores, "new"));
+      Formats.copyMarked(new Source(in), column, new Destination(stream, cores, List.of("new")));
     }
   }
 

@@ -72,17 +72,20 @@ class WritingTest {
   private void encode(Layout layout) throws IOException {
     Input input = open(in, "id");
     try (OutputStream stream = Files.newOutputStream(out)) {
-      input.writeCodes(new Destination(stream), layout, input::readCodes);
+      input
+          .rewrite(NewColumn.CODE, layout)
+          .writeCodes(new Destination(stream), (_, section) -> input.readCodes(section));
     }
   }
 
   private void decode(LongFunction<String> valueOf) throws IOException {
     Input input = open(in, "id");
     try (OutputStream stream = Files.newOutputStream(out)) {
-      input.writeValues(
-          new Destination(stream),
-          Layout.WHOLE_TABLE,
-          section -> map(input.readCodes(section), codes -> valuesOf(codes, valueOf)));
+      input
+          .rewrite(NewColumn.VALUE, Layout.WHOLE_TABLE)
+          .writeValues(
+              new Destination(stream),
+              (_, section) -> map(input.readCodes(section), codes -> valuesOf(codes, valueOf)));
     }
   }
 
@@ -198,9 +201,9 @@ class WritingTest {
   void refusesASecondColumnOfTheSameName() throws Exception {
     duck(in, "COPY (SELECT 1 AS id, 2 AS id_code) TO $");
     Input input = open(in, "id");
-    input.checkWritable(NewColumn.CODE, Layout.NEW_COLUMN_ONLY);
-    input.checkWritable(NewColumn.VALUE, Layout.WHOLE_TABLE);
-    assertThatThrownBy(() -> input.checkWritable(NewColumn.CODE, Layout.WHOLE_TABLE))
+    input.rewrite(NewColumn.CODE, Layout.NEW_COLUMN_ONLY);
+    input.rewrite(NewColumn.VALUE, Layout.WHOLE_TABLE);
+    assertThatThrownBy(() -> input.rewrite(NewColumn.CODE, Layout.WHOLE_TABLE))
         .hasMessageContaining("two columns named \"id_code\"");
   }
 
@@ -225,10 +228,10 @@ class WritingTest {
     Input input = open(in, "id");
     assertThatThrownBy(
             () ->
-                input.writeCodes(
-                    new Destination(OutputStream.nullOutputStream()),
-                    Layout.WHOLE_TABLE,
-                    _ -> batches))
+                input
+                    .rewrite(NewColumn.CODE, Layout.WHOLE_TABLE)
+                    .writeCodes(
+                        new Destination(OutputStream.nullOutputStream()), (_, _) -> batches))
         .hasMessageContaining("changed");
     assertThat(closed).hasValue(1);
   }
@@ -251,7 +254,11 @@ class WritingTest {
 
     Queue<Codes> codes = new ArrayDeque<>(read);
     Destination nowhere = new Destination(OutputStream.nullOutputStream());
-    assertThatThrownBy(() -> input.writeCodes(nowhere, Layout.WHOLE_TABLE, _ -> codes::poll))
+    assertThatThrownBy(
+            () ->
+                input
+                    .rewrite(NewColumn.CODE, Layout.WHOLE_TABLE)
+                    .writeCodes(nowhere, (_, _) -> codes::poll))
         .hasMessageContaining("changed");
   }
 
@@ -263,8 +270,11 @@ class WritingTest {
     write(in, "required int64 id", List.of(1L, 2L), builder -> builder);
     assertThatThrownBy(
             () ->
-                input.writeCodes(
-                    new Destination(OutputStream.nullOutputStream()), layout, input::readCodes))
+                input
+                    .rewrite(NewColumn.CODE, layout)
+                    .writeCodes(
+                        new Destination(OutputStream.nullOutputStream()),
+                        (_, section) -> input.readCodes(section)))
         .hasMessageContaining("changed");
   }
 }

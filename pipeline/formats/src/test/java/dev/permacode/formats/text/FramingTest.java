@@ -355,7 +355,7 @@ class FramingTest extends TextTestBase {
     assertThat(encode(".tsv", bare, WHOLE_TABLE, String::length))
         .isEqualTo("a\\\nb\t1\t3\n\\N\t2\t\\N\n");
     assertThat(encode(".tsv", bare, NEW_COLUMN_ONLY, String::length)).isEqualTo("3\n\"\"\n");
-    assertThat(bare.newColumnName(NewColumn.CODE, WHOLE_TABLE)).isEqualTo("3");
+    assertThat(bare.rewrite(NewColumn.CODE, WHOLE_TABLE).newNames()).containsExactly("3");
 
     for (String encoding : List.of("UTF-16", "x-UTF-16LE-BOM", "UTF-32LE", "cp1252", "GB18030")) {
       options = "--encoding " + encoding.replace("x-UTF-16LE-BOM", "UTF-16");

@@ -224,12 +224,12 @@ class LostRowsTest extends TextTestBase {
   void aLastCellThatWouldRunIntoTheDelimiterIsRefusedWhileItIsRead() throws IOException {
     options = "--as-is --quote double --delimiter ::";
     Input input = open(".csv", "id::q\nbob::\ncat::\"a:\"\nann::see:\n", "id");
-    input.checkWritable(NewColumn.CODE, NEW_COLUMN_ONLY);
+    input.rewrite(NewColumn.CODE, NEW_COLUMN_ONLY);
     assertThat(values(input)).containsExactly("bob", "cat", "ann");
-    input.checkWritable(NewColumn.CODE, WHOLE_TABLE);
+    input.rewrite(NewColumn.CODE, WHOLE_TABLE);
     assertThatThrownBy(() -> values(input)).hasMessageContaining("line 4: its last cell ends");
     Input header = open(".csv", "id::q:\n", "id");
-    assertThatThrownBy(() -> header.checkWritable(NewColumn.CODE, WHOLE_TABLE))
+    assertThatThrownBy(() -> header.rewrite(NewColumn.CODE, WHOLE_TABLE))
         .hasMessageContaining("its header: its last cell ends");
   }
 }

@@ -12,6 +12,7 @@ import dev.permacode.formats.Cursor;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.Input.Layout;
+import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Options;
 import dev.permacode.formats.Source;
 import java.io.ByteArrayInputStream;
@@ -127,20 +128,21 @@ abstract class TextTestBase {
   static String encode(String ending, Input input, Layout layout, ToLongFunction<String> codeOf)
       throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    input.writeCodes(
-        new Destination(out),
-        layout,
-        section -> {
-          long[] codes =
-              values(input, section).stream()
-                  .mapToLong(value -> value == null ? Codes.NONE : codeOf.applyAsLong(value))
-                  .toArray();
-          List<Codes> batches = new ArrayList<>();
-          for (int i = 0; i < codes.length; i += 3) {
-            batches.add(new Codes(Arrays.copyOfRange(codes, i, Math.min(i + 3, codes.length))));
-          }
-          return batches(batches);
-        });
+    input
+        .rewrite(NewColumn.CODE, layout)
+        .writeCodes(
+            new Destination(out),
+            (_, section) -> {
+              long[] codes =
+                  values(input, section).stream()
+                      .mapToLong(value -> value == null ? Codes.NONE : codeOf.applyAsLong(value))
+                      .toArray();
+              List<Codes> batches = new ArrayList<>();
+              for (int i = 0; i < codes.length; i += 3) {
+                batches.add(new Codes(Arrays.copyOfRange(codes, i, Math.min(i + 3, codes.length))));
+              }
+              return batches(batches);
+            });
     return contentOf(ending, out);
   }
 
@@ -148,19 +150,20 @@ abstract class TextTestBase {
   static String decode(String ending, Input input, Layout layout, LongFunction<String> valueOf)
       throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    input.writeValues(
-        new Destination(out),
-        layout,
-        section -> {
-          List<String> values = new ArrayList<>();
-          try (Cursor<Codes> codes = Cursor.overCodes(input.readCodes(section))) {
-            while (codes.advance()) {
-              long code = codes.batch().array()[codes.row()];
-              values.add(code == Codes.NONE ? null : valueOf.apply(code));
-            }
-          }
-          return batches(List.of(new Strings(), strings(values)));
-        });
+    input
+        .rewrite(NewColumn.VALUE, layout)
+        .writeValues(
+            new Destination(out),
+            (_, section) -> {
+              List<String> values = new ArrayList<>();
+              try (Cursor<Codes> codes = Cursor.overCodes(input.readCodes(section))) {
+                while (codes.advance()) {
+                  long code = codes.batch().array()[codes.row()];
+                  values.add(code == Codes.NONE ? null : valueOf.apply(code));
+                }
+              }
+              return batches(List.of(new Strings(), strings(values)));
+            });
     return contentOf(ending, out);
   }
 }

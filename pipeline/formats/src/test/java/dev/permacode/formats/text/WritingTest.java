@@ -111,12 +111,12 @@ class WritingTest extends TextTestBase {
   @Test
   void aTakenNameIsRefusedBeforeAnythingIsWritten() throws IOException {
     Input csv = open(".csv", "id,id_code\na,1\n", "id");
-    csv.checkWritable(NewColumn.CODE, NEW_COLUMN_ONLY);
-    assertThatThrownBy(() -> csv.checkWritable(NewColumn.CODE, WHOLE_TABLE))
+    csv.rewrite(NewColumn.CODE, NEW_COLUMN_ONLY);
+    assertThatThrownBy(() -> csv.rewrite(NewColumn.CODE, WHOLE_TABLE))
         .hasMessageContaining("two columns named \"id_code\"");
 
     Input json = open(".jsonl", "{\"id\":1}\n{\"id_code\":1}\n", "id");
-    json.checkWritable(NewColumn.CODE, WHOLE_TABLE);
+    json.rewrite(NewColumn.CODE, WHOLE_TABLE);
     assertThatThrownBy(() -> values(json)).hasMessageContaining("line 2: the output would have");
   }
 
@@ -130,8 +130,9 @@ class WritingTest extends TextTestBase {
     Batches<Codes> codes = batches(List.of(new Codes(new long[] {1, 2})));
     assertThatThrownBy(
             () ->
-                input.writeCodes(
-                    new Destination(OutputStream.nullOutputStream()), WHOLE_TABLE, _ -> codes))
+                input
+                    .rewrite(NewColumn.CODE, WHOLE_TABLE)
+                    .writeCodes(new Destination(OutputStream.nullOutputStream()), (_, _) -> codes))
         .hasMessageContaining("changed while it was being read");
   }
 
@@ -162,7 +163,11 @@ class WritingTest extends TextTestBase {
     closed.close();
     OutputStream failsAfterHeader = new BufferedOutputStream(closed, 100);
     assertThatThrownBy(
-            () -> input.writeCodes(new Destination(failsAfterHeader), WHOLE_TABLE, Counted::new))
+            () ->
+                input
+                    .rewrite(NewColumn.CODE, WHOLE_TABLE)
+                    .writeCodes(
+                        new Destination(failsAfterHeader), (_, section) -> new Counted(section)))
         .isInstanceOf(IOException.class);
     assertThat(unclosed).hasValue(0);
   }

@@ -1,0 +1,70 @@
+package dev.permacode.pipeline.columns;
+
+import dev.permacode.formats.Input.Layout;
+import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.output.Output;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.support.Progress;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over some files: it reads their chosen columns, and later writes each file once, with
+ * all of their codes.
+ */
+public record Pass(List<Encoding> columns, Progress progress) {
+  /** Returns how many rows there are. */
+  public long read() throws IOException, InterruptedException {
+    List<Column> all = columns.stream().flatMap(column -> column.files().stream()).toList();
+    progress.show(
+        "Reading",
+        () -> Column.bytesRead(all) / columns.size(),
+        Column.totalBytes(all) / columns.size());
+    Comparator<Section> bySize =
+        Comparator.comparingLong(each -> each.column.input().sectionBytes(each.index));
+    Parallel.forEach(
+        columns.stream()
+            .flatMap(column -> column.sections().stream())
+            .sorted(bySize.reversed())
+            .toList(),
+        Section::read);
+    return columns.getFirst().rows();
+  }
+
+  /**
+   * Writes the codes as they come: a row without one is a null. Returns where the invalid rows are
+   * listed, if they are.
+   *
+   * @param origins of each column's codes
+   */
+  public @Nullable String write(Output output, List<Table> tables, List<Origin> origins)
+      throws IOException, InterruptedException {
+    Encoding first = columns.getFirst();
+    progress.show("Writing", first::rowsWritten, first.rows());
+    boolean hasInvalid = columns.stream().anyMatch(column -> column.invalid() > 0);
+    String list =
+        hasInvalid ? output.listInvalid(out -> listInvalid(tables.getFirst().layout(), out)) : null;
+    output.write(
+        origins.getFirst().mark(),
+        origins.subList(1, origins.size()),
+        (file, to) -> {
+          tables
+              .get(file)
+              .rewrite()
+              .writeCodes(to, (column, section) -> columns.get(column).codesOf(file, section));
+          return first.rowsOf(file);
+        });
+    return list;
+  }
+
+  private void listInvalid(Layout layout, OutputStream out) throws IOException {
+    for (Encoding column : columns) {
+      for (Section section : column.sections()) {
+        section.listInvalid(layout, columns.size() > 1, out);
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package dev.permacode.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A column that is not in its file, but in the name of a folder above, such as {@code day=mon}. */
+public final class Partition implements Input {
+  private static final String HIVES_NULL = "__HIVE_DEFAULT_PARTITION__";
+  private static final Pattern ESCAPE = Pattern.compile("%(\\p{XDigit}{2})");
+
+  private final Source source;
+  private final TableFile rows;
+  private final String folder;
+  private final byte @Nullable [] value;
+  private final AtomicInteger sectionsBegun = new AtomicInteger();
+
+  Partition(Source source, TableFile rows, String folder) {
+    this.source = source;
+    this.rows = rows;
+    this.folder = folder;
+    String text = folder.substring(folder.indexOf('=') + 1);
+    value = text.isEmpty() || text.equals(HIVES_NULL) ? null : unescape(text);
+  }
+
+  /** The name of the nearest folder above the file that gives the column a value, if one does. */
+  static @Nullable String folderOf(Source source, String column) {
+    String start = column + "=";
+    try {
+      for (Location file : source.location().aliases()) {
+        for (Location above = file.parent(); above != null; above = above.parent()) {
+          if (above.name().regionMatches(true, 0, start, 0, start.length())) {
+            return above.name();
+          }
+        }
+      }
+      return null;
+    } catch (IOException e) {
+      throw source.unreadable(e);
+    }
+  }
+
+  /** Unlike in a URL, a plus and a stray percent sign stand for themselves. */
+  private static byte[] unescape(String text) {
+    return ESCAPE
+        .matcher(new String(text.getBytes(UTF_8), ISO_8859_1))
+        .replaceAll(
+            hex ->
+                Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(hex.group(1)))))
+        .getBytes(ISO_8859_1);
+  }
+
+  public String folder() {
+    return folder;
+  }
+
+  @Override
+  public String columnName() {
+    return folder.substring(0, folder.indexOf('='));
+  }
+
+  @Override
+  public boolean keepsMarks() {
+    return rows.keepsMarks();
+  }
+
+  @Override
+  public Map<String, List<String>> marks() {
+    return rows.marks();
+  }
+
+  @Override
+  public long fingerprintOfColumn() {
+    return source.fingerprint();
+  }
+
+  @Override
+  public int sections() {
+    return rows.sections();
+  }
+
+  @Override
+  public long sectionBytes(int section) {
+    return 0;
+  }
+
+  @Override
+  public long bytesRead() {
+    int begun = sectionsBegun.get();
+    return begun >= sections() ? source.sizeBytes() : source.sizeBytes() / sections() * begun;
+  }
+
+  @Override
+  public Batches<Strings> readValues(int section) {
+    sectionsBegun.incrementAndGet();
+    return repeat(section, value);
+  }
+
+  @Override
+  public Batches<Codes> readCodes(int section) {
+    long code = value == null ? Codes.NONE : Decimals.parseCode(value, 0, value.length);
+    if (code < 0) {
+      throw source.invalid("its folder " + Columns.show(folder) + " does not name a code.");
+    }
+    Batches<Strings> texts = readValues(section);
+    return new Batches<>() {
+      @Override
+      public @Nullable Codes next() {
+        Strings batch = texts.next();
+        return batch == null
+            ? null
+            : new Codes(
+                IntStream.range(0, batch.count())
+                    .mapToLong(row -> batch.isNull(row) ? Codes.NONE : code)
+                    .toArray());
+      }
+
+      @Override
+      public void close() {
+        texts.close();
+      }
+    };
+  }
+
+  @Override
+  public Batches<Strings> repeat(int section, byte @Nullable [] other) {
+    return rows.repeat(section, other);
+  }
+
+  /** A column of the file's own knows best how the file is written. */
+  @Override
+  public Rewrite rewrite(List<Input> columns, NewColumn kind, Layout layout) {
+    return columns.stream()
+        .filter(column -> !(column instanceof Partition))
+        .map(TableFile.class::cast)
+        .findFirst()
+        .orElse(rows)
+        .rewrite(columns, kind, layout);
+  }
+}

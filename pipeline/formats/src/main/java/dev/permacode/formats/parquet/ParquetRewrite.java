@@ -1,0 +1,144 @@
+package dev.permacode.formats.parquet;
+
+import dev.permacode.core.env.InOrder;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.formats.Columns;
+import dev.permacode.formats.Destination;
+import dev.permacode.formats.Input.Layout;
+import dev.permacode.formats.NewColumn;
+import dev.permacode.formats.Rewrite;
+import dev.permacode.formats.Source;
+import dev.permacode.formats.SpareCores;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
+
+/** A Parquet file with new columns. The kept ones are copied without being decoded. */
+final class ParquetRewrite implements Rewrite {
+  private interface Encoders {
+    PageEncoder of(int column, int section);
+  }
+
+  private final Source source;
+  private final List<String> originals;
+  private final NewColumn kind;
+  private final Layout layout;
+
+  ParquetRewrite(Source source, List<String> originals, NewColumn kind, Layout layout) {
+    this.source = source;
+    this.originals = originals;
+    this.kind = kind;
+    this.layout = layout;
+    Columns.checkAbsent(source, List.of(), newNames());
+    if (layout != Layout.NEW_COLUMN_ONLY) {
+      var _ = keptOf(Footer.read(source));
+    }
+  }
+
+  @Override
+  public List<String> newNames() {
+    return kind.namesFor(originals);
+  }
+
+  private FileMetaData keptOf(Footer footer) {
+    source.checkUnchanged();
+    if (layout != Layout.NEW_COLUMN_ONLY) {
+      Columns.checkAbsent(source, footer.names(), newNames());
+      try (RangeReader file = new RangeReader(source)) {
+        ChunkLengths.mend(footer, file);
+        if (layout == Layout.WITHOUT_ORIGINALS) {
+          originals.forEach(column -> ColumnRemoval.remove(footer, column));
+        }
+        // Fails if a column's type is newer than the library, which then can't write it.
+        Thrift.write(footer.metadata());
+      } catch (BadData e) {
+        throw source.invalid(e.problem());
+      }
+    }
+    return footer.metadata();
+  }
+
+  @Override
+  public void writeCodes(Destination to, Cells<Codes> codes) throws IOException {
+    write(
+        to,
+        to.marksOf(newNames()),
+        (column, section) -> new CodeEncoder(codes.of(column, section)));
+  }
+
+  @Override
+  public void writeValues(Destination to, Cells<Strings> values) throws IOException {
+    write(to, Map.of(), (column, section) -> new ValueEncoder(values.of(column, section)));
+  }
+
+  private void write(Destination to, Map<String, String> marks, Encoders encoders)
+      throws IOException {
+    Footer footer = Footer.read(source);
+    // No new column may take the id of one that is left out.
+    int nextFieldId = footer.nextFieldId();
+    FileMetaData kept = keptOf(footer);
+    boolean copies = layout != Layout.NEW_COLUMN_ONLY;
+    TableWriter table =
+        copies ? new TableWriter(to.out(), kept, nextFieldId) : new TableWriter(to.out());
+    List<TableWriter.Column> added =
+        newNames().stream().map(name -> table.addColumn(name, kind)).toList();
+    List<List<RowGroup>> sections = Section.groupsOf(kept);
+    List<SectionPages> allPages = new ArrayList<>();
+    for (int i = 0; i < sections.size() * added.size(); i++) {
+      int section = i / added.size();
+      int column = i % added.size();
+      allPages.add(
+          new SectionPages(source, sections.get(section), () -> encoders.of(column, section)));
+    }
+    // Pages that are made ahead must be copied and kept, which pays only if a core is idle.
+    SpareCores cores = to.cores();
+    try (var _ = cores.occupy();
+        RangeReader file = new RangeReader(source, true);
+        InOrder<SectionPages> inOrder =
+            cores.inOrder(InOrder.each(allPages, pages -> pages.workAhead(cores::areIdle)))) {
+      for (List<RowGroup> groups : sections) {
+        List<SectionPages> pages =
+            added.stream().map(_ -> Objects.requireNonNull(inOrder.next())).toList();
+        for (RowGroup group : groups) {
+          writeRowGroup(table, added, group, copies ? file : null, pages);
+        }
+      }
+      source.checkUnchanged();
+      table.finish(marks);
+    } catch (BadData e) {
+      throw source.invalid(e.problem());
+    } finally {
+      allPages.forEach(SectionPages::close);
+    }
+  }
+
+  /** Copies the group's own columns from {@code file}, unless that is null. */
+  private static void writeRowGroup(
+      TableWriter table,
+      List<TableWriter.Column> added,
+      RowGroup group,
+      @Nullable RangeReader file,
+      List<SectionPages> pages)
+      throws IOException {
+    if (file != null) {
+      for (ColumnChunk chunk : group.columns) {
+        table.copy(chunk.meta_data, file);
+      }
+    }
+    for (int i = 0; i < added.size(); i++) {
+      TableWriter.Column column = added.get(i);
+      while (column.rowsInChunk() < group.num_rows) {
+        column.write(pages.get(i).next());
+      }
+      column.endChunk();
+    }
+    table.endRowGroup(group.num_rows, file == null ? null : group.sorting_columns);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.permacode.formats.parquet;
+
+import dev.permacode.core.strings.Strings;
+import dev.permacode.formats.Batches;
+import dev.permacode.formats.Columns;
+import dev.permacode.formats.Input;
+import dev.permacode.formats.NewColumn;
+import dev.permacode.formats.Rewrite;
+import dev.permacode.formats.Source;
+import dev.permacode.formats.TableFile;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a Parquet file. A load may have thousands of these, so the footer, which can take
+ * megabytes, is not kept but read again for writing.
+ */
+class ParquetRows implements TableFile {
+  final Source source;
+  private final Map<String, List<String>> marks;
+  private final long[] rowsOfSections;
+
+  ParquetRows(Source source, Footer footer) {
+    this.source = source;
+    marks = FooterMarks.read(footer);
+    rowsOfSections =
+        Section.groupsOf(footer.metadata()).stream()
+            .mapToLong(groups -> groups.stream().mapToLong(group -> group.num_rows).sum())
+            .toArray();
+  }
+
+  @Override
+  public final boolean keepsMarks() {
+    return true;
+  }
+
+  @Override
+  public final Map<String, List<String>> marks() {
+    return marks;
+  }
+
+  @Override
+  public final int sections() {
+    return rowsOfSections.length;
+  }
+
+  @Override
+  public final Batches<Strings> repeat(int section, byte @Nullable [] value) {
+    AtomicLong left = new AtomicLong(rowsOfSections[section]);
+    Strings batch = new Strings();
+    return () -> {
+      long rows = Math.min(Batches.ROWS, left.getAndAdd(-Batches.ROWS));
+      batch.clear();
+      while (batch.count() < rows) {
+        if (value == null) {
+          batch.addNull();
+        } else {
+          batch.add(value, 0, value.length);
+        }
+      }
+      return rows > 0 ? batch : null;
+    };
+  }
+
+  @Override
+  public final Rewrite rewrite(List<Input> columns, NewColumn kind, Input.Layout layout) {
+    return new ParquetRewrite(source, Columns.namesOf(columns), kind, layout);
+  }
+}

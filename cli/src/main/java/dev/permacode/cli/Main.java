@@ -4,6 +4,7 @@ import dev.permacode.cli.commands.Commands;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
 import java.security.Security;
+import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -24,7 +25,7 @@ public final class Main {
     Exit exit = new Exit(invocation.caller());
     IntSupplier command = () -> Commands.run(invocation, exit);
     // Decided here, since a signal may come while the command line is being read.
-    if (args.length > 0 && (args[0].equals("node") || args[0].equals("gateway"))) {
+    if (args.length > 0 && List.of("node", "gateway", "worker").contains(args[0])) {
       exit.afterServer(command);
     } else {
       exit.after(command);

@@ -4,7 +4,9 @@ import dev.permacode.cli.local.LocalCluster;
 import dev.permacode.cli.local.Startup;
 import dev.permacode.cli.local.Wishes;
 import dev.permacode.cli.support.Exit;
+import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.Size;
+import dev.permacode.cli.support.Terminal;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Locations;
 import java.io.IOException;
@@ -63,6 +65,15 @@ final class ClusterCommand {
         description = "Node I serves its status page and metrics on P+I.")
     @Nullable Integer httpPort;
 
+    @Option(names = "--no-worker", description = "Start no worker for this user's commands.")
+    boolean noWorker;
+
+    @Option(
+        names = "--worker-memory",
+        paramLabel = "SIZE",
+        description = "The worker's budget. Default: as a command's.")
+    @Nullable Size workerMemory;
+
     @Option(names = "--no-wait", description = "Return at once, or when a new cluster is founded.")
     boolean noWait;
 
@@ -93,6 +104,15 @@ final class ClusterCommand {
       LocalCluster cluster = cluster();
       witness.outside(Path.of(folder)).ifPresent(it -> nodeOptions.put(WitnessOption.NAME, it));
       Startup started = cluster.start(new Wishes(nodes, basePort, nodeMemory, nodeOptions, tls));
+      String trouble = noWorker ? "" : cluster.startWorker(workerMemory);
+      if (!trouble.isEmpty()) {
+        Invocation.current()
+            .caller()
+            .messages()
+            .println(
+                "permacode: There is no worker, so commands do their own work. "
+                    + Terminal.message(trouble));
+      }
       if (noWait) {
         started.awaitFounded(timeout);
       } else {
@@ -110,7 +130,7 @@ final class ClusterCommand {
     }
   }
 
-  @Command(name = "stop", description = "Stop every node. The data stays.")
+  @Command(name = "stop", description = "Stop every node, and the worker. The data stays.")
   static final class Stop extends InFolder {
     record Stopped(int stopped) {}
 

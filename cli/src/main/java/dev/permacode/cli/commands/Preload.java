@@ -31,9 +31,21 @@ final class Preload {
 
   private static CompletableFuture<?> tls = CompletableFuture.completedFuture(null);
 
+  private static volatile boolean isWorker;
+
   private Preload() {}
 
+  /** Once for all of its commands. */
+  static void inWorker() {
+    start("worker");
+    awaitNetwork();
+    isWorker = true;
+  }
+
   static void start(String... args) {
+    if (isWorker) {
+      return;
+    }
     if (!Invocation.current().variable(ClientCommand.CREDENTIAL_VARIABLE).isEmpty()
         || Stream.of(args).anyMatch(word -> word.startsWith("--credential"))) {
       tls = NETWORK.thenCompose(_ -> inBackground(NettyTransport::preloadTls));

@@ -9,6 +9,7 @@ import dev.permacode.authority.Authority;
 import dev.permacode.authority.CredentialFolder;
 import dev.permacode.cli.local.LocalNode.Launch;
 import dev.permacode.cli.support.Folders;
+import dev.permacode.cli.support.Size;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Role;
 import dev.permacode.pipeline.support.Json;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster of processes on this machine, with everything about it in one folder. */
 public final class LocalCluster {
@@ -76,6 +78,17 @@ public final class LocalCluster {
     }
   }
 
+  /** Starts the worker unless it is running. Returns why it could not, or else nothing. */
+  public String startWorker(@Nullable Size memory) throws IOException, InterruptedException {
+    try (FileChannel _ = lock()) {
+      List<String> arguments = new ArrayList<>(List.of("--cluster", settings().seedList()));
+      if (memory != null) {
+        arguments.addAll(List.of("--memory", memory.toString()));
+      }
+      return new WorkerProcess(folder).start(arguments);
+    }
+  }
+
   /** The folder may hold other things, and one of them might have this name. */
   private void checkAddressFile() throws IOException {
     if (Files.exists(addressFile)
@@ -119,6 +132,7 @@ public final class LocalCluster {
           "There is no cluster in " + folder + ". Give the --dir that it was started with.");
     }
     try (FileChannel _ = lock()) {
+      new WorkerProcess(folder).stop(grace);
       List<LocalNode> nodes = nodes(settings());
       List<Running> running =
           Parallel.map(nodes, node -> node.process().map(process -> new Running(node, process)))
@@ -126,12 +140,12 @@ public final class LocalCluster {
               .flatMap(Optional::stream)
               .toList();
       running.forEach(each -> each.process.destroy());
-      wake(running);
+      Daemon.wake(running.stream().map(Running::process).toList());
       if (!await(grace, () -> running.stream().allMatch(Running::hasEnded))) {
         kill(running);
       }
       for (LocalNode node : nodes) {
-        node.forgetProcess();
+        node.daemon().forgetProcess();
       }
       return running.size();
     }
@@ -154,23 +168,15 @@ public final class LocalCluster {
     }
   }
 
-  /** A paused process acts on SIGTERM only after SIGCONT, which Java can't send. */
-  private static void wake(List<Running> running) throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -CONT \"$@\"", "sh"));
-    running.forEach(each -> command.add(Long.toString(each.process.pid())));
-    new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor();
-  }
-
   private record Running(LocalNode node, ProcessHandle process) {
     /** The port is closed last, after the process's arguments have gone. */
     boolean hasEnded() {
       return !process.isAlive()
-          || (!node.isThisNode(process.pid()) && Ports.isFree(node.address().port()));
+          || (!node.daemon().isThis(process.pid()) && Ports.isFree(node.address().port()));
     }
   }
 
-  private static boolean await(Duration patience, BooleanSupplier condition)
-      throws InterruptedException {
+  static boolean await(Duration patience, BooleanSupplier condition) throws InterruptedException {
     long start = System.nanoTime();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - start >= patience.toNanos()) {

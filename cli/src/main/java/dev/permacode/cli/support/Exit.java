@@ -27,7 +27,7 @@ public final class Exit {
   public static final int UNSETTLED = 3;
 
   /** How long an interrupted command gets to clean up. */
-  private static final Duration TO_CLEAN_UP = Duration.ofSeconds(30);
+  public static final Duration TO_CLEAN_UP = Duration.ofSeconds(30);
 
   private static final String OUT_OF_MEMORY = "Out of memory. Allow more with --memory.";
 

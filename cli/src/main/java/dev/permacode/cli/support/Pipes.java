@@ -29,17 +29,11 @@ public final class Pipes {
   }
 
   /** Unlike {@code System.out}, it hides no errors. */
-  static OutputStream output() {
-    FileChannel out = new FileOutputStream(FileDescriptor.out).getChannel();
-    return new OutputStream() {
+  public static OutputStream output(FileDescriptor stream) {
+    FileChannel out = new FileOutputStream(stream).getChannel();
+    return new BlockOutput() {
       @Override
-      public void write(int oneByte) throws IOException {
-        write(new byte[] {(byte) oneByte}, 0, 1);
-      }
-
-      @Override
-      public void write(byte[] bytes, int start, int length) throws IOException {
-        ByteBuffer rest = ByteBuffer.wrap(bytes, start, length);
+      protected void write(ByteBuffer rest) throws IOException {
         while (rest.hasRemaining()) {
           waitIfNone(out.write(rest));
         }

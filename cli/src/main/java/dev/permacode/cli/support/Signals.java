@@ -20,7 +20,7 @@ public final class Signals {
   private static final int SIGHUP = 1;
   private static final int SIGINT = 2;
   private static final int SIGTERM = 15;
-  private static final long STOPS = 1L << (SIGHUP - 1) | 1L << (SIGINT - 1) | 1L << (SIGTERM - 1);
+  public static final long STOPS = 1L << (SIGHUP - 1) | 1L << (SIGINT - 1) | 1L << (SIGTERM - 1);
   private static final int SIGNAL_SET_LONGS = 16;
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
 

@@ -16,7 +16,7 @@ final class ThisProcess implements Caller {
 
   @Override
   public OutputStream output() {
-    return Pipes.output();
+    return Pipes.output(FileDescriptor.out);
   }
 
   @Override

@@ -55,6 +55,7 @@ public record Cluster(
   /** Stops the nodes, and kills any that the product's own command leaves. */
   public void stop() throws IOException {
     List<ProcessHandle> nodes = runningNodes();
+    nodes.addAll(worker());
     try {
       if (!nodes.isEmpty()) {
         Child.run(clusterCommand("stop"));
@@ -98,14 +99,19 @@ public record Cluster(
   public List<ProcessHandle> runningNodes() throws IOException {
     List<ProcessHandle> nodes = new ArrayList<>();
     for (int node = 0; node < size; node++) {
-      nodes.addAll(process(node));
+      nodes.addAll(process("node-" + node));
     }
     return nodes;
   }
 
-  /** The node's process, if it runs. An old pid file may name a stranger, so check its command. */
-  private List<ProcessHandle> process(int node) throws IOException {
-    Path pidFile = folder.resolve("node-" + node + ".pid");
+  /** The one that does the commands' work, if there is one. */
+  List<ProcessHandle> worker() throws IOException {
+    return process("worker");
+  }
+
+  /** The process, if it runs. An old pid file may name a stranger, so check its command. */
+  private List<ProcessHandle> process(String name) throws IOException {
+    Path pidFile = folder.resolve(name + ".pid");
     if (!Files.exists(pidFile)) {
       return List.of();
     }
@@ -115,7 +121,7 @@ public record Cluster(
   }
 
   public ProcessHandle node(int node) throws IOException {
-    return process(node).stream()
+    return process("node-" + node).stream()
         .findAny()
         .orElseThrow(() -> new BenchException("Node " + node + " is not running."));
   }

@@ -161,7 +161,7 @@ public final class Lab implements Closeable {
             .mapToDouble(
                 node -> Proc.coreSeconds(node) - coreSecondsWhenIdle.getOrDefault(node, 0.0))
             .sum();
-    Measured<T> measured = Meter.measure(nodes, work);
+    Measured<T> measured = Meter.measure(nodes, cluster.worker(), work);
     nodes.forEach(node -> coreSecondsWhenIdle.put(node, Proc.coreSeconds(node)));
     measured.figures().with("nodes_between_core_s", meanwhile);
     return measured;

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 
 /**
  * Measures one piece of work from outside: wall time, and the processor time and memory of the
- * commands it runs and of the nodes. The nodes are followed until they are idle again.
+ * commands it runs, with their worker, and of the nodes. The nodes are followed until they are idle
+ * again.
  */
 public final class Meter {
   private static final Duration SAMPLE_EVERY = Duration.ofMillis(100);
@@ -19,6 +20,7 @@ public final class Meter {
   private static final double IDLE_CORES_A_NODE = 0.1;
 
   private final List<ProcessHandle> nodes;
+  private final List<ProcessHandle> workers;
   private final Map<ProcessHandle, Double> nodeCoreSeconds = new HashMap<>();
   private final long readBefore;
   private final long writtenBefore;
@@ -34,19 +36,21 @@ public final class Meter {
   /** What the work returned, and what it cost. */
   public record Measured<T>(T result, Figures figures) {}
 
-  private Meter(List<ProcessHandle> nodes) {
+  private Meter(List<ProcessHandle> nodes, List<ProcessHandle> workers) {
+    this.workers = workers;
     this.nodes = nodes;
     this.readBefore = diskBytes("read_bytes");
     this.writtenBefore = diskBytes("write_bytes");
   }
 
-  static <T> Measured<T> measure(List<ProcessHandle> nodes, Work<T> work) throws IOException {
-    return new Meter(nodes).run(work);
+  static <T> Measured<T> measure(
+      List<ProcessHandle> nodes, List<ProcessHandle> workers, Work<T> work) throws IOException {
+    return new Meter(nodes, workers).run(work);
   }
 
   /** For work that no node takes part in. */
   public static <T> Measured<T> alone(Work<T> work) throws IOException {
-    return measure(List.of(), work);
+    return measure(List.of(), List.of(), work);
   }
 
   public static double secondsSince(long startNanos) {
@@ -62,14 +66,14 @@ public final class Meter {
 
   private <T> Measured<T> run(Work<T> work) throws IOException {
     double nodesBefore = sample();
-    double writerBefore = Proc.endedChildrenCoreSeconds();
+    double writerBefore = writerCoreSeconds();
     Thread.ofPlatform().daemon().start(this::sampleUntilFinished);
     try {
       double machineBefore = Proc.machineCoreSeconds();
       long start = System.nanoTime();
       T result = work.run();
       double wall = secondsSince(start);
-      double writer = Proc.endedChildrenCoreSeconds() - writerBefore;
+      double writer = writerCoreSeconds() - writerBefore;
       double others = Proc.machineCoreSeconds() - machineBefore - writer - (sample() - nodesBefore);
       double settling = awaitIdleNodes();
       Figures figures = figures(wall, writer, sample() - nodesBefore, settling);
@@ -77,6 +81,10 @@ public final class Meter {
     } finally {
       finished = true;
     }
+  }
+
+  private double writerCoreSeconds() throws IOException {
+    return Proc.endedChildrenCoreSeconds() + workers.stream().mapToDouble(Proc::coreSeconds).sum();
   }
 
   private synchronized Figures figures(
@@ -128,7 +136,9 @@ public final class Meter {
    * Notes peak memory, and returns the nodes' processor time. A dead node keeps its last figure.
    */
   private synchronized double sample() {
-    writerPeakBytes = Math.max(writerPeakBytes, total(Child.running(), "VmHWM"));
+    writerPeakBytes =
+        Math.max(
+            writerPeakBytes, total(Child.running(), "VmHWM") + total(workers.stream(), "VmRSS"));
     nodesPeakBytes = Math.max(nodesPeakBytes, total(nodes.stream(), "RssAnon"));
     nodes.forEach(node -> nodeCoreSeconds.merge(node, Proc.coreSeconds(node), Math::max));
     return nodeCoreSeconds.values().stream().mapToDouble(Double::doubleValue).sum();

@@ -1,0 +1,209 @@
+package dev.permacode.cli.handoff;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.permacode.cli.handoff.Wire.Kind;
+import dev.permacode.cli.handoff.Wire.Message;
+import dev.permacode.cli.support.BlockOutput;
+import dev.permacode.cli.support.Exit;
+import dev.permacode.cli.support.Pipes;
+import dev.permacode.cli.support.Signals;
+import dev.permacode.cli.support.Terminal;
+import dev.permacode.core.FileErrors;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.ConnectException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The process that bin/permacode starts when a worker is idle. It hands over the command, and then
+ * only carries streams and signals. Every class that it loads delays every command, so it has no
+ * lambdas and no libraries.
+ */
+public final class Front {
+  private static final long NANOS_BETWEEN_LOOKS = 50_000_000;
+
+  /** A worker that is paused must not hold commands up. */
+  private static final int LOOKS_FOR_ACCEPTANCE = 40;
+
+  private final String[] arguments;
+  private final Wire wire;
+
+  /** Set by whichever comes first: the worker's acceptance, or the end of the wait for it. */
+  private final AtomicBoolean decided = new AtomicBoolean();
+
+  private volatile String advice = "";
+
+  private Front(String[] arguments, Wire wire) {
+    this.arguments = arguments;
+    this.wire = wire;
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Path socket = Path.of(System.getProperty("permacode.socket"));
+    try (SocketChannel channel = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+      Front front = new Front(arguments, new Wire(channel));
+      front.new Watch().start();
+      if (front.isAccepted(channel, socket)) {
+        Runtime.getRuntime().halt(front.serve());
+      }
+    }
+    List<String> command = new ArrayList<>(List.of("env", "PERMACODE_LOCAL=1"));
+    command.add(System.getProperty("permacode.launcher"));
+    command.addAll(List.of(arguments));
+    Libc.replaceProcess(command);
+  }
+
+  private boolean isAccepted(SocketChannel channel, Path socket) throws IOException {
+    try {
+      channel.connect(UnixDomainSocketAddress.of(socket));
+      wire.send(
+          Kind.OFFER,
+          String.join(
+              "\0",
+              Files.readSymbolicLink(Path.of("/proc/self")).toString(),
+              Files.readSymbolicLink(Path.of("/proc/self/ns/pid")).toString(),
+              System.getProperty("permacode.terminal", "false"),
+              String.join("\0", arguments)));
+      return wire.receive().kind == Kind.ACCEPT && !decided.getAndSet(true);
+    } catch (ConnectException workerWasKilled) {
+      Files.deleteIfExists(socket);
+      return false;
+    } catch (IOException busyOrSilent) {
+      return false;
+    }
+  }
+
+  /** Returns the command's exit status. */
+  private int serve() {
+    Pump output = new Pump(FileDescriptor.out);
+    Pump error = new Pump(FileDescriptor.err);
+    try {
+      wire.send(Kind.ACCEPT, "");
+      output.start();
+      error.start();
+      while (true) {
+        Message message = wire.receive();
+        switch (message.kind) {
+          case READ -> new Feeder().start();
+          case OUTPUT -> output.queue.add(message);
+          case ERROR -> error.queue.add(message);
+          case ADVICE -> advice = message.text();
+          case ANY_SIGNAL -> wire.send(Kind.ANY_SIGNAL, askedToStop() ? "yes" : "");
+          case EXIT -> {
+            return Integer.parseInt(message.text());
+          }
+          default -> throw new IOException("not a worker's message");
+        }
+      }
+    } catch (IOException workerEnded) {
+      return cutShort("The worker that was running this command has ended. Its log may say why.");
+    }
+  }
+
+  private int cutShort(String cause) {
+    boolean isLoad = arguments[0].equals("load");
+    String toDo = advice.isEmpty() ? "Run the same command again." : advice;
+    System.err.println("permacode: " + Terminal.message(cause + " " + toDo));
+    return isLoad || !advice.isEmpty() ? Exit.UNSETTLED : Exit.FAILED;
+  }
+
+  /** As {@link Signals#askedToStop}, without the time that it takes to link a native call. */
+  private static boolean askedToStop() throws IOException {
+    try (FileInputStream in = new FileInputStream("/proc/self/status")) {
+      String status = new String(in.readAllBytes(), ISO_8859_1);
+      int end = status.indexOf('\n', status.indexOf("\nShdPnd:") + 1);
+      return (Long.parseLong(status, end - 8, end, 16) & Signals.STOPS) != 0;
+    }
+  }
+
+  /** A thread that has nothing left to do once the worker has gone. */
+  private abstract static class Helper extends Thread {
+    Helper() {
+      setDaemon(true);
+    }
+
+    abstract void work() throws IOException, InterruptedException;
+
+    @Override
+    public final void run() {
+      try {
+        work();
+      } catch (IOException | InterruptedException workerEnded) {
+        // The main thread reports it.
+      }
+    }
+  }
+
+  private final class Watch extends Helper {
+    @Override
+    void work() throws IOException, InterruptedException {
+      for (int look = 0; !decided.get() || !askedToStop(); look++) {
+        if (look == LOOKS_FOR_ACCEPTANCE && !decided.getAndSet(true)) {
+          wire.close();
+        }
+        LockSupport.parkNanos(NANOS_BETWEEN_LOOKS);
+      }
+      wire.send(Kind.SIGNAL, "");
+      Thread.sleep(Exit.TO_CLEAN_UP);
+      Runtime.getRuntime().halt(cutShort("Interrupted, and the worker did not stop in time."));
+    }
+  }
+
+  /** Each stream has a thread, since a full pipe must hold up nothing else. */
+  private final class Pump extends Helper {
+    final BlockingQueue<Message> queue = new LinkedBlockingQueue<>();
+    private final FileDescriptor stream;
+
+    Pump(FileDescriptor stream) {
+      this.stream = stream;
+    }
+
+    @Override
+    void work() throws IOException, InterruptedException {
+      OutputStream out = Pipes.output(stream);
+      while (true) {
+        Message message = queue.take();
+        String error = "";
+        try {
+          out.write(message.bytes);
+        } catch (IOException e) {
+          error = FileErrors.reason(e);
+        }
+        wire.send(message.kind, error);
+      }
+    }
+  }
+
+  private final class Feeder extends Helper {
+    @Override
+    void work() throws IOException {
+      String error = "";
+      try {
+        Pipes.copyInput(
+            new BlockOutput() {
+              @Override
+              protected void write(ByteBuffer bytes) throws IOException {
+                wire.send(Kind.INPUT, bytes);
+              }
+            });
+      } catch (IOException e) {
+        error = FileErrors.reason(e);
+      }
+      wire.send(Kind.READ, error);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.permacode.cli.handoff;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/** What the JDK can't do to its own process. */
+@SuppressWarnings("restricted")
+final class Libc {
+  private Libc() {}
+
+  static void setUmask(int mask) {
+    call("umask", FunctionDescriptor.of(JAVA_INT, JAVA_INT), mask);
+  }
+
+  /** The command keeps this process's id, streams and pending signals. */
+  static void replaceProcess(List<String> command) throws IOException {
+    MemorySegment words = Arena.global().allocate(ADDRESS, command.size() + 1L);
+    for (int i = 0; i < command.size(); i++) {
+      words.setAtIndex(ADDRESS, i, Arena.global().allocateFrom(command.get(i)));
+    }
+    call("execvp", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS), words.get(ADDRESS, 0), words);
+    throw new IOException(command.getFirst() + " can't be run");
+  }
+
+  private static void call(String name, FunctionDescriptor type, Object... arguments) {
+    Linker linker = Linker.nativeLinker();
+    try {
+      linker
+          .downcallHandle(linker.defaultLookup().findOrThrow(name), type)
+          .invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package dev.permacode.cli.handoff;
+
+import dev.permacode.cli.handoff.Wire.Kind;
+import dev.permacode.cli.support.Exit;
+import dev.permacode.cli.support.Invocation;
+import dev.permacode.cli.support.Terminal;
+import dev.permacode.cli.support.Times;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.pipeline.support.IdleHeap;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Locations;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntBiFunction;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the commands that its own user's {@link Front}s hand over. It takes one at a time, so each
+ * has all of the memory and the umask to itself, and none waits for another that waits for it.
+ */
+public final class LocalWorker implements Closeable {
+  private static final Logger LOG = Logger.getLogger(LocalWorker.class.getName());
+
+  /** How long a worker that is told to stop lets its command go on. */
+  private static final Duration TO_FINISH = Duration.ofSeconds(20);
+
+  private final Circumstances own = Circumstances.of("self");
+  private final Map<String, String> traits = own.traits();
+  private final Map<String, String> s3Settings = own.s3Settings();
+  private final IdleHeap heap = new IdleHeap();
+  private final Semaphore turn = new Semaphore(1);
+  private final ToIntBiFunction<Invocation, Exit> commands;
+  private final WorkerSocket socket;
+  private int umask;
+  private volatile @Nullable Call current;
+
+  public LocalWorker(String socketPrefix, ToIntBiFunction<Invocation, Exit> commands)
+      throws IOException {
+    if (!own.isComplete()) {
+      throw PermacodeException.invalid("This system's /proc tells too little for a worker.");
+    }
+    this.commands = commands;
+    umask = own.umask();
+    socket = new WorkerSocket(socketPrefix);
+  }
+
+  public void start() {
+    Thread.UncaughtExceptionHandler usual =
+        Objects.requireNonNull(Thread.getDefaultUncaughtExceptionHandler());
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          Call call = current;
+          if (call != null && failure instanceof Error error) {
+            call.endWorker(error);
+          }
+          usual.uncaughtException(thread, failure);
+        });
+    Thread.ofPlatform().daemon().name("socket").start(this::acceptAll);
+  }
+
+  private void acceptAll() {
+    try (socket) {
+      while (true) {
+        Wire wire = socket.accept();
+        Thread.ofPlatform().daemon().name("from-front").start(() -> serve(wire));
+      }
+    } catch (IOException e) {
+      LOG.info("Taking no more commands" + (e instanceof ClosedChannelException ? "." : ": " + e));
+    }
+  }
+
+  private void serve(Wire wire) {
+    try (wire) {
+      List<String> offer = List.of(wire.receive().text().split("\0", -1));
+      Call call;
+      try {
+        call = admit(offer, wire);
+      } catch (IOException | InvalidPathException obstacle) {
+        LOG.info(
+            "A command does its own work: "
+                + Terminal.cell(String.valueOf(obstacle.getMessage()))
+                + ".");
+        wire.send(Kind.DECLINE, "");
+        return;
+      }
+      call.serve(wire);
+    } catch (IOException | InterruptedException frontEnded) {
+      // Its command was never begun.
+    }
+  }
+
+  /** Fails unless the command would behave here as in a process of its own. */
+  private Call admit(List<String> offer, Wire wire) throws IOException {
+    String namespace = Files.readSymbolicLink(own.process().resolve("ns/pid")).toString();
+    require(offer.size() > 3 && offer.get(1).equals(namespace), "it is in another container");
+    Circumstances front = Circumstances.of(offer.getFirst());
+    List<String> arguments = offer.subList(3, offer.size());
+    requireSame(traits, front.traits());
+    if (arguments.stream().anyMatch(word -> word.contains(Locations.S3))) {
+      requireSame(s3Settings, front.s3Settings());
+    }
+    Path folder = front.folder();
+    String credential = front.environment().getOrDefault("PERMACODE_CREDENTIAL", "");
+    for (String word : Stream.concat(arguments.stream(), Stream.of(credential)).toList()) {
+      require(
+          !leadsIntoProc(folder.resolve(word.replaceFirst("^--[a-z-]+=", ""))),
+          "it names one of its own open files");
+    }
+    String temporary = front.environment().getOrDefault("TMPDIR", "");
+    FrontCaller caller =
+        new FrontCaller(
+            wire,
+            Boolean.parseBoolean(offer.get(2)),
+            folder.resolve(temporary.isEmpty() ? "/tmp" : temporary));
+    Call call =
+        new Call(new Invocation(arguments, folder, front.environment(), caller), caller, front);
+    require(turn.tryAcquire(), "the worker is busy");
+    return call;
+  }
+
+  /** As /dev/stdin and /dev/fd/3 do, which are other files in each process. */
+  private static boolean leadsIntoProc(Path path) throws IOException {
+    return new LocalFile(path)
+        .aliases().stream().anyMatch(alias -> alias.toString().startsWith("/proc/"));
+  }
+
+  private static void requireSame(Map<String, String> own, Map<String, String> other)
+      throws IOException {
+    List<String> differing =
+        Stream.concat(own.keySet().stream(), other.keySet().stream())
+            .filter(name -> !Objects.equals(own.get(name), other.get(name)))
+            .distinct()
+            .toList();
+    require(differing.isEmpty(), "it differs from the worker in " + String.join(", ", differing));
+  }
+
+  private static void require(boolean condition, String obstacle) throws IOException {
+    if (!condition) {
+      throw new IOException(obstacle);
+    }
+  }
+
+  /** A command that has the worker's turn. */
+  private final class Call {
+    private final Invocation invocation;
+    private final FrontCaller caller;
+    private final Circumstances front;
+    private final Exit exit;
+    private final Thread thread = Thread.ofPlatform().daemon().name("command").unstarted(this::run);
+
+    Call(Invocation invocation, FrontCaller caller, Circumstances front) {
+      this.invocation = invocation;
+      this.caller = caller;
+      this.front = front;
+      this.exit = new Exit(caller);
+    }
+
+    void serve(Wire wire) throws IOException, InterruptedException {
+      current = this;
+      socket.showBusy(true);
+      try (caller) {
+        wire.send(Kind.ACCEPT, "");
+        caller.listen(thread::start, thread::interrupt);
+      } finally {
+        if (thread.getState() == Thread.State.NEW) {
+          endTurn();
+        } else if (!thread.join(Exit.TO_CLEAN_UP)) {
+          LOG.severe("A command did not stop in time. Check whether its disk hangs.");
+          Runtime.getRuntime().halt(Exit.FAILED);
+        }
+      }
+    }
+
+    private void run() {
+      long startNanos = System.nanoTime();
+      int status;
+      try {
+        if (umask != front.umask()) {
+          Libc.setUmask(front.umask());
+          umask = front.umask();
+        }
+        status = commands.applyAsInt(invocation, exit);
+      } catch (RuntimeException e) {
+        status = exit.report(e);
+      }
+      LOG.info(
+          "Ran %s for process %s: status %d after %.3f s."
+              .formatted(
+                  Terminal.cell(invocation.arguments().getFirst()),
+                  front.process().getFileName(),
+                  status,
+                  Times.seconds(Times.since(startNanos))));
+      // First, so that the script's next command finds the worker idle.
+      endTurn();
+      caller.exit(status);
+      heap.tidy();
+    }
+
+    private void endTurn() {
+      current = null;
+      socket.showBusy(false);
+      turn.release();
+    }
+
+    /** After an error such as a full heap, nothing in the process can be trusted. */
+    void endWorker(Error error) {
+      try {
+        socket.close();
+        caller.exit(exit.report(error));
+        // The answer comes, or the front ends, only after it has heard its status.
+        var _ = caller.askedToStop();
+        LOG.severe("Ending after " + error);
+      } catch (IOException e) {
+        LOG.severe("Ending after " + error + " and " + e);
+      } finally {
+        Runtime.getRuntime().halt(Exit.FAILED);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+    try {
+      var _ = turn.tryAcquire(TO_FINISH.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

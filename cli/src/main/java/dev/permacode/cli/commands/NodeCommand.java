@@ -26,6 +26,10 @@ import picocli.CommandLine.Option;
 final class NodeCommand implements Callable<Integer> {
   private static final Size LEAST_FOR_VOTER = new Size(256);
   private static final long CATALOG_HEAP_BYTES = 128L << 20;
+  private static final long JVM_BYTES = 96L << 20;
+
+  /** Without --memory the launcher gives the heap a sixth of the machine. */
+  private static final int DEFAULT_BUDGET_PER_HEAP = 3;
 
   /** How long a node that is told to stop goes on serving the loads that it has begun. */
   private static final Duration HANDOVER = Duration.ofSeconds(20);
@@ -55,9 +59,13 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--rack", paramLabel = "NAME", description = "Replicas go to different racks.")
   @Nullable String rack;
 
-  /** Only checked here: the launcher has sized the JVM by it. */
+  /** The launcher has sized the heap by it. */
   @Option(names = "--memory", paramLabel = "SIZE", description = "This process's whole budget.")
   @Nullable Size memory;
+
+  /** For benchmarks of scaled-down nodes: the cache's size, whatever the budget leaves. */
+  @Option(names = "--cache-mib", hidden = true)
+  @Nullable Long cacheMebibytes;
 
   @Option(
       names = "--http",
@@ -78,6 +86,12 @@ final class NodeCommand implements Callable<Integer> {
     this.exit = exit;
   }
 
+  /** What the heap, the JVM and the buffers leave of the budget. */
+  private long cacheBytes(long heap) {
+    long budget = memory == null ? heap * DEFAULT_BUDGET_PER_HEAP : memory.mebibytes() << 20;
+    return Math.max(budget / 16, budget - heap - JVM_BYTES - budget / 12);
+  }
+
   @Override
   public Integer call() throws Exception {
     UsageException.check(!data.isEmpty(), "--data is empty.");
@@ -96,10 +110,11 @@ final class NodeCommand implements Callable<Integer> {
     UsageException.check(http != null || httpNames.given.isEmpty(), "--http-name needs --http.");
     List<String> names = httpNames.with(options.address());
     Logger.getLogger("").setLevel(Level.INFO);
-    if (options.isVoter()) {
-      long heap = options.memoryBytes();
-      options = options.withMemoryBytes(heap - Math.min(heap / 2, CATALOG_HEAP_BYTES));
-    }
+    long heap = options.memoryBytes();
+    options =
+        options.withMemory(
+            options.isVoter() ? heap - Math.min(heap / 2, CATALOG_HEAP_BYTES) : heap,
+            cacheMebibytes == null ? cacheBytes(heap) : cacheMebibytes << 20);
     PortSecurity security = ports.security();
     Path folder = Locations.localPath(data);
     try (NodeProcess process =

@@ -126,7 +126,7 @@ record Settings(
     return arguments;
   }
 
-  /** By default nodes share half of the machine. The rest is for writers and the page cache. */
+  /** By default nodes share half of the machine. The rest is for writers. */
   private long mebibytesEach() {
     if (nodeMebibytes > 0) {
       return nodeMebibytes;

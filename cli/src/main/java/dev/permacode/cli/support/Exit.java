@@ -85,7 +85,7 @@ public final class Exit {
 
   /** Others may be waiting for that thread, and with a full heap nothing can be cleaned up. */
   private synchronized void threadDied(Thread thread, Throwable failure) {
-    // A server outlives other errors, such as a fault on a mapped file that was cut short.
+    // A server outlives other errors.
     if (!(failure instanceof OutOfMemoryError || (interruptible && failure instanceof Error))) {
       failure.printStackTrace();
       return;

@@ -30,6 +30,16 @@ public interface Disk {
     return open(name);
   }
 
+  /** Like {@link #open}, for a file that the caller caches. Reads come from the device. */
+  default File openBulk(String name) {
+    return open(name);
+  }
+
+  /** Up to so many bytes, for a cache of this folder's files. */
+  default Memory newCacheMemory(long bytes) {
+    return new HeapMemory(bytes);
+  }
+
   /** The size of the file that has this name now, if any has. */
   default OptionalLong size(String name) {
     if (!list().contains(name)) {
@@ -68,35 +78,11 @@ public interface Disk {
 
   long freeBytes();
 
-  /** Whether reads have lately missed the cache, so that {@link File#readAhead} pays. */
-  default boolean isCold() {
-    return false;
-  }
-
   /** An open file, which many threads may read and write at once. */
   interface File extends AutoCloseable {
     long size();
 
     void read(long position, byte[] into, int offset, int length);
-
-    /** Hints that these bytes will soon be read. It doesn't wait for them, and never fails. */
-    default void readAhead(long position, long length) {}
-
-    /**
-     * Hints that these bytes are wanted in the processor's cache. The waits of calls in quick
-     * succession overlap. The result means nothing, but unless it is kept nothing is fetched.
-     */
-    default int prefetch(long position, int length) {
-      return 0;
-    }
-
-    /**
-     * The same open file, read in a way that may be slower but reports a bad sector or a lost end
-     * at once. It closes with this one.
-     */
-    default File unmapped() {
-      return this;
-    }
 
     void write(long position, byte[] from, int offset, int length);
 

@@ -62,11 +62,7 @@ public class LocalDisk implements Disk {
 
   @Override
   public File open(String name) {
-    return fileOf(io(() -> FileChannel.open(folder.resolve(name))));
-  }
-
-  protected final File fileOf(FileChannel channel) {
-    return new ChannelFile(channel);
+    return new ChannelFile(io(() -> FileChannel.open(folder.resolve(name))));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.permacode.server;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Memory;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.server.replica.DiskWatch;
@@ -137,8 +138,13 @@ final class NodeDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public boolean isCold() {
-    return disk.isCold();
+  public File openBulk(String name) {
+    return disk.openBulk(name);
+  }
+
+  @Override
+  public Memory newCacheMemory(long bytes) {
+    return disk.newCacheMemory(bytes);
   }
 
   /** Waits for the changes that have begun. */

@@ -18,6 +18,7 @@ import java.util.Optional;
  *     journal/voters.md.
  * @param rack replicas of a shard are kept in different racks where that is possible
  * @param memoryBytes the heap that the node may use
+ * @param cacheBytes the cache of strings and indexes, which is outside the heap
  * @param repairAfter how long a node may be down before its replicas are rebuilt elsewhere
  * @param abandonAfter how long a load may have no living writer before it is aborted
  * @param scrubEvery how often every stored page is checked
@@ -30,11 +31,14 @@ public record NodeOptions(
     List<Address> allNodes,
     String rack,
     long memoryBytes,
+    long cacheBytes,
     Duration repairAfter,
     Duration abandonAfter,
     Duration scrubEvery,
     int fanOut,
     Optional<Reply.Papers> papers) {
+
+  private static final long DEFAULT_CACHE_BYTES = 64 << 20;
 
   public static NodeOptions defaults(Address address, List<Address> seeds) {
     return new NodeOptions(
@@ -43,6 +47,7 @@ public record NodeOptions(
         List.of(),
         "",
         Runtime.getRuntime().maxMemory(),
+        DEFAULT_CACHE_BYTES,
         Duration.ofMinutes(2),
         Duration.ofMinutes(1),
         Duration.ofHours(24),
@@ -66,6 +71,7 @@ public record NodeOptions(
         value,
         rack,
         memoryBytes,
+        cacheBytes,
         repairAfter,
         abandonAfter,
         scrubEvery,
@@ -80,6 +86,7 @@ public record NodeOptions(
         allNodes,
         value,
         memoryBytes,
+        cacheBytes,
         repairAfter,
         abandonAfter,
         scrubEvery,
@@ -88,12 +95,17 @@ public record NodeOptions(
   }
 
   public NodeOptions withMemoryBytes(long value) {
+    return withMemory(value, cacheBytes);
+  }
+
+  public NodeOptions withMemory(long heap, long cache) {
     return new NodeOptions(
         address,
         seeds,
         allNodes,
         rack,
-        value,
+        heap,
+        cache,
         repairAfter,
         abandonAfter,
         scrubEvery,
@@ -108,6 +120,7 @@ public record NodeOptions(
         allNodes,
         rack,
         memoryBytes,
+        cacheBytes,
         value,
         abandonAfter,
         scrubEvery,
@@ -122,6 +135,7 @@ public record NodeOptions(
         allNodes,
         rack,
         memoryBytes,
+        cacheBytes,
         repairAfter,
         value,
         scrubEvery,
@@ -136,6 +150,7 @@ public record NodeOptions(
         allNodes,
         rack,
         memoryBytes,
+        cacheBytes,
         repairAfter,
         abandonAfter,
         value,
@@ -153,6 +168,7 @@ public record NodeOptions(
         allNodes,
         rack,
         memoryBytes,
+        cacheBytes,
         repairAfter,
         abandonAfter,
         scrubEvery,
@@ -167,6 +183,7 @@ public record NodeOptions(
         allNodes,
         rack,
         memoryBytes,
+        cacheBytes,
         repairAfter,
         abandonAfter,
         scrubEvery,

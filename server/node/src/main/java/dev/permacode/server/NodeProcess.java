@@ -19,8 +19,8 @@ import dev.permacode.net.NettyTransport;
 import dev.permacode.net.Service;
 import dev.permacode.server.replica.Membership;
 import dev.permacode.server.witness.Witness;
+import dev.permacode.storage.DirectDisk;
 import dev.permacode.storage.Headroom;
-import dev.permacode.storage.MappedDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -69,7 +69,7 @@ public final class NodeProcess implements AutoCloseable {
       throws IOException {
     Path data = createDurably(folder.resolve("data"));
     Disk disk =
-        new MappedDisk(
+        new DirectDisk(
             data,
             options.memoryBytes(),
             new Headroom(data, folder.resolve("catalog"), RaftConsensus::isSetAside));
@@ -96,7 +96,7 @@ public final class NodeProcess implements AutoCloseable {
                 Membership.isNew(disk),
                 options.memoryBytes())
             .withAllNodes(options.allNodes());
-    Disk catalogDisk = new MappedDisk(catalogFolder, options.memoryBytes());
+    Disk catalogDisk = new DirectDisk(catalogFolder, options.memoryBytes());
     Node node =
         new Node(
             security.credential().map(options::withPapersOf).orElse(options),

@@ -24,11 +24,10 @@ class ArchitectureTest {
           "InOrder",
           "BusyThreads",
           "LocalDisk",
-          "MappedDisk",
+          "DirectDisk",
           "Headroom",
           "DirectFile",
-          "UncachedFile",
-          "PageCache",
+          "DirectReader",
           "NodeProcess",
           "LocationStore",
           "FirstFormat",
@@ -53,7 +52,7 @@ class ArchitectureTest {
           | java\\..*Random\\..* | .*\\.(random|randomUUID|shuffle)
           | java\\.io\\.(File|FileInputStream|FileOutputStream|RandomAccessFile)\\..*
           | java\\.nio\\.(file\\.Files|channels)\\..* | java\\.net\\..* | dev\\.permacode\\.net\\..*
-          | dev\\.permacode\\..*\\.(SystemScheduler|LocalDisk|MappedDisk|FirstFormat)\\..*
+          | dev\\.permacode\\..*\\.(SystemScheduler|LocalDisk|DirectDisk|FirstFormat)\\..*
           """,
           Pattern.COMMENTS);
 

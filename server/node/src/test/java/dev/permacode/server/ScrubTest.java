@@ -53,7 +53,6 @@ class ScrubTest {
     /** The node keeps what that page holds in memory. */
     ROT_IN_THE_CONTENTS,
     REPLACED_BY_ZEROS,
-    /** The node has it mapped, and its reads are compiled by now. */
     CUT_SHORT;
 
     void befall(Path pack) throws IOException {
@@ -180,8 +179,22 @@ class ScrubTest {
   }
 
   @Test
+  void anOnlyCopyIsWrittenAgainFromTheCache() throws IOException {
+    try (SoloNode node = start(new LocalDisk(folder));
+        Permacode client = node.client(ClientOptions.defaults())) {
+      Dictionary users = client.create("users", ONE_SHARD.withReplicas(1));
+      long[] codes = users.load(numbered(0, 100)).codes().array();
+      String emptied = packs(folder).getFirst();
+      Files.write(folder.resolve(emptied), new byte[0]);
+      LocalNodes.await(() -> !packs(folder).contains(emptied));
+      assertThat(users.verify(1).problems()).isEmpty();
+      assertThat(users.at(1).encode(numbered(0, 100)).array()).isEqualTo(codes);
+    }
+  }
+
+  @Test
   void aShardThatIsBehindLetsGoOfAnAbortedLoad() {
-    LocalDisk disk = new LocalDisk(folder);
+    LocalDisk disk = new CachelessDisk(folder);
     try (SoloNode node = start(disk);
         Permacode client =
             node.client(ClientOptions.defaults().withTimeout(Duration.ofSeconds(4)))) {

@@ -6,7 +6,6 @@ import dev.permacode.client.ClientOptions;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.env.Disk;
-import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.CatalogRequest;
@@ -51,7 +50,7 @@ class SeenVersionsTest {
 
   @BeforeEach
   void start() {
-    disk = new LocalDisk(folder);
+    disk = new CachelessDisk(folder);
     node = new SoloNode(folder, 256 << 20, disk, clock);
     node.listener =
         message -> {

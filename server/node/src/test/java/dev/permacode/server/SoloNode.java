@@ -9,7 +9,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.env.Transport;
 import dev.permacode.server.witness.Witness;
-import dev.permacode.storage.MappedDisk;
+import dev.permacode.storage.DirectDisk;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +25,7 @@ final class SoloNode implements Transport, AutoCloseable {
   private final Node node;
 
   SoloNode(Path folder, long memoryBytes) {
-    this(folder, memoryBytes, new MappedDisk(folder, 256 << 20), new SystemScheduler());
+    this(folder, memoryBytes, new DirectDisk(folder, 256 << 20), new SystemScheduler());
   }
 
   SoloNode(Path folder, long memoryBytes, Disk disk, Scheduler scheduler) {

@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Aligned memory for writing around the page cache. */
+/** Aligned memory for reading and writing around the page cache. */
 final class BlockPool {
   private static final int LEAST_ALIGNMENT = 4096;
   private static final long MAX_BYTES = 256 << 20;
@@ -65,31 +65,48 @@ final class BlockPool {
 
   private final Queue<ByteBuffer> free = new ArrayDeque<>();
 
-  /** A file's backlog may take a thirty-second of a node's memory. */
-  BlockPool(long memoryBytes, long fileSystemBlockBytes) {
+  private BlockPool(long fileSystemBlockBytes, long wantedBlockBytes, long backlogBytes) {
     this.alignment =
         Integer.highestOneBit(
-            Math.clamp(fileSystemBlockBytes, LEAST_ALIGNMENT, PageCache.HUGE_PAGE_BYTES));
-    long bytes = Math.min(MAX_BYTES, memoryBytes / 32);
+            Math.clamp(fileSystemBlockBytes, LEAST_ALIGNMENT, NativeMemory.HUGE_PAGE_BYTES));
     this.blockBytes =
-        Math.clamp(
-            Long.highestOneBit(bytes / 16), Math.max(MIN_BLOCK_BYTES, alignment), MAX_BLOCK_BYTES);
-    this.backlog = (int) Math.max(1, bytes / blockBytes);
+        Math.clamp(wantedBlockBytes, Math.max(MIN_BLOCK_BYTES, alignment), MAX_BLOCK_BYTES);
+    this.backlog = (int) Math.max(1, backlogBytes / blockBytes);
+  }
+
+  /** A file's backlog may take a thirty-second of a node's heap. */
+  static BlockPool forWrites(long memoryBytes, long fileSystemBlockBytes) {
+    long bytes = Math.min(MAX_BYTES, memoryBytes / 32);
+    return new BlockPool(fileSystemBlockBytes, Long.highestOneBit(bytes / 16), bytes);
+  }
+
+  /** Small blocks, one for each read that is under way. */
+  static BlockPool forReads(long fileSystemBlockBytes) {
+    return new BlockPool(fileSystemBlockBytes, MIN_BLOCK_BYTES, 0);
   }
 
   Block take() {
     ByteBuffer memory = reuse();
-    return new Block(memory != null ? memory : PageCache.allocateBlock(blockBytes));
+    return new Block(memory != null ? memory : allocate());
+  }
+
+  /** A disk takes a block twice as fast if it is in a few huge pages. */
+  private ByteBuffer allocate() {
+    return NativeMemory.allocate(blockBytes, Math.min(blockBytes, NativeMemory.HUGE_PAGE_BYTES))
+        .asByteBuffer();
   }
 
   private synchronized @Nullable ByteBuffer reuse() {
     return free.poll();
   }
 
-  /** The block's bytes are no longer wanted. Enough memory is kept for a load and a merge. */
+  /**
+   * The block's bytes are no longer wanted. Its memory is kept, since no collector would hurry to
+   * free it.
+   */
   synchronized void release(Block block) {
     ByteBuffer memory = block.giveUp();
-    if (memory != null && free.size() <= 2 * backlog) {
+    if (memory != null) {
       free.add(memory);
     }
   }

@@ -141,7 +141,7 @@ final class ChainReader {
   }
 
   private void read(Slab[] slabs, int[] ordinals, int count, Strings into) {
-    for (int i = 0; pages.isCold() && i < count; i++) {
+    for (int i = 0; i < count; i++) {
       readerOf(slabs[i]).wantHeader(ordinals[i], pages);
     }
     pages.run();

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * slower than the disk. The last, partial block is written in the ordinary way.
  */
 final class DirectFile implements Disk.File {
-  private final MappedDisk disk;
+  private final DirectDisk disk;
   private final String name;
   private final Disk.File ordinary;
   private final BlockPool pool;
@@ -37,7 +37,7 @@ final class DirectFile implements Disk.File {
   /** Why a block could not be stored. Every later write fails, and so does the sync. */
   private volatile @Nullable PermacodeException failure;
 
-  DirectFile(MappedDisk disk, String name, Disk.File ordinary, BlockPool pool) {
+  DirectFile(DirectDisk disk, String name, Disk.File ordinary, BlockPool pool) {
     this.disk = disk;
     this.name = name;
     this.ordinary = ordinary;
@@ -195,9 +195,6 @@ final class DirectFile implements Disk.File {
     ordinary.sync();
     synced = true;
     releaseBlocks();
-    if (whole > 0) {
-      disk.readBack(name);
-    }
   }
 
   private synchronized void checkWhole(long whole, int rest) {

@@ -2,6 +2,7 @@ package dev.permacode.storage;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.storage.cache.Priority;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -131,7 +132,12 @@ final class PackCheck {
     byte[] pages = new byte[slab.header().extentBytes(extent.number())];
     pace.accept(pages.length);
     try {
-      stored.read(extent.position(), pages, 0, pages.length);
+      slab.file()
+          .cache()
+          .inTurn(
+              Priority.UPKEEP,
+              pages.length,
+              () -> stored.read(extent.position(), pages, 0, pages.length));
       if (!Pages.isSoundExtent(pages, slab.header().salt(), extent.number())) {
         faults.put(slab, "has a bad page");
       }

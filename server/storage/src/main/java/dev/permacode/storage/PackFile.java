@@ -133,6 +133,10 @@ public final class PackFile {
     return slab;
   }
 
+  long modified() {
+    return modified;
+  }
+
   void noteModified(long time) {
     modified = time;
   }
@@ -163,22 +167,6 @@ public final class PackFile {
   void reopen() {
     file.reopen(name);
     size = file.size();
-  }
-
-  void read(long position, byte[] into, int start, int length) {
-    file.read(position, into, start, length);
-  }
-
-  boolean isCold() {
-    return disk().isCold();
-  }
-
-  int prefetch(long position, int length) {
-    return file.prefetch(position, length);
-  }
-
-  void readAhead(long position, long length) {
-    file.readAhead(position, length);
   }
 
   void close() {

@@ -122,6 +122,8 @@ final class PackWriter implements AutoCloseable {
 
   /** {@code pace} hears how many bytes a thread is about to go through, and may hold it back. */
   void checkMerged(PackFile file, LongConsumer pace) {
+    // What replaces a file must have been read back from the disk (R8).
+    file.bytes().forget(0, file.size());
     List<Slab> slabs = file.slabs();
     scheduler.parallel(
         slabs.size(),

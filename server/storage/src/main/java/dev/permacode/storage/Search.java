@@ -108,7 +108,7 @@ final class Search {
         next++;
         continue;
       }
-      Group group = new Group(link, index.get(number), scattered || pages.isCold(), count);
+      Group group = new Group(link, index.get(number), scattered, count);
       next = gather(group, chosen, next, Math.min(to, next + indexes.length - count));
       groups.add(group);
       count = group.to;
@@ -145,9 +145,7 @@ final class Search {
    * that are found, but a cold disk had better be asked for all links at once.
    */
   void endOfLink() {
-    if (glancing || !pages.isCold()) {
-      finish();
-    }
+    finish();
   }
 
   void finish() {
@@ -172,11 +170,7 @@ final class Search {
   }
 
   private void wantIndex(Group group, long offset, int length) {
-    if (glancing) {
-      pages.addUnchecked(group.link.slab(), offset, length);
-    } else {
-      pages.add(group.link.slab(), offset, length);
-    }
+    pages.add(group.link.slab(), offset, length);
   }
 
   private long fingerprintOf(int index) {
@@ -216,7 +210,7 @@ final class Search {
       }
     }
     group.to = kept;
-    for (int i = group.from; pages.isCold() && i < kept; i++) {
+    for (int i = group.from; group.prefetched && i < kept; i++) {
       slab.wantHeader(ordinals[i], pages);
     }
   }

@@ -50,10 +50,6 @@ final class SecondSearch {
       return;
     }
     links.forEach(link -> SlabCheck.require(spec, link));
-    if (links.getFirst().slab().file().isCold()) {
-      // Only so that the disk is asked at once for all the pages that have left the cache again.
-      new ChainReader(spec.shards()).encode(links, size, strings, hashes, from, to, new long[to]);
-    }
     SlabReader reader = new SlabReader(links.getFirst().slab(), Slab::openAgain);
     for (Link link : links) {
       boolean found;

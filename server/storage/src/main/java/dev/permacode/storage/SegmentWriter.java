@@ -4,9 +4,6 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * Stages one shard's candidates, which come distinct and in segment order. Other replicas copy the
@@ -18,31 +15,18 @@ public final class SegmentWriter {
   private final KeyedHash hash;
   private final int shard;
   private final SlabWriter slab;
-  private final Map<Integer, byte[]> inMemory = new HashMap<>();
-  private int extents;
-  private boolean keptLast;
   private long digest;
 
-  SegmentWriter(PackWriter pack, int shard, Predicate<byte[]> keeper) {
+  SegmentWriter(PackWriter pack, int shard) {
     this.pack = pack;
     this.spec = pack.spec();
     this.hash = spec.hash();
     this.shard = shard;
-    this.slab = new SlabWriter(pack, shard, extent -> keep(extent, keeper));
+    this.slab = new SlabWriter(pack, shard);
   }
 
   int shard() {
     return shard;
-  }
-
-  /** An array that is not kept is filled again, unless it is the last. */
-  private boolean keep(byte[] extent, Predicate<byte[]> keeper) {
-    if (!keptLast) {
-      inMemory.remove(extents - 1);
-    }
-    inMemory.put(extents++, extent);
-    keptLast = keeper.test(extent);
-    return keptLast;
   }
 
   /** Adds the first {@code count} chosen strings, and returns the first one's ordinal. */
@@ -82,7 +66,7 @@ public final class SegmentWriter {
   private void check(Slab built, SecondSearch search) {
     SlabCheck.check(
         spec,
-        Link.numberedFromOne(ReadBack.of(built, inMemory)),
+        Link.numberedFromOne(built),
         (strings, hashes, from, to, _) -> search.confirmMisses(strings, hashes, from, to));
     SlabHeader.Staged claimed = (SlabHeader.Staged) built.header().origin();
     if (claimed.checkedSize() != search.size() || claimed.checkedCount() != search.count()) {

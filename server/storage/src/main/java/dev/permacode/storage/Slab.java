@@ -4,9 +4,11 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.wire.ByteReader;
+import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Slab {
   private static final AtomicLong MARKINGS = new AtomicLong();
+
+  /** Divides an extent, and stays in the processor's cache while it is checked. */
+  private static final int PAGES_PER_SCAN = Pages.PER_EXTENT / 2;
 
   /** Held through its first {@link SlabCheck}. */
   final Permits checking;
@@ -120,6 +125,13 @@ final class Slab {
     return secondCache.get();
   }
 
+  /** Its next reads come from the disk. */
+  void forgetPages() {
+    for (int extent = 0; extent < extents.length; extent++) {
+      file.bytes().forget(extents[extent], header.extentBytes(extent));
+    }
+  }
+
   void forgetContents() {
     cache.opened = null;
     secondCache.opened = null;
@@ -134,16 +146,19 @@ final class Slab {
     return new Opened(contents, new AtomicReferenceArray<>(contents.blockOffsets().length));
   }
 
-  /** Reads a page and its checksum, and checks it. */
+  /** Reads a page and its checksum, and checks it. Only the disk's copy counts as damage. */
   void readPage(long page, byte[] into, int start) {
-    try {
-      read(positionOf(page), into, start, Pages.STORED_BYTES);
-      if (!Pages.isSound(into, start, header.salt(), page)) {
+    if (!readsSoundly(page, into, start)) {
+      file.bytes().forget(positionOf(page), Pages.STORED_BYTES);
+      if (!readsSoundly(page, into, start)) {
         throw markDamaged("has a bad page");
       }
-    } catch (InternalError lateWordOfAFailedRead) {
-      throw markDamaged("can't be read");
     }
+  }
+
+  private boolean readsSoundly(long page, byte[] into, int start) {
+    read(positionOf(page), into, start, Pages.STORED_BYTES);
+    return Pages.isSound(into, start, header.salt(), page);
   }
 
   /** Reads a range without its checksums, so it may be anything. */
@@ -161,7 +176,7 @@ final class Slab {
   }
 
   /** Adds the pages that hold a range of the slab's bytes, with their checksums. */
-  void want(Ranges ranges, long offset, int length) {
+  void want(Ranges ranges, long offset, long length) {
     long end = Math.min(header.pages(), Math.ceilDiv(offset + length, Pages.DATA_BYTES));
     for (long page = offset >>> Pages.SHIFT, pages; page < end; page += pages) {
       pages = Math.min(end - page, Pages.PER_EXTENT - (page & (Pages.PER_EXTENT - 1)));
@@ -169,45 +184,79 @@ final class Slab {
     }
   }
 
-  /** Hints that a range of the slab's bytes will soon be read. */
-  void readAhead(long offset, long length) {
-    long end = Math.min(header.pages(), Math.ceilDiv(offset + length, Pages.DATA_BYTES));
-    for (long page = offset >>> Pages.SHIFT, pages; page < end; page += pages) {
-      long inExtent = page & (Pages.PER_EXTENT - 1);
-      pages = Math.min(end - page, Pages.PER_EXTENT - inExtent);
-      file.readAhead(positionOf(page), pages * Pages.STORED_BYTES);
-    }
-  }
-
-  /** Hints at the blocks that hold a run of strings, or at the first two if there are more. */
+  /**
+   * For a repair: fetches the blocks that hold a run of strings, or the first two if there are
+   * more.
+   */
   void readBlocksAhead(int ordinal, int count) {
     Contents contents = open().contents();
     int[] firsts = contents.blockOrdinals();
     int first = Spans.floor(Arrays.binarySearch(firsts, ordinal));
+    Ranges ranges = new Ranges();
     for (int b = first;
         b < Math.min(first + 2, firsts.length) && firsts[b] - ordinal < count;
         b++) {
-      readAhead(contents.blockOffsets()[b], contents.blockLengths()[b]);
+      want(ranges, contents.blockOffsets()[b], contents.blockLengths()[b]);
     }
+    file.cache().fetch(ranges, Priority.REPAIR);
   }
 
   /** An extent as it is stored, checked. */
   byte[] readExtent(int extent) {
     byte[] pages = new byte[header.extentBytes(extent)];
-    file.readAhead(extents[extent], pages.length);
-    read(extents[extent], pages, 0, pages.length);
-    if (!Pages.isSoundExtent(pages, header.salt(), extent)) {
-      throw markDamaged("has a bad page");
-    }
+    scanPages(
+        (long) extent << Pages.EXTENT_SHIFT,
+        pages,
+        pages.length / Pages.STORED_BYTES,
+        Priority.LOAD);
     return pages;
+  }
+
+  /** A long range of the slab's bytes, checked, as one step of a pass through them. */
+  byte[] scan(long offset, int length, Priority priority) {
+    Objects.checkFromIndexSize(offset, length, header.length());
+    byte[] bytes = new byte[length];
+    long end = Math.ceilDiv(offset + length, Pages.DATA_BYTES);
+    long page = offset >>> Pages.SHIFT;
+    byte[] stored = new byte[(int) Math.min(end - page, PAGES_PER_SCAN) * Pages.STORED_BYTES];
+    for (int done = 0, pages; page < end; page += pages) {
+      pages = (int) Math.min(end - page, PAGES_PER_SCAN - page % PAGES_PER_SCAN);
+      scanPages(page, stored, pages, priority);
+      for (int i = 0, step; i < pages; i++, done += step) {
+        int inPage = (int) (offset + done) & (Pages.DATA_BYTES - 1);
+        step = Math.min(length - done, Pages.DATA_BYTES - inPage);
+        System.arraycopy(stored, i * Pages.STORED_BYTES + inPage, bytes, done, step);
+      }
+    }
+    return bytes;
+  }
+
+  /** Reads and checks pages of one extent. */
+  private void scanPages(long first, byte[] into, int pages, Priority priority) {
+    try {
+      file.bytes().scan(positionOf(first), into, 0, pages * Pages.STORED_BYTES, priority);
+    } catch (PermacodeException e) {
+      throw blame(e);
+    }
+    for (int i = 0; i < pages; i++) {
+      if (!Pages.isSound(into, i * Pages.STORED_BYTES, header.salt(), first + i)) {
+        readPage(first + i, into, i * Pages.STORED_BYTES);
+      }
+    }
   }
 
   private void read(long position, byte[] into, int start, int length) {
     try {
-      file.read(position, into, start, length);
+      file.bytes().read(position, into, start, length);
     } catch (PermacodeException e) {
-      throw e.kind() == PermacodeException.Kind.DAMAGED ? markDamaged("can't be read") : e;
+      throw blame(e);
     }
+  }
+
+  private PermacodeException blame(PermacodeException failure) {
+    return failure.kind() == PermacodeException.Kind.DAMAGED
+        ? markDamaged("can't be read")
+        : failure;
   }
 
   /** Whether it is damaged in a way that reading well again would disprove. */
@@ -244,7 +293,6 @@ final class Slab {
   PermacodeException markDamaged(String fault) {
     damaged = true;
     MARKINGS.incrementAndGet();
-    file.bytes().forget(0, 0);
     return PermacodeException.damaged(
         "Shard " + header.shard() + " in file " + file.name() + " " + fault + ".");
   }

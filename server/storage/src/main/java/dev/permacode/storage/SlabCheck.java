@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.cache.Priority;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -66,7 +67,7 @@ final class SlabCheck {
   static void check(DictionarySpec spec, Link link, SlabScan.Visitor visitor) {
     Slab slab = link.slab();
     SlabCheck check = parsing(slab, () -> new SlabCheck(spec, link));
-    SlabScan scan = new SlabScan(slab, spec.hash(), 0, slab.header().count());
+    SlabScan scan = new SlabScan(slab, spec.hash(), 0, slab.header().count(), Priority.UPKEEP);
     while (parsing(slab, () -> check.takeNext(scan))) {
       scan.show(visitor);
     }
@@ -109,6 +110,7 @@ final class SlabCheck {
               }
             }
           };
+      link.slab().forgetPages();
       check(spec, link, ranks.ranking(number, encoding));
       if (misencoded[0] != Codes.NONE) {
         throw link.slab()
@@ -170,7 +172,6 @@ final class SlabCheck {
     if (!block.fitsBefore(slab.header().contentsOffset())) {
       return false;
     }
-    slab.readAhead(block.offset(), block.length());
     boolean sound = IndexBlock.fingerprintOf(index.entry(block, 0)) == block.first();
     for (int number = 0; sound && number < block.count(); number++) {
       long entry = index.entry(block, number);

@@ -4,6 +4,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.strings.UniformSort;
+import dev.permacode.storage.cache.Priority;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,10 +55,10 @@ final class SlabMerger {
     for (int block = 0; block < firsts.length; block++) {
       int end = block + 1 < firsts.length ? firsts[block + 1] : link.slab().header().count();
       if (!input.hasDrops && end - firsts[block] >= MIN_COPIED_BLOCK) {
-        output.addBlock(reader.block(block), end - firsts[block]);
+        output.addBlock(reader.block(block, Priority.UPKEEP), end - firsts[block]);
         continue;
       }
-      Strings strings = PackedBlock.unpack(reader.block(block));
+      Strings strings = PackedBlock.unpack(reader.block(block, Priority.UPKEEP));
       for (int i = 0; i < strings.count(); i++) {
         if (input.newOrdinal(firsts[block] + i) >= 0) {
           output.add(strings, i);
@@ -87,9 +88,6 @@ final class SlabMerger {
     List<IndexBlock> blocks = input.index.contents().index();
     for (; input.block < blocks.size(); input.block++, input.entry = 0) {
       IndexBlock block = blocks.get(input.block);
-      if (input.entry == 0) {
-        input.slab.readAhead(block.offset(), block.length());
-      }
       for (; input.entry < block.count(); input.entry++) {
         long entry = input.index.entry(block, input.entry);
         long fingerprint = IndexBlock.fingerprintOf(entry);

@@ -4,6 +4,7 @@ import dev.permacode.core.Bytes;
 import dev.permacode.core.strings.Label;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.cache.Priority;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -167,7 +168,7 @@ final class SlabReader {
   void wantHeader(int ordinal, Prefetch pages) {
     moveToBlockOf(ordinal);
     if (opened.contents().guide().isEmpty() && opened.blocks().get(stringBlock) == null) {
-      pages.addForDisk(slab, blockOffset(), HEADER_BYTES);
+      pages.add(slab, blockOffset(), HEADER_BYTES);
     }
   }
 
@@ -207,11 +208,9 @@ final class SlabReader {
   }
 
   /** A whole block of strings, still packed. */
-  byte[] block(int block) {
-    int length = opened.contents().blockLengths()[block];
-    slab.readAhead(opened.contents().blockOffsets()[block], length);
-    int start = data.show(opened.contents().blockOffsets()[block], length);
-    byte[] packed = Arrays.copyOfRange(data.bytes(), start, start + length);
+  byte[] block(int block, Priority priority) {
+    byte[] packed =
+        slab.scan(contents().blockOffsets()[block], contents().blockLengths()[block], priority);
     if (!opened.contents().guide().isTrueOf(block, packed)) {
       throw slab.markWrongStrings();
     }

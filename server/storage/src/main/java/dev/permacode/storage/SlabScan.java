@@ -3,6 +3,7 @@ package dev.permacode.storage;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.cache.Priority;
 
 /** Reads a range of a slab's strings, and hashes them, a block at a time. */
 final class SlabScan {
@@ -13,6 +14,7 @@ final class SlabScan {
 
   private final SlabReader reader;
   private final KeyedHash hash;
+  private final Priority priority;
   private final int count;
   private final int fromOrdinal;
   private final int toOrdinal;
@@ -23,7 +25,8 @@ final class SlabScan {
   private int first;
   private int end;
 
-  SlabScan(Slab slab, KeyedHash hash, int fromOrdinal, int toOrdinal) {
+  SlabScan(Slab slab, KeyedHash hash, int fromOrdinal, int toOrdinal, Priority priority) {
+    this.priority = priority;
     this.reader = new SlabReader(slab);
     this.hash = hash;
     this.count = slab.header().count();
@@ -36,7 +39,7 @@ final class SlabScan {
   }
 
   static void range(Slab slab, KeyedHash hash, int fromOrdinal, int toOrdinal, Visitor visitor) {
-    SlabScan scan = new SlabScan(slab, hash, fromOrdinal, toOrdinal);
+    SlabScan scan = new SlabScan(slab, hash, fromOrdinal, toOrdinal, Priority.LOAD);
     while (scan.next()) {
       scan.show(visitor);
     }
@@ -51,7 +54,7 @@ final class SlabScan {
       end = nextBlock < firsts.length ? firsts[nextBlock] : count;
       if (end > fromOrdinal) {
         strings.clear();
-        PackedBlock.unpack(reader.block(block), keys, strings);
+        PackedBlock.unpack(reader.block(block, priority), keys, strings);
         hashes = hash.ofAll(strings);
         return true;
       }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -18,7 +17,6 @@ final class SlabWriter {
 
   private final PackWriter pack;
   private final int shard;
-  private final Predicate<byte[]> keeper;
   private final long salt;
   private final LongStream.Builder extents = LongStream.builder();
   private final IntStream.Builder blockOrdinals = IntStream.builder();
@@ -34,12 +32,6 @@ final class SlabWriter {
   private long length;
 
   SlabWriter(PackWriter pack, int shard) {
-    this(pack, shard, _ -> false);
-  }
-
-  /** {@code keeper} is shown each extent in turn, and says whether it has kept the array. */
-  SlabWriter(PackWriter pack, int shard, Predicate<byte[]> keeper) {
-    this.keeper = keeper;
     this.pack = pack;
     this.shard = shard;
     this.salt = pack.newSalt();
@@ -126,7 +118,7 @@ final class SlabWriter {
     int pagesLeft = (int) (header.pages() % Pages.PER_EXTENT);
     if (pagesLeft > 0) {
       extent = Arrays.copyOf(extent, pagesLeft * Pages.STORED_BYTES);
-      var _ = appendExtent();
+      appendExtent();
     }
     return pack.add(header, extents.build().toArray(), check);
   }
@@ -146,16 +138,14 @@ final class SlabWriter {
       length += step;
       if (used + step == Pages.DATA_BYTES) {
         Pages.seal(extent, pageStart, salt, page);
-        if ((page + 1) % Pages.PER_EXTENT == 0 && appendExtent()) {
-          extent = new byte[extent.length];
+        if ((page + 1) % Pages.PER_EXTENT == 0) {
+          appendExtent();
         }
       }
     }
   }
 
-  /** Returns whether the array has been kept. */
-  private boolean appendExtent() {
+  private void appendExtent() {
     extents.add(pack.append(extent, extent.length));
-    return keeper.test(extent);
   }
 }

@@ -3,7 +3,6 @@ package dev.permacode.storage;
 import dev.permacode.core.protocol.StagingId;
 import java.util.Collection;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /**
  * The one file of a load's segments, which many threads build or copy into. Closing it before it is
@@ -21,9 +20,8 @@ public final class StagingFile implements AutoCloseable {
     this.id = id;
   }
 
-  /** {@code keeper} is shown each extent in turn, and says whether it has kept the array. */
-  public SegmentWriter newSegment(int shard, Predicate<byte[]> keeper) {
-    return new SegmentWriter(pack, shard, keeper);
+  public SegmentWriter newSegment(int shard) {
+    return new SegmentWriter(pack, shard);
   }
 
   /**

@@ -1,35 +1,27 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.PermacodeException;
-import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.storage.BlockPool.Block;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
 
 /**
  * A finished file that is read around the page cache, by one thread. Each read takes in what
  * follows too, so that small reads in rising order cost the disk few operations.
  */
 final class UncachedFile implements FinishedFile {
-  private final MappedDisk disk;
-  private final String name;
-  private final FileChannel channel;
+  private final DirectReader file;
   private final BlockPool pool;
   private final Block window;
   private long windowStart;
   private long windowEnd;
 
-  UncachedFile(MappedDisk disk, String name, FileChannel channel, BlockPool pool) {
-    this.disk = disk;
-    this.name = name;
-    this.channel = channel;
+  UncachedFile(DirectReader file, BlockPool pool) {
+    this.file = file;
     this.pool = pool;
     this.window = pool.take();
   }
 
   @Override
   public long size() {
-    return disk.io(channel::size);
+    return file.size();
   }
 
   @Override
@@ -47,19 +39,12 @@ final class UncachedFile implements FinishedFile {
   private void moveWindowTo(long position) {
     windowStart = position & -pool.alignment;
     windowEnd = windowStart;
-    try {
-      windowEnd += Math.max(0, channel.read(window.memory(), windowStart));
-    } catch (IOException e) {
-      throw new PermacodeException(Kind.DAMAGED, "File " + name + " can't be read: " + e, e);
-    }
-    if (position >= windowEnd) {
-      throw PermacodeException.damaged("File " + name + " is cut short.");
-    }
+    windowEnd += file.fill(window.memory(), windowStart, (int) (position - windowStart) + 1);
   }
 
   @Override
   public void close() {
     pool.release(window);
-    disk.run(channel::close);
+    file.close();
   }
 }

@@ -88,11 +88,10 @@ class BusyFilesTest {
           }
         };
     byte[] bytes = new byte[9 << 20];
-    try (Disk.File file = new MappedDisk(folder, 64 << 20, threads).createBulk("a")) {
+    try (Disk.File file = new DirectDisk(folder, 64 << 20, threads).createBulk("a")) {
       file.write(0, bytes, 0, bytes.length);
       assertThat(started.getAndSet(0)).as("to store blocks").isPositive();
       file.sync();
-      assertThat(started.get()).as("to read them back").isOne();
     }
   }
 }

@@ -175,6 +175,7 @@ class DamageTest {
       for (String file : replicas[i].disk.list()) {
         replicas[i].disk.flip(file, 8L * (5000 + 9000 * i));
       }
+      replicas[i].holdings.slabsInUse().forEach(Slab::forgetPages);
       assertThat(replicas[i].scrub()).isNotEmpty();
       assertThat(replicas[i].repairFrom(replicas[i])).as("alone").isFalse();
     }

@@ -37,7 +37,7 @@ class DirectFileTest {
     }
     Collections.shuffle(ranges, random);
 
-    try (Disk.File file = new MappedDisk(folder, memoryMib << 20).createBulk("a")) {
+    try (Disk.File file = new DirectDisk(folder, memoryMib << 20).createBulk("a")) {
       ranges.parallelStream()
           .forEach(
               range -> {
@@ -55,7 +55,7 @@ class DirectFileTest {
   @ParameterizedTest
   @CsvSource({"512", "4096", "16384", "131072", "1048576"})
   void memoryIsAlignedAsDirectIoOnSuchBlocksNeeds(int fileSystemBlockBytes) {
-    BlockPool pool = new BlockPool(0, fileSystemBlockBytes);
+    BlockPool pool = BlockPool.forWrites(0, fileSystemBlockBytes);
 
     assertThat(pool.alignment % fileSystemBlockBytes).isZero();
     assertThat(pool.blockBytes % pool.alignment).isZero();
@@ -72,7 +72,7 @@ class DirectFileTest {
   @ParameterizedTest
   @CsvSource({"10", "1048576", "1048586"})
   void aGapIsNeverSynced(int gapAt) {
-    try (Disk.File file = new MappedDisk(folder, 0).createBulk("a")) {
+    try (Disk.File file = new DirectDisk(folder, 0).createBulk("a")) {
       file.write(0, new byte[gapAt], 0, gapAt);
       file.write(gapAt + 1L, new byte[100], 0, 100);
       assertThatThrownBy(file::sync).hasMessageContaining("never written");
@@ -81,9 +81,9 @@ class DirectFileTest {
 
   @Test
   void aFileWaitsWhileOthersFillTheBacklogAndGivesBackItsPlaces() throws IOException {
-    MappedDisk disk = new MappedDisk(folder, 0);
+    DirectDisk disk = new DirectDisk(folder, 0);
     int places = disk.sharedBacklog.drainPermits();
-    byte[] block = new byte[new BlockPool(0, 4096).blockBytes];
+    byte[] block = new byte[BlockPool.forWrites(0, 4096).blockBytes];
     try (Disk.File sound = disk.createBulk("a");
         Disk.File failing = disk.createBulk("b")) {
       CompletableFuture<Void> write =
@@ -103,9 +103,9 @@ class DirectFileTest {
 
   @Test
   void aBlockThatCouldNotBeStoredFailsTheSync() throws IOException {
-    try (Disk.File file = new MappedDisk(folder, 1 << 30).createBulk("a")) {
+    try (Disk.File file = new DirectDisk(folder, 1 << 30).createBulk("a")) {
       Files.delete(folder.resolve("a"));
-      int length = new BlockPool(1 << 30, 4096).blockBytes;
+      int length = BlockPool.forWrites(1 << 30, 4096).blockBytes;
       file.write(0, new byte[length], 0, length);
       assertThatThrownBy(file::sync)
           .isInstanceOf(PermacodeException.class)

@@ -14,7 +14,6 @@ import dev.permacode.testkit.InlineScheduler;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.IntStream;
@@ -129,9 +128,9 @@ class FlippedBitTest {
     assertThat(replica.holdings.shard(0).chain().isChecked()).isTrue();
   }
 
-  private StagedSegment build(PackWriter pack, List<String> values, Predicate<byte[]> keeper) {
+  private StagedSegment build(PackWriter pack, List<String> values) {
     Strings strings = Reference.toStrings(reference.byShard(values).getFirst());
-    SegmentWriter writer = new SegmentWriter(pack, 0, keeper);
+    SegmentWriter writer = new SegmentWriter(pack, 0);
     int[] all = IntStream.range(0, strings.count()).toArray();
     writer.addChosen(strings, spec.hash().ofAll(strings), all, all.length);
     return writer.finish(
@@ -146,7 +145,7 @@ class FlippedBitTest {
   @Test
   void aSegmentThatIsBuiltWithAWrongBitIsNeverLetOutUnlessThatIsHarmless() {
     List<String> values = ids(0, 48);
-    SlabHeader header = build(newPack(new MemoryDisk()), values, _ -> true).header();
+    SlabHeader header = build(newPack(new MemoryDisk()), values).header();
     Strings strings = Reference.toStrings(reference.byShard(values).getFirst());
     long[] hashes = spec.hash().ofAll(strings);
     int refusals = 0;
@@ -158,7 +157,7 @@ class FlippedBitTest {
       PackWriter pack = newPack(disk);
       Slab slab;
       try {
-        slab = build(pack, values, _ -> true).slab().orElseThrow();
+        slab = build(pack, values).slab().orElseThrow();
       } catch (PermacodeException refusal) {
         assertThat(pack.seal()).as("a file that holds it").isEmpty();
         refusals++;
@@ -175,15 +174,15 @@ class FlippedBitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aKnownStringAmongTheCandidatesStopsTheSegment(boolean keptInMemory) {
+  @ValueSource(ints = {0, 64 << 20})
+  void aKnownStringAmongTheCandidatesStopsTheSegment(int cacheBytes) {
     TestReplica.load(numbered(0, 1000), replica);
     List<String> candidates = new ArrayList<>(numbered(1000, 100_000));
-    assertThat(build(newPack(new MemoryDisk()), candidates, _ -> keptInMemory).header().extents())
+    assertThat(build(newPack(new MemoryDisk(cacheBytes)), candidates).header().extents())
         .isGreaterThan(4);
     candidates.add(Reference.value(500));
 
-    assertThatThrownBy(() -> build(newPack(new MemoryDisk()), candidates, _ -> keptInMemory))
+    assertThatThrownBy(() -> build(newPack(new MemoryDisk(cacheBytes)), candidates))
         .hasMessageContaining("Two searches");
     assertThat(replica.holdings.shard(0).isDoubted()).isTrue();
   }
@@ -191,7 +190,6 @@ class FlippedBitTest {
   @Test
   void theSecondSearchHasContentsOfItsOwn() {
     TestReplica.load(ids(0, 48), replica);
-    replica.disk.cold = false;
     replica.holdings.slabsInUse().getFirst().open().contents().blockOrdinals()[0] ^= 1;
 
     assertNoneIsConfirmedNew(ids(0, 48));
@@ -250,7 +248,7 @@ class FlippedBitTest {
 
   @Test
   void aHeaderThatChangesOrIsSealedWithAnotherSeedLosesItsSeal() {
-    SlabHeader header = build(newPack(new MemoryDisk()), ids(0, 48), _ -> true).header();
+    SlabHeader header = build(newPack(new MemoryDisk()), ids(0, 48)).header();
     SlabHeader.Staged origin = (SlabHeader.Staged) header.origin();
     SlabHeader.Staged later =
         new SlabHeader.Staged(

@@ -30,7 +30,7 @@ class HeadroomTest {
   @Test
   void aBulkFileWaitsForRoomThatSmallRecordsMayUse() {
     kept.set(MORE_THAN_ANY_DISK);
-    Disk disk = new MappedDisk(folder, 64 << 20, kept::get);
+    Disk disk = new DirectDisk(folder, 64 << 20, kept::get);
     assertThat(disk.freeBytes()).isZero();
     try (Disk.File bulk = disk.createBulk("strings");
         Disk.File record = disk.create("witness")) {
@@ -46,7 +46,7 @@ class HeadroomTest {
 
   @Test
   void oneWhoseRoomWasTakenMeanwhileIsNotKept() {
-    try (Disk.File bulk = new MappedDisk(folder, 64 << 20, kept::get).createBulk("strings")) {
+    try (Disk.File bulk = new DirectDisk(folder, 64 << 20, kept::get).createBulk("strings")) {
       bulk.write(0, PAGE, 0, PAGE.length);
       kept.set(MORE_THAN_ANY_DISK);
       assertFull(bulk::sync);

@@ -2,36 +2,32 @@ package dev.permacode.storage;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.HeapMemory;
+import dev.permacode.core.env.Memory;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.testkit.InlineScheduler;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Files in arrays, which a test may damage. For one thread. */
 final class MemoryDisk implements Disk {
-  private static final int PAGE_BYTES = 4096;
-
   private static final class Content {
     byte[] bytes = new byte[0];
     int size;
     long modified;
-    final BitSet cached = new BitSet();
   }
 
   private final Map<String, Content> files = new TreeMap<>();
-  private int askedIfCold;
-  Boolean cold;
+  private final long cacheBytes;
+  private Memory cached = new HeapMemory(0);
   int openFiles;
   long freeBytes = Long.MAX_VALUE;
   long bytesWritten;
   int longestRead;
-
-  /** Pages that were read since {@link #evict} without having been asked for ahead. */
-  int pageFaults;
 
   /** Changes what is written from now on, as a faulty disk would. */
   boolean garbleWrites;
@@ -41,9 +37,34 @@ final class MemoryDisk implements Disk {
 
   Runnable afterRename = () -> {};
 
+  /** Some tests' files fit its cache, and some don't. */
+  MemoryDisk() {
+    this(256 << 10);
+  }
+
+  MemoryDisk(long cacheBytes) {
+    this.cacheBytes = cacheBytes;
+  }
+
   /** A new one, as after a restart. */
   Cache newCache() {
-    return new Cache(new InlineScheduler(), this, 0);
+    return new Cache(new InlineScheduler(), this, cacheBytes);
+  }
+
+  @Override
+  public Memory newCacheMemory(long bytes) {
+    cached = new HeapMemory(bytes);
+    return cached;
+  }
+
+  void flipInEveryCachedPage(Random random) {
+    byte[] one = new byte[1];
+    for (long page = 0; page < cached.size(); page += Memory.PAGE_BYTES) {
+      long position = page + random.nextInt(Memory.PAGE_BYTES);
+      cached.read(position, one, 0, 1);
+      one[0] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      cached.write(position, one, 0, 1);
+    }
   }
 
   byte[] bytesOf(String name) {
@@ -56,17 +77,6 @@ final class MemoryDisk implements Disk {
     content.modified++;
     content.bytes = bytes.clone();
     content.size = bytes.length;
-  }
-
-  void evict() {
-    files.values().forEach(content -> content.cached.clear());
-    pageFaults = 0;
-  }
-
-  double cachedShare() {
-    return files.values().stream().mapToDouble(file -> file.cached.cardinality()).sum()
-        * PAGE_BYTES
-        / files.values().stream().mapToDouble(file -> file.size).sum();
   }
 
   void flip(String name, long bit) {
@@ -111,12 +121,6 @@ final class MemoryDisk implements Disk {
   }
 
   @Override
-  public boolean isCold() {
-    // Lookups take other paths when it is, so a test that doesn't choose gets both.
-    return cold != null ? cold : askedIfCold++ % 2 == 0;
-  }
-
-  @Override
   public void syncDirectory() {}
 
   @Override
@@ -147,19 +151,6 @@ final class MemoryDisk implements Disk {
       }
       longestRead = Math.max(longestRead, length);
       System.arraycopy(content.bytes, (int) position, into, offset, length);
-      for (int page = (int) position / PAGE_BYTES; page < pagesIn(position + length); page++) {
-        pageFaults += content.cached.get(page) ? 0 : 1;
-        content.cached.set(page);
-      }
-    }
-
-    @Override
-    public void readAhead(long position, long length) {
-      content.cached.set((int) position / PAGE_BYTES, pagesIn(position + length));
-    }
-
-    private static int pagesIn(long bytes) {
-      return (int) Math.ceilDiv(bytes, PAGE_BYTES);
     }
 
     @Override

@@ -61,7 +61,7 @@ final class TestReplica {
         if (holding.staged(load.id()).isEmpty()) {
           Strings strings = Reference.toStrings(load.candidates().get(holding.shard()));
           long[] hashes = spec.hash().ofAll(strings);
-          SegmentWriter writer = new SegmentWriter(pack, holding.shard(), _ -> false);
+          SegmentWriter writer = new SegmentWriter(pack, holding.shard());
           int[] all = IntStream.range(0, hashes.length).toArray();
           writer.addChosen(strings, hashes, all, all.length);
           segments.add(writer.finish(load.id(), server.secondSearch(holding.shard(), load.base())));

@@ -13,7 +13,9 @@ final class CachePlants {
               "R4 pages are read unchecked",
               "test RottenStringTest itIsReadRightWhicheverCopyIsTheSoundOne",
               new Edit(
-                  "storage.Slab", "!Pages.isSound(into, start, header.salt(), page)", "false")),
+                  "storage.Slab",
+                  "return Pages.isSound(into, start, header.salt(), page);",
+                  "return true;")),
           new Plant(
               "verify reads the cache",
               BYTES,

@@ -31,7 +31,6 @@ final class CheckLog {
   private final Map<String, Long> checked = new TreeMap<>();
   private final Map<String, Indexed> indexed = new TreeMap<>();
   private long whole;
-  private long distrustedBefore;
 
   CheckLog(Scheduler scheduler, Disk disk, Duration period) {
     this.scheduler = scheduler;
@@ -74,14 +73,8 @@ final class CheckLog {
   private long oldestGood() {
     long now = scheduler.now().toEpochMilli();
     whole = whole > now ? NEVER : whole;
-    distrustedBefore = Math.min(distrustedBefore, now);
     checked.replaceAll((_, at) -> at > now ? NEVER : at);
-    return Math.max(Math.max(NEVER + 1, distrustedBefore), now - period.toMillis());
-  }
-
-  /** Makes every file due. */
-  synchronized void distrustAll() {
-    distrustedBefore = scheduler.now().toEpochMilli();
+    return Math.max(NEVER + 1, now - period.toMillis());
   }
 
   synchronized void noteChecked(String name, Instant began) {

@@ -34,8 +34,7 @@ final class Chore {
     try {
       work.run();
       trouble = "";
-    } catch (RuntimeException | InternalError e) {
-      // The JVM may report a bad mapped page a little after the read.
+    } catch (RuntimeException e) {
       String why = e instanceof PermacodeException ? e.getMessage() : e.toString();
       if (!trouble.equals(why)) {
         LOG.log(Level.WARNING, why, e instanceof PermacodeException ? null : e);

@@ -11,7 +11,6 @@ import dev.permacode.storage.cache.Cache;
  * What every dictionary on a node shares.
  *
  * @param candidateMemory for loads' candidates, past which they go to disk (R12)
- * @param extentMemory for {@link BuiltExtents}
  * @param pieceMemory for loads' {@link Allowance}s
  * @param merges a permit for each merge that may run, whichever load it belongs to
  * @param largeMerges a permit for each MiB that merges too large for one worker may take together
@@ -25,7 +24,6 @@ record Machine(
     Throttle throttle,
     long memoryBytes,
     Budget candidateMemory,
-    Budget extentMemory,
     Budget pieceMemory,
     Permits merges,
     Permits largeMerges,
@@ -46,19 +44,19 @@ record Machine(
       Disk disk,
       Membership membership,
       SeenVersions seenVersions,
-      long memoryBytes) {
+      long memoryBytes,
+      long cacheBytes) {
     // Twice one load's workers, so that a backfill leaves as many for the others.
     int turns = 2 * workers(scheduler, memoryBytes);
     return new Machine(
         scheduler,
         disk,
-        new Cache(scheduler, disk, memoryBytes),
+        new Cache(scheduler, disk, cacheBytes),
         membership,
         seenVersions,
         new Throttle(scheduler, membership::isFailing),
         memoryBytes,
         new Budget(memoryBytes / 5),
-        new Budget(memoryBytes / 16),
         new Budget(Math.max(LEAST_PIECE_MEMORY, memoryBytes / 2)),
         new Permits(scheduler, turns),
         new Permits(scheduler, Math.clamp((memoryBytes / 4) >> 20, 1, Integer.MAX_VALUE)),

@@ -29,7 +29,6 @@ final class OpenLoad implements AutoCloseable {
   private static final int COPY_REPLY_BYTES = 2 << 20;
 
   final Candidates candidates;
-  final BuiltExtents built;
 
   /** Raised when a piece arrives, a segment is written, or staging ends. */
   final Signal news;
@@ -42,7 +41,6 @@ final class OpenLoad implements AutoCloseable {
   OpenLoad(Shards shards) {
     this.shards = shards;
     this.candidates = new Candidates(shards.machine, shards.spec);
-    this.built = new BuiltExtents(shards.machine.extentMemory());
     this.news = new Signal(shards.machine.scheduler());
     this.linger = new Deadline(shards.machine.scheduler(), LINGER);
   }
@@ -158,20 +156,15 @@ final class OpenLoad implements AutoCloseable {
         if (bytes + segment.extentBytes(n) > request.maxBytes()) {
           return new Reply.Extents(extents, true);
         }
-        extents.add(new Reply.Extent(header, n, pagesOf(segment, n)));
+        extents.add(new Reply.Extent(header, n, segment.readExtent(n)));
         bytes += extents.getLast().pages().length;
       }
     }
     return new Reply.Extents(extents, false);
   }
 
-  private byte[] pagesOf(StagedSegment segment, int extent) {
-    return built.find(segment, extent).orElseGet(() -> segment.readExtent(extent));
-  }
-
   @Override
   public void close() {
-    built.close();
     Optional.ofNullable(pass).ifPresent(StagingPass::cancel);
     candidates.close();
   }

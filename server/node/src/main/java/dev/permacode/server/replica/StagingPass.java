@@ -203,9 +203,7 @@ final class StagingPass {
   private void build(StagingFile file, int shard, CandidateMerge merge) {
     try {
       if (!cancelled.isDone()) {
-        BuiltExtents.Keeper keeper = load.built.newKeeper();
-        StagedSegment segment = merge.stage(file, file.newSegment(shard, keeper));
-        keeper.finish(segment);
+        StagedSegment segment = merge.stage(file, file.newSegment(shard));
         written.put(shard, segment);
         toBuild.decrementAndGet();
       }

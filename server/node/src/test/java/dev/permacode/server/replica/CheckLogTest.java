@@ -108,7 +108,7 @@ class CheckLogTest {
     try (Holdings holdings = openHoldings();
         StagingFile staging = holdings.newStagingFile(new StagingId(1, 1))) {
       Strings apple = Strings.of(List.of("apple"));
-      SegmentWriter writer = staging.newSegment(0, _ -> false);
+      SegmentWriter writer = staging.newSegment(0);
       writer.addChosen(apple, SPEC.hash().ofAll(apple), new int[] {0}, 1);
       StagedSegment segment = staging.finish(writer, 0);
       staging.seal();

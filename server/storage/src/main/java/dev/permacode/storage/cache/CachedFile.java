@@ -1,76 +1,261 @@
 package dev.permacode.storage.cache;
 
+import static dev.permacode.core.env.Memory.PAGE_BYTES;
+
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A file whose bytes never change once they are written, read through the {@link Cache}. */
 public final class CachedFile implements Disk.File {
-  private final Disk disk;
-  private final String firstName;
-  private final List<Disk.File> handles = new ArrayList<>();
-  private volatile Disk.File stored;
+  /** A page's key is its file's number and then its own, so a file may have a terabyte. */
+  private static final int PAGE_BITS = 28;
 
-  public CachedFile(Disk disk, String name, Disk.File stored) {
-    this.disk = disk;
-    this.firstName = name;
+  /** A miss after so many cached pages in a row is taken for a pass through the file. */
+  private static final int SEQUENTIAL_PAGES = 4;
+
+  private final Cache cache;
+  private final PageTable pages;
+  private final long firstKey;
+  private final List<Disk.File> handles = new ArrayList<>();
+
+  /** By key, the pages that writes have begun and not filled. */
+  private final Map<Long, PartialPage> partial = new HashMap<>();
+
+  private volatile Disk.File stored;
+  private volatile long size;
+  private volatile boolean isIndex;
+  private volatile boolean closed;
+
+  /** The file's name for as long as it is being written. */
+  private volatile @Nullable String unsyncedName;
+
+  private static final class PartialPage {
+    final byte[] bytes = new byte[PAGE_BYTES];
+    int filled;
+  }
+
+  CachedFile(Cache cache, long number, Disk.File stored, @Nullable String unsyncedName) {
+    this.cache = cache;
+    this.pages = cache.pages;
+    this.firstKey = number << PAGE_BITS;
     this.stored = stored;
+    this.size = stored.size();
+    this.unsyncedName = unsyncedName;
     handles.add(stored);
   }
 
-  /** Its pages are to be the last to leave the cache. The kernel takes no such advice. */
-  public void markAsIndex() {}
+  /** Once lookups have used its pages, they are the last to leave the cache. */
+  public void markAsIndex() {
+    isIndex = true;
+  }
+
+  Tier tier(boolean forLookups) {
+    return !forLookups ? Tier.SPARE : isIndex ? Tier.INDEX : Tier.STRINGS;
+  }
+
+  long keyAt(long position) {
+    return firstKey + position / PAGE_BYTES;
+  }
+
+  boolean hasKey(long key) {
+    return (key ^ firstKey) >>> PAGE_BITS == 0;
+  }
+
+  private long positionOf(long key) {
+    return (key - firstKey) * PAGE_BYTES;
+  }
+
+  private static int inPage(long position) {
+    return (int) position & (PAGE_BYTES - 1);
+  }
 
   @Override
   public long size() {
-    return stored.size();
+    return size;
   }
 
+  /** For a lookup. What the cache lacks is waited for, so batches should be fetched first. */
   @Override
   public void read(long position, byte[] into, int offset, int length) {
-    stored.read(position, into, offset, length);
+    read(position, into, offset, length, Priority.LOAD, true);
   }
 
-  /** Reads a long range, as one step of a pass through the file. */
+  /** Reads a long range, as one step of a pass through the file. It pushes out no lookup's page. */
   public void scan(long position, byte[] into, int offset, int length, Priority priority) {
-    readAhead(position, length);
-    read(position, into, offset, length);
+    read(position, into, offset, length, priority, false);
   }
 
-  /** For bytes that have failed their checksum. */
+  private void read(
+      long position, byte[] into, int offset, int length, Priority priority, boolean forLookups) {
+    if (position < 0 || position > size - length) {
+      throw PermacodeException.damaged("A file is cut short.");
+    }
+    for (int done = 0, step; done < length; done += step) {
+      long at = position + done;
+      step = Math.min(length - done, PAGE_BYTES - inPage(at));
+      if (!pages.copy(keyAt(at), inPage(at), into, offset + done, step)) {
+        step = readMissing(at, into, offset + done, length - done, priority, forLookups);
+      }
+    }
+  }
+
+  /** Reads as much of the range as one operation should, and returns how much that is. */
+  private int readMissing(
+      long position, byte[] into, int offset, int length, Priority priority, boolean forLookups) {
+    long first = keyAt(position);
+    long lastWanted = keyAt(position + length - 1);
+    long ahead = forLookups ? cachedPagesBefore(first) : 0;
+    long limit = Math.min(keyAt(size - 1), Math.max(lastWanted, first + ahead));
+    long end = endOfMissing(first, Math.min(limit + 1, first + ReadPlan.MAX_PAGES));
+    int step = (int) Math.min(length, positionOf(end) - position);
+    if (unsyncedName != null) {
+      // The rest of these pages may be unwritten.
+      stored.read(position, into, offset, step);
+      return step;
+    }
+    byte[] bytes = newArrayFor(first, end);
+    cache.inTurn(
+        priority, bytes.length, () -> stored.read(positionOf(first), bytes, 0, bytes.length));
+    int wanted = (int) Math.min(bytes.length, (lastWanted + 1 - first) * PAGE_BYTES);
+    pages.put(first, bytes, 0, wanted, tier(forLookups));
+    pages.put(lastWanted + 1, bytes, wanted, bytes.length - wanted, Tier.SPARE);
+    System.arraycopy(bytes, inPage(position), into, offset, step);
+    return step;
+  }
+
+  private long cachedPagesBefore(long key) {
+    int count = 0;
+    while (count < ReadPlan.MAX_PAGES && pages.contains(key - count - 1)) {
+      count++;
+    }
+    return count < SEQUENTIAL_PAGES ? 0 : count;
+  }
+
+  private long endOfMissing(long first, long limit) {
+    long end = first + 1;
+    while (end < limit && !pages.contains(end)) {
+      end++;
+    }
+    return end;
+  }
+
+  private byte[] newArrayFor(long firstPage, long endPage) {
+    return new byte[(int) (Math.min(size, positionOf(endPage)) - positionOf(firstPage))];
+  }
+
+  /**
+   * Reads those of the pages, given in rising order, that are still missing, and the gaps between
+   * them. Whoever next reads a page that fails here learns why.
+   */
+  void load(long[] keys, Tier tier) {
+    long[] missing =
+        Arrays.stream(keys)
+            .filter(key -> positionOf(key) < size && !pages.use(key, tier))
+            .toArray();
+    if (missing.length == 0 || unsyncedName != null) {
+      return;
+    }
+    long first = missing[0];
+    byte[] bytes = newArrayFor(first, missing[missing.length - 1] + 1);
+    try {
+      stored.read(positionOf(first), bytes, 0, bytes.length);
+    } catch (PermacodeException leftForTheReader) {
+      return;
+    }
+    if (missing.length == Math.ceilDiv(bytes.length, PAGE_BYTES)) {
+      pages.put(first, bytes, 0, bytes.length, tier);
+    } else {
+      admitWithGaps(missing, bytes, tier);
+    }
+    if (closed) {
+      forget(positionOf(first), bytes.length);
+    }
+  }
+
+  /** The gaps are worth their copying only while they push nothing out. */
+  private void admitWithGaps(long[] wanted, byte[] bytes, Tier tier) {
+    if (pages.room(Tier.STRINGS) > ReadPlan.MAX_PAGES) {
+      pages.put(wanted[0], bytes, 0, bytes.length, Tier.SPARE);
+    }
+    for (long key : wanted) {
+      int at = (int) (key - wanted[0]) * PAGE_BYTES;
+      if (!pages.raise(key, tier)) {
+        pages.put(key, bytes, at, Math.min(PAGE_BYTES, bytes.length - at), tier);
+      }
+    }
+  }
+
+  /** For bytes that have failed their checksum, or that a check must take from the disk. */
   public void forget(long position, long length) {
-    stored = stored.unmapped();
+    pages.remove(keyAt(position), keyAt(position + length + PAGE_BYTES - 1));
   }
 
-  @Override
-  public void readAhead(long position, long length) {
-    stored.readAhead(position, length);
-  }
-
-  @Override
+  /**
+   * Pulls those of a few bytes that are cached into the processor's cache. The waits of calls in
+   * quick succession overlap. The result means nothing, but unless it is kept nothing is fetched.
+   */
   public int prefetch(long position, int length) {
-    return stored.prefetch(position, length);
+    int inFirst = Math.min(length, PAGE_BYTES - inPage(position));
+    return length <= 0 ? 0 : pages.prefetch(keyAt(position), inPage(position), inFirst);
   }
 
+  /** What is written enters the cache, since copies, checks and the next loads will read it. */
   @Override
   public void write(long position, byte[] from, int offset, int length) {
     stored.write(position, from, offset, length);
+    int head = Math.min(length, inPage(-position));
+    int whole = (length - head) & -PAGE_BYTES;
+    admitPart(position, from, offset, head);
+    pages.put(keyAt(position + head), from, offset + head, whole, Tier.SPARE);
+    admitPart(position + head + whole, from, offset + head + whole, length - head - whole);
+  }
+
+  private synchronized void admitPart(long position, byte[] from, int offset, int length) {
+    size = Math.max(size, position + length);
+    if (length > 0) {
+      PartialPage page = partial.computeIfAbsent(keyAt(position), _ -> new PartialPage());
+      System.arraycopy(from, offset, page.bytes, inPage(position), length);
+      page.filled += length;
+      if (page.filled == PAGE_BYTES) {
+        admit(keyAt(position), page);
+        partial.remove(keyAt(position));
+      }
+    }
+  }
+
+  private void admit(long key, PartialPage page) {
+    pages.put(key, page.bytes, 0, page.filled, Tier.SPARE);
   }
 
   @Override
   public void sync() {
     stored.sync();
-    use(disk.open(firstName), false).forEach(Disk.File::close);
+    use(cache.disk().openBulk(Objects.requireNonNull(unsyncedName)), false)
+        .forEach(Disk.File::close);
+    synchronized (this) {
+      partial.forEach(this::admit);
+      partial.clear();
+    }
+    unsyncedName = null;
   }
 
   /** Reads whichever file has the name now. A read that is under way fails, and is tried again. */
   public void reopen(String name) {
-    use(disk.open(name), true).forEach(Disk.File::close);
+    use(cache.disk().openBulk(name), true).forEach(Disk.File::close);
+    forget(0, size);
+    size = stored.size();
   }
 
   /** Returns the handles to close. */
   private synchronized List<Disk.File> use(Disk.File fresh, boolean alone) {
-    if (handles.isEmpty()) {
+    if (closed) {
       return List.of(fresh);
     }
     List<Disk.File> old = alone ? List.copyOf(handles) : List.of();
@@ -82,6 +267,9 @@ public final class CachedFile implements Disk.File {
 
   @Override
   public synchronized void close() {
+    closed = true;
+    forget(0, size);
+    cache.noteClosed();
     handles.forEach(Disk.File::close);
     handles.clear();
   }

@@ -9,11 +9,14 @@ public final class Ranges {
   private int[] lengths = new int[files.length];
   private int count;
 
+  @SuppressWarnings("unused") // Reads whose result went nowhere would be optimized away.
+  private int sink;
+
   public void add(CachedFile file, long position, int length) {
     int last = count - 1;
     if (last >= 0 && positions[last] == position && files[last] == file) {
       lengths[last] = Math.max(lengths[last], length);
-    } else if (length > 0) {
+    } else if (length > 0 && position >= 0 && position < file.size()) {
       if (count == files.length) {
         files = Arrays.copyOf(files, 4 * count);
         positions = Arrays.copyOf(positions, 4 * count);
@@ -33,15 +36,28 @@ public final class Ranges {
     count = 0;
   }
 
+  /** See {@link CachedFile#prefetch}. For no more ranges than the processor's caches hold. */
+  public void prefetch() {
+    // One byte of each comes first. The less there is between them, the more overlap.
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += files[i].prefetch(positions[i], 1);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += files[i].prefetch(positions[i], lengths[i]);
+    }
+    sink = sum;
+  }
+
   CachedFile file(int range) {
     return files[range];
   }
 
-  long position(int range) {
-    return positions[range];
+  long firstKey(int range) {
+    return files[range].keyAt(positions[range]);
   }
 
-  int length(int range) {
-    return lengths[range];
+  long lastKey(int range) {
+    return files[range].keyAt(positions[range] + lengths[range] - 1);
   }
 }

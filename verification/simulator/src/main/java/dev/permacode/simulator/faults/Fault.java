@@ -9,8 +9,10 @@ enum Fault {
   CLOCK_STEP,
   /** From all other hosts or some, in one direction or both. */
   CUT_OFF,
-  /** Other work takes the cache, and perhaps most of the disk's time. */
+  /** Other work takes the kernel's cache, and perhaps most of the disk's time. */
   BUSY_DISK,
+  /** Bits flip in the node's own cache, which must cost no more than a read each. */
+  FLIPS_IN_CACHE,
   FULL_DISK,
   DISK_ERRORS,
   /** A restart, after which one sound file can't be read for a while. */

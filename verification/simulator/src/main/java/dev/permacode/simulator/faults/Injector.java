@@ -62,6 +62,12 @@ final class Injector {
             drive.ifPresent(busy -> busy.slowBy(chance.pickOf(1, 10, 100)));
             yield () -> drive.ifPresent(busy -> busy.slowBy(1));
           }
+          case FLIPS_IN_CACHE -> {
+            int percent = chance.pickOf(5, 50, 100);
+            int flips = host.map(faulty -> faulty.drive().flipCachedBits(percent)).orElse(0);
+            cluster.coverage.reachIf(flips > 0, Case.R4_BITS_FLIP_IN_THE_CACHE);
+            yield () -> {};
+          }
           case FULL_DISK -> {
             host.ifPresent(full -> full.drive().leaveRoomFor(chance.below(2_000)));
             yield () -> host.ifPresent(full -> full.drive().mend());

@@ -1,13 +1,10 @@
 package dev.permacode.simulator.world;
 
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /** A drive's timing: one queue of operations, under a cache of the pages that were last used. */
 final class Device {
-  private static final Duration COLD_FOR = Duration.ofSeconds(1);
-
   /** Only ever looked up, so the order of identities doesn't matter. */
   private record Page(Inode file, int number) {}
 
@@ -18,7 +15,6 @@ final class Device {
   private final SequencedMap<Page, Long> cache = new LinkedHashMap<>(16, 0.75f, true);
 
   private long busyUntil;
-  private long coldUntil;
   int slowness = 1;
 
   Device(World world, DiskSpeed speed) {
@@ -44,7 +40,6 @@ final class Device {
           next++;
         }
         cached = transfer((long) (next - page) * DiskSpeed.PAGE_BYTES);
-        coldUntil = cached + COLD_FOR.toNanos();
         file.reload(page * DiskSpeed.PAGE_BYTES, next * DiskSpeed.PAGE_BYTES);
         admit(file, page, next, cached);
       }
@@ -75,8 +70,8 @@ final class Device {
     return (int) Math.ceilDiv(end, DiskSpeed.PAGE_BYTES);
   }
 
-  boolean isCold() {
-    return world.nanos() < coldUntil;
+  int cachePages() {
+    return speed.cachePages();
   }
 
   void emptyCache() {

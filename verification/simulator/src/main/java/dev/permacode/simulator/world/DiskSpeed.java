@@ -3,10 +3,11 @@ package dev.permacode.simulator.world;
 import java.time.Duration;
 
 /**
- * What a disk charges, and how much of it the kernel keeps in memory.
+ * What a disk charges, and how much of it is kept in memory.
  *
  * @param latency added to each operation, however many are under way
- * @param cachePages in pages of {@link #PAGE_BYTES}
+ * @param cachePages how many the kernel keeps, of {@link #PAGE_BYTES}, and at most how many of its
+ *     own a node does
  */
 public record DiskSpeed(
     long operationsPerSecond, long bytesPerSecond, Duration latency, int cachePages) {

@@ -63,6 +63,9 @@ public final class Drive {
   /** The handles of the process that has the drive mounted. */
   final List<Inode> open = new ArrayList<>();
 
+  /** That process's caches. */
+  final List<FaultyMemory> caches = new ArrayList<>();
+
   private final World world;
   private final SortedMap<String, Inode> syncedFiles = new TreeMap<>();
   private final List<NameChange> unsyncedChanges = new ArrayList<>();
@@ -82,6 +85,7 @@ public final class Drive {
     if (!process.equals(user)) {
       user = process;
       open.clear();
+      caches.clear();
     }
     return new MountedDrive(world, this, process, folder);
   }
@@ -91,11 +95,16 @@ public final class Drive {
     device = new Device(world, speed);
   }
 
-  /** As when other work takes the machine's memory. */
+  /** As when other work takes the machine's memory. A node's own cache stays. */
   public void emptyCache() {
     if (device != null) {
       device.emptyCache();
     }
+  }
+
+  /** Flips one bit in that share of the pages that the process has cached. Returns in how many. */
+  public int flipCachedBits(int percent) {
+    return caches.stream().mapToInt(cache -> cache.flipBits(world.chance(), percent)).sum();
   }
 
   public void slowBy(int factor) {
@@ -198,6 +207,10 @@ public final class Drive {
           each -> new NameChange(each.folder, each.change.andThen(replacing)));
     } else {
       inode.damage(damage::applyTo, damage.shape() == Damage.Shape.BIT_FLIPS);
+    }
+    if (damage.shape() == Damage.Shape.BIT_FLIPS) {
+      // No cache hides this kind from the next read.
+      caches.forEach(FaultyMemory::wipe);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.permacode.simulator.world;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Memory;
 import dev.permacode.storage.PackFile;
 import java.time.Duration;
 import java.util.List;
@@ -154,8 +155,16 @@ final class MountedDrive implements Disk {
   }
 
   @Override
-  public boolean isCold() {
-    return drive.device != null && drive.device.isCold();
+  public File openBulk(String name) {
+    return openUncached(name);
+  }
+
+  @Override
+  public Memory newCacheMemory(long bytes) {
+    long pages = drive.device == null ? Integer.MAX_VALUE : drive.device.cachePages();
+    FaultyMemory memory = new FaultyMemory(drive, Math.min(bytes, pages * Memory.PAGE_BYTES));
+    drive.caches.add(memory);
+    return memory;
   }
 
   private final class OpenFile implements File {
@@ -200,7 +209,6 @@ final class MountedDrive implements Disk {
       }
       System.arraycopy(
           cached ? inode.bytes : inode.uncached(), (int) position, into, offset, length);
-      drive.memory.pass("read", into, offset, length);
     }
 
     /** The catalog reads its spilled records in its monitor, where they must take no time. */
@@ -209,13 +217,6 @@ final class MountedDrive implements Disk {
         process.awaitDisk(wait);
       } else if (wait.isPositive()) {
         process.spend(wait);
-      }
-    }
-
-    @Override
-    public void readAhead(long position, long length) {
-      if (drive.device != null && cached && !closed && process.isAlive()) {
-        drive.device.fetch(inode, position, length);
       }
     }
 

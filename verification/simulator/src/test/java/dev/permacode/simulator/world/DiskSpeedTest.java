@@ -47,7 +47,6 @@ class DiskSpeedTest {
   @Test
   void aReadPaysTheTighterCapUnlessItIsCached() {
     assertThat(secondsFor(file -> read(file, 0, 1))).isEqualTo(2);
-    assertThat(disk.isCold()).isTrue();
     assertThat(secondsFor(file -> read(file, 10, 40))).isEqualTo(5);
     assertThat(secondsFor(file -> read(file, 0, 1))).isZero();
     assertThat(secondsFor(_ -> read(disk.openUncached(NAME), 0, 1))).isEqualTo(2);
@@ -62,9 +61,8 @@ class DiskSpeedTest {
         file -> IntStream.range(0, 5).forEach(i -> read(file, 2 * i, 1));
     assertThat(secondsFor(scattered)).isEqualTo(10);
     drive.emptyCache();
-    Consumer<Disk.File> hints =
-        file -> IntStream.range(0, 5).forEach(i -> file.readAhead(2L * i * PAGE_BYTES, 1));
-    assertThat(secondsFor(hints.andThen(scattered))).isEqualTo(6);
+    Consumer<Disk.File> together = file -> process.parallel(5, 5, i -> read(file, 2 * i, 1));
+    assertThat(secondsFor(together)).isEqualTo(6);
   }
 
   @Test

@@ -1,0 +1,20 @@
+package dev.permacode.core.env;
+
+/** The bytes of a cache. Many threads may use them at once, and no access crosses a page's end. */
+public interface Memory {
+  int PAGE_BYTES = 4096;
+
+  long size();
+
+  void read(long position, byte[] into, int offset, int length);
+
+  void write(long position, byte[] from, int offset, int length);
+
+  /**
+   * Pulls bytes into the processor's cache. The waits of calls in quick succession overlap. The
+   * result means nothing, but unless it is kept nothing is fetched.
+   */
+  default int prefetch(long position, int length) {
+    return 0;
+  }
+}

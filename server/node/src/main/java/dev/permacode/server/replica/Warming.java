@@ -1,0 +1,79 @@
+package dev.permacode.server.replica;
+
+import dev.permacode.storage.ShardHolding;
+import dev.permacode.storage.WarmingOrder;
+import dev.permacode.storage.cache.Cache;
+import dev.permacode.storage.cache.Ranges;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Fills the cache by long reads, which cost a hundredth of the disk's time that a load's misses
+ * would: at the start, and after files or the placement have changed.
+ */
+final class Warming {
+  /** A pass looks at every cached page, so a stream of small loads must not get one each. */
+  private static final Duration REST = Duration.ofSeconds(2);
+
+  private final Machine machine;
+  private final Cache cache;
+  private final Replicas replicas;
+  private final Chore chore;
+  private volatile long changesSeen = -1;
+  private volatile boolean warm;
+
+  Warming(Machine machine, Replicas replicas) {
+    this.machine = machine;
+    this.cache = machine.cache();
+    this.replicas = replicas;
+    this.chore = new Chore(machine.scheduler(), REST, this::fill);
+  }
+
+  /** Whether the shards that it serves have been read once since the start. */
+  boolean isWarm() {
+    return warm;
+  }
+
+  /** For once the replicas have followed the catalog. It doesn't wait. */
+  void startIfDue() {
+    if (changes() != changesSeen) {
+      chore.start();
+    }
+  }
+
+  private long changes() {
+    long versions =
+        replicas.holdings().stream()
+            .flatMap(holdings -> holdings.shards().stream().limit(1))
+            .mapToLong(shard -> shard.chain().through().version())
+            .sum();
+    return cache.changes() + machine.membership().topology().revision() + versions;
+  }
+
+  private void fill() {
+    long changes = changes();
+    cache.fill(rangesOf(true), true, () -> !replicas.isStopping());
+    warm = true;
+    // The other shards are needed for pinned reads, and when their servers fail.
+    cache.fill(rangesOf(false), false, this::isIdle);
+    changesSeen = isIdle() ? changes : changesSeen;
+    machine.scheduler().sleep(REST);
+  }
+
+  private boolean isIdle() {
+    return !replicas.isStopping() && !replicas.isServingALoad();
+  }
+
+  private Ranges rangesOf(boolean served) {
+    int self = machine.membership().id();
+    List<ShardHolding> chosen =
+        replicas.allOpen().stream()
+            .map(replica -> replica.shards)
+            .flatMap(
+                shards ->
+                    shards.holdings.shards().stream()
+                        .filter(it -> (shards.layout().holdersOf(it.shard())[0] == self) == served))
+            .toList();
+    return WarmingOrder.of(chosen);
+  }
+}

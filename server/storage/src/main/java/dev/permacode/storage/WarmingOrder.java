@@ -1,0 +1,22 @@
+package dev.permacode.storage;
+
+import dev.permacode.storage.cache.Ranges;
+import java.util.Collection;
+import java.util.Comparator;
+
+/** The order in which a cache is best filled. */
+public final class WarmingOrder {
+  private WarmingOrder() {}
+
+  /** All that lookups in these shards can read. Newer strings come first: they return oftenest. */
+  public static Ranges of(Collection<ShardHolding> shards) {
+    Ranges ranges = new Ranges();
+    shards.stream()
+        .flatMap(shard -> shard.chain().links().stream())
+        .map(Link::slab)
+        .filter(slab -> !slab.isDamaged())
+        .sorted(Comparator.comparingLong((Slab slab) -> slab.file().modified()).reversed())
+        .forEach(slab -> slab.want(ranges, 0, slab.header().length()));
+    return ranges;
+  }
+}

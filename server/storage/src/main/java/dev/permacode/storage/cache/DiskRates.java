@@ -1,0 +1,67 @@
+package dev.permacode.storage.cache;
+
+import java.util.ArrayDeque;
+import java.util.DoubleSummaryStatistics;
+import java.util.Queue;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Learns what the disk charges. It has a limit on operations and one on bytes, and while reads are
+ * waiting it runs at one of them. So the best recent rate of each kind is taken for its limit. Not
+ * thread-safe.
+ */
+final class DiskRates {
+  /** A common cloud volume: 125 MiB and 3,000 operations a second. */
+  private static final int FIRST_GUESS = 43 << 10;
+
+  /** However fast the disk, starting a read costs the processor as much as copying this. */
+  private static final int LEAST = 32 << 10;
+
+  private static final int READS_PER_SAMPLE = 256;
+  private static final int SAMPLES = 16;
+
+  /** Rates for each nanosecond. */
+  private record Sample(double operations, double bytes) {}
+
+  private final Queue<Sample> samples = new ArrayDeque<>();
+  private int bytesPerOperation = FIRST_GUESS;
+  private long startNanos;
+  private int reads = -1;
+  private long bytes;
+
+  /** How many bytes take the disk as long as one operation does. */
+  int bytesPerOperation() {
+    return bytesPerOperation;
+  }
+
+  void noteRead(int length, long endNanos, boolean othersWait) {
+    reads = othersWait ? reads + 1 : -1;
+    bytes += length;
+    if (reads == READS_PER_SAMPLE) {
+      double nanos = (double) Math.max(1, endNanos - startNanos);
+      add(new Sample(reads / nanos, bytes / nanos));
+      reads = 0;
+    }
+    if (reads == 0) {
+      startNanos = endNanos;
+      bytes = 0;
+    }
+  }
+
+  private void add(Sample sample) {
+    samples.add(sample);
+    if (samples.size() > SAMPLES) {
+      samples.remove();
+    }
+    // Small reads alone say nothing of the limit on bytes, nor large ones of that on operations.
+    DoubleSummaryStatistics sizes = summary(each -> each.bytes / each.operations);
+    if (sizes.getMin() <= bytesPerOperation && bytesPerOperation <= sizes.getMax()) {
+      double ratio = summary(Sample::bytes).getMax() / summary(Sample::operations).getMax();
+      bytesPerOperation = Math.clamp((long) ratio, LEAST, ReadPlan.MAX_BYTES);
+    }
+  }
+
+  private DoubleSummaryStatistics summary(ToDoubleFunction<Sample> figure) {
+    return samples.stream().mapToDouble(figure).summaryStatistics();
+  }
+}

@@ -1,0 +1,196 @@
+package dev.permacode.storage.cache;
+
+import static dev.permacode.core.env.Memory.PAGE_BYTES;
+import static dev.permacode.storage.cache.EvictionOrder.NONE;
+
+import dev.permacode.core.Digests;
+import dev.permacode.core.env.Memory;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Which page each frame of the cache's memory holds. A page's key is never 0, and the next page of
+ * its file has the next key. Readers take no lock and write nothing that is shared: they copy a
+ * frame, and then check that it was not given to another page meanwhile.
+ */
+final class PageTable {
+  /** Neighbouring pages have neighbouring buckets, which the processor fetches together. */
+  private static final int NEIGHBOURS_SHIFT = 6;
+
+  private static final int PAGES_PER_LOCKING = 64;
+  private static final int MAX_FRAMES = 1 << 28;
+
+  private final Memory memory;
+  private final int capacity;
+  private final EvictionOrder order;
+
+  /** The first frame of each chain of the hash table. */
+  private final AtomicIntegerArray buckets;
+
+  private final AtomicIntegerArray nextInChain;
+  private final AtomicLongArray keys;
+
+  /** How often each frame has lost its page. */
+  private final AtomicIntegerArray evictions;
+
+  PageTable(Memory memory) {
+    this.memory = memory;
+    this.capacity = (int) Math.min(MAX_FRAMES, memory.size() / PAGE_BYTES);
+    this.order = new EvictionOrder(capacity);
+    this.buckets = new AtomicIntegerArray(Integer.highestOneBit(3 * capacity + 1));
+    this.nextInChain = new AtomicIntegerArray(capacity + 1);
+    this.keys = new AtomicLongArray(capacity + 1);
+    this.evictions = new AtomicIntegerArray(capacity + 1);
+  }
+
+  int capacity() {
+    return capacity;
+  }
+
+  int share(Tier tier) {
+    return order.share(tier);
+  }
+
+  synchronized int room(Tier tier) {
+    return order.room(tier);
+  }
+
+  private int bucketOf(long key) {
+    return (int) (Digests.mix(key >>> NEIGHBOURS_SHIFT) + key) & (buckets.length() - 1);
+  }
+
+  /** Without the lock it can miss a page whose chain is changing, which costs only a read. */
+  private int find(long key) {
+    int frame = buckets.getAcquire(bucketOf(key));
+    while (frame != NONE && keys.getAcquire(frame) != key) {
+      frame = nextInChain.getAcquire(frame);
+    }
+    return frame;
+  }
+
+  private static long startOf(int frame) {
+    return (frame - 1L) * PAGE_BYTES;
+  }
+
+  boolean contains(long key) {
+    return find(key) != NONE;
+  }
+
+  /** Copies part of a page, and returns whether it is cached. If not, the bytes may be anything. */
+  boolean copy(long key, int at, byte[] into, int offset, int length) {
+    int frame = find(key);
+    int before = evictions.getAcquire(frame);
+    if (keys.getAcquire(frame) != key) {
+      return false;
+    }
+    memory.read(startOf(frame) + at, into, offset, length);
+    VarHandle.loadLoadFence();
+    return evictions.getAcquire(frame) == before;
+  }
+
+  /** See {@link Memory#prefetch}. */
+  int prefetch(long key, int at, int length) {
+    int frame = find(key);
+    return frame == NONE ? 0 : memory.prefetch(startOf(frame) + at, length);
+  }
+
+  /** Like {@link #raise}, and gives the page a second chance. */
+  boolean use(long key, Tier tier) {
+    int frame = findAndRaise(key, tier);
+    if (tier != Tier.SPARE) {
+      order.markUsed(frame);
+    }
+    return frame != NONE;
+  }
+
+  /** Returns whether the page is cached, and if so sees that it is in this tier or a higher one. */
+  boolean raise(long key, Tier tier) {
+    return findAndRaise(key, tier) != NONE;
+  }
+
+  private int findAndRaise(long key, Tier tier) {
+    int frame = find(key);
+    if (frame != NONE && !order.isAtLeast(frame, tier)) {
+      synchronized (this) {
+        if (keys.get(frame) == key) {
+          order.remove(frame);
+          order.add(frame, tier);
+        }
+      }
+    }
+    return frame;
+  }
+
+  /** Takes in consecutive pages. Only a file's last may be short. */
+  void put(long firstKey, byte[] from, int offset, int length, Tier tier) {
+    int pages = Math.ceilDiv(length, PAGE_BYTES);
+    int[] frames = new int[Math.clamp(Math.min(pages, share(tier) / 8), 1, PAGES_PER_LOCKING)];
+    for (int first = 0; first < pages; first += frames.length) {
+      int count = Math.min(frames.length, pages - first);
+      take(frames, count);
+      for (int i = 0; i < count && frames[i] != NONE; i++) {
+        int done = (first + i) * PAGE_BYTES;
+        memory.write(startOf(frames[i]), from, offset + done, Math.min(PAGE_BYTES, length - done));
+      }
+      publish(frames, count, firstKey + first, tier);
+    }
+  }
+
+  private synchronized void take(int[] frames, int count) {
+    for (int i = 0; i < count; i++) {
+      frames[i] = order.take();
+      if (keys.get(frames[i]) != 0) {
+        unlink(frames[i]);
+      }
+    }
+  }
+
+  private synchronized void publish(int[] frames, int count, long firstKey, Tier tier) {
+    for (int i = 0; i < count && frames[i] != NONE; i++) {
+      long key = firstKey + i;
+      if (raise(key, tier)) {
+        order.free(frames[i]);
+      } else {
+        nextInChain.setRelease(frames[i], buckets.get(bucketOf(key)));
+        keys.setRelease(frames[i], key);
+        buckets.setRelease(bucketOf(key), frames[i]);
+        order.add(frames[i], tier);
+      }
+    }
+  }
+
+  void remove(long firstKey, long endKey) {
+    for (long key = firstKey; key < endKey; key += PAGES_PER_LOCKING) {
+      removeAtOnce(key, Math.min(endKey, key + PAGES_PER_LOCKING));
+    }
+  }
+
+  private synchronized void removeAtOnce(long firstKey, long endKey) {
+    // Backwards, so that the frames are used again in rising order.
+    for (long key = endKey - 1; key >= firstKey; key--) {
+      int frame = find(key);
+      if (frame != NONE) {
+        unlink(frame);
+        order.remove(frame);
+        order.free(frame);
+      }
+    }
+  }
+
+  private void unlink(int frame) {
+    AtomicIntegerArray links = buckets;
+    int link = bucketOf(keys.get(frame));
+    while (links.get(link) != frame) {
+      link = links.get(link);
+      links = nextInChain;
+      if (link == NONE) {
+        throw new IllegalStateException("The cache's table has changed in memory.");
+      }
+    }
+    links.setRelease(link, nextInChain.get(frame));
+    keys.setRelease(frame, 0);
+    evictions.incrementAndGet(frame);
+    VarHandle.storeStoreFence();
+  }
+}

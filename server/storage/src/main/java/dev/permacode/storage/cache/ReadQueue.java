@@ -1,0 +1,176 @@
+package dev.permacode.storage.cache;
+
+import dev.permacode.core.env.Scheduler;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the disk's queue just deep enough, so that the order of the remaining reads is still ours
+ * to choose: by {@link Priority}, and within one by turns, so that a lone read never waits for all
+ * of a load's.
+ */
+final class ReadQueue {
+  /** Keeps the disk busy, since such reads are large. */
+  private static final int BACKGROUND_DEPTH = 4;
+
+  /** A priority that has been passed over so often gets one read, so nothing starves. */
+  private static final int MOST_PASSED_OVER = 128;
+
+  /** One operation of the disk. */
+  record Read(int bytes, Runnable work) {}
+
+  private record Job(Read read, Lane lane, CompletableFuture<Boolean> done) {}
+
+  private static final class Lane {
+    final Queue<Iterator<Job>> batches = new ArrayDeque<>();
+    final int depth;
+    int running;
+    int passedOver;
+
+    Lane(int depth) {
+      this.depth = depth;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final int depth;
+  private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
+  private final DiskRates rates = new DiskRates();
+  private int running;
+  private int waiting;
+  private long reads;
+  private long bytesRead;
+
+  ReadQueue(Scheduler scheduler, int depth) {
+    this.scheduler = scheduler;
+    this.depth = depth;
+    for (Priority priority : Priority.values()) {
+      lanes.put(priority, new Lane(priority == Priority.LOAD ? depth : BACKGROUND_DEPTH));
+    }
+  }
+
+  /** Waits for the reads, and throws what the first that failed threw. */
+  void run(List<Read> batch, Priority priority) {
+    Lane lane = Objects.requireNonNull(lanes.get(priority));
+    List<Job> jobs =
+        batch.stream().map(read -> new Job(read, lane, new CompletableFuture<>())).toList();
+    if (jobs.size() == 1 && startAtOnce(lane)) {
+      perform(jobs.getFirst());
+    } else if (!jobs.isEmpty()) {
+      enqueue(jobs, lane);
+    }
+    startWorkers();
+    // The last is mostly the last to end, so this thread is woken about once.
+    jobs.reversed().forEach(job -> scheduler.join(job.done));
+  }
+
+  private synchronized boolean startAtOnce(Lane lane) {
+    boolean starts = waiting == 0 && mayStart(lane);
+    if (starts) {
+      noteStart(lane);
+    }
+    return starts;
+  }
+
+  private synchronized void enqueue(List<Job> jobs, Lane lane) {
+    lane.batches.add(jobs.iterator());
+    waiting += jobs.size();
+  }
+
+  private void startWorkers() {
+    for (Job job; (job = next()) != null; ) {
+      Job first = job;
+      scheduler.execute(() -> work(first));
+    }
+  }
+
+  private void work(Job first) {
+    perform(first);
+    for (Job job; (job = next()) != null; ) {
+      startWorkers();
+      perform(job);
+    }
+  }
+
+  private void perform(Job job) {
+    var _ =
+        job.done.completeAsync(
+            () -> {
+              try {
+                job.read.work.run();
+                return true;
+              } finally {
+                noteEnd(job);
+              }
+            },
+            Runnable::run);
+  }
+
+  private synchronized @Nullable Job next() {
+    Lane chosen = null;
+    // A lower priority may start only where no higher one waits, or when its turn is overdue.
+    for (Lane lane : lanes.values()) {
+      chosen = !lane.batches.isEmpty() && mayStart(lane) ? lane : chosen;
+    }
+    if (chosen == null) {
+      return null;
+    }
+    Iterator<Job> batch = chosen.batches.remove();
+    Job job = batch.next();
+    if (batch.hasNext()) {
+      chosen.batches.add(batch);
+    }
+    waiting--;
+    noteStart(chosen);
+    return job;
+  }
+
+  private boolean mayStart(Lane lane) {
+    int limit = lane.depth;
+    for (Lane higher : lanes.values()) {
+      if (higher == lane) {
+        break;
+      } else if (!higher.batches.isEmpty() && lane.passedOver < MOST_PASSED_OVER) {
+        return false;
+      } else if (higher.running > 0 || !higher.batches.isEmpty()) {
+        limit = 1;
+      }
+    }
+    return running < depth && lane.running < limit;
+  }
+
+  private void noteStart(Lane started) {
+    lanes.values().forEach(lane -> lane.passedOver += lane.batches.isEmpty() ? 0 : 1);
+    started.passedOver = 0;
+    started.running++;
+    running++;
+  }
+
+  private synchronized void noteEnd(Job job) {
+    job.lane.running--;
+    running--;
+    reads++;
+    bytesRead += job.read.bytes;
+    rates.noteRead(job.read.bytes, scheduler.nanoTime(), waiting > 0);
+  }
+
+  /** See {@link DiskRates#bytesPerOperation}. */
+  synchronized int bytesPerOperation() {
+    return rates.bytesPerOperation();
+  }
+
+  synchronized long reads() {
+    return reads;
+  }
+
+  synchronized long bytesRead() {
+    return bytesRead;
+  }
+}

@@ -1,0 +1,165 @@
+package dev.permacode.storage;
+
+import static dev.permacode.core.env.Memory.PAGE_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.storage.cache.Cache;
+import dev.permacode.storage.cache.CachedFile;
+import dev.permacode.storage.cache.Priority;
+import dev.permacode.storage.cache.Ranges;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CacheTest {
+  private static final int CAPACITY = 1024;
+
+  private final MemoryDisk disk = new MemoryDisk((long) CAPACITY * PAGE_BYTES);
+  private final Cache cache = disk.newCache();
+
+  private static byte[] noise(int length) {
+    byte[] bytes = new byte[length];
+    new Random(length).nextBytes(bytes);
+    return bytes;
+  }
+
+  private CachedFile open(String name, int pages) {
+    disk.put(name, noise(pages * PAGE_BYTES));
+    return cache.open(name);
+  }
+
+  private static Ranges pages(CachedFile file, int count, int stride) {
+    Ranges ranges = new Ranges();
+    IntStream.range(0, count).forEach(i -> ranges.add(file, (long) i * stride * PAGE_BYTES, 1));
+    return ranges;
+  }
+
+  private long readsToFetch(Ranges ranges) {
+    long before = cache.usage().reads();
+    cache.fetch(ranges, Priority.LOAD);
+    return cache.usage().reads() - before;
+  }
+
+  @Test
+  void manyThreadsGetTheRightBytesFromARealFileWhilePagesComeAndGo(@TempDir Path folder) {
+    Scheduler threads = new SystemScheduler();
+    Cache small = new Cache(threads, new DirectDisk(folder, 0), 32 * PAGE_BYTES);
+    int piece = 7 * Pages.STORED_BYTES;
+    byte[] expected = noise(100 * piece);
+    try (CachedFile file = small.createBulk("a")) {
+      threads.parallel(100, 8, i -> file.write((long) i * piece, expected, i * piece, piece));
+      threads.parallel(8, 8, seed -> readAtRandom(small, file, expected, seed));
+      file.sync();
+      threads.parallel(8, 8, seed -> readAtRandom(small, file, expected, seed));
+    }
+    assertThat(small.usage().heldBytes()).isZero();
+  }
+
+  private static void readAtRandom(Cache cache, CachedFile file, byte[] expected, int seed) {
+    Random random = new Random(seed);
+    Ranges ranges = new Ranges();
+    for (int i = 0; i < 2000; i++) {
+      byte[] bytes = new byte[random.nextInt(3 * PAGE_BYTES)];
+      int at = random.nextInt(expected.length - bytes.length + 1);
+      ranges.add(file, random.nextInt(expected.length), PAGE_BYTES);
+      if (i % 4 == 0) {
+        cache.fetch(ranges, Priority.values()[i % 3]);
+        file.forget(random.nextInt(expected.length), 1);
+        file.scan(at, bytes, 0, bytes.length, Priority.UPKEEP);
+      } else {
+        file.read(at, bytes, 0, bytes.length);
+      }
+      assertThat(Arrays.mismatch(bytes, 0, bytes.length, expected, at, at + bytes.length))
+          .isNegative();
+    }
+  }
+
+  @Test
+  void aDenseBatchBecomesAScanAndASparseOneReadsOnlyItsPages() {
+    assertThat(readsToFetch(pages(open("sparse", 2000), 20, 100))).isEqualTo(20);
+    assertThat(cache.usage().bytesRead()).isEqualTo(20 * PAGE_BYTES);
+
+    CachedFile dense = open("dense", 512);
+    assertThat(readsToFetch(pages(dense, 128, 4))).isEqualTo(8);
+    assertThat(readsToFetch(pages(dense, 128, 4))).isZero();
+  }
+
+  @Test
+  void aPassThatAsksForNothingAheadStillMakesLongReads() {
+    CachedFile file = open("a", 2000);
+    IntStream.range(0, 2000)
+        .forEach(page -> file.read((long) page * PAGE_BYTES, new byte[1], 0, 1));
+    assertThat(cache.usage().reads()).isLessThan(50);
+  }
+
+  @Test
+  void whatWasWrittenIsReadWithoutTheDisk() {
+    byte[] bytes = noise(10_000);
+    CachedFile file = cache.createBulk("a");
+    file.write(5000, bytes, 5000, 5000);
+    file.write(0, bytes, 0, 5000);
+    file.sync();
+    disk.put("a", new byte[0]);
+
+    byte[] read = new byte[bytes.length];
+    file.read(0, read, 0, read.length);
+    assertThat(read).isEqualTo(bytes);
+    file.forget(0, read.length);
+    cache.fetch(pages(file, 3, 1), Priority.LOAD);
+    assertThatThrownBy(() -> file.read(0, read, 0, 1)).hasMessageContaining("cut short");
+  }
+
+  @Test
+  void scansPushOutNoStringsAndStringsPushOutNoIndex() {
+    CachedFile index = open("index", 500);
+    index.markAsIndex();
+    CachedFile strings = open("strings", 4 * CAPACITY);
+    readsToFetch(pages(index, 500, 1));
+    readsToFetch(pages(strings, 400, 1));
+
+    byte[] all = new byte[4 * CAPACITY * PAGE_BYTES];
+    open("merged", 4 * CAPACITY).scan(0, all, 0, all.length, Priority.UPKEEP);
+    assertThat(readsToFetch(pages(strings, 400, 1))).isZero();
+    strings.read(0, all, 0, all.length);
+    assertThat(readsToFetch(pages(index, 500, 1))).isZero();
+    assertThat(readsToFetch(pages(strings, 400, 1))).isPositive();
+  }
+
+  @Test
+  void fillingKeepsWhatLookupsUseAndReadsNothingTwice() {
+    CachedFile used = open("used", 300);
+    readsToFetch(pages(used, 300, 1));
+    CachedFile large = open("large", 4 * CAPACITY);
+
+    for (int pass = 0; pass < 3; pass++) {
+      cache.fill(pages(large, 4 * CAPACITY, 1), true, () -> true);
+      cache.fill(pages(large, 4 * CAPACITY, 1), false, () -> true);
+    }
+
+    assertThat(cache.usage().bytesRead()).isEqualTo(cache.usage().capacityBytes());
+    assertThat(readsToFetch(pages(used, 300, 1))).isZero();
+    assertThat(readsToFetch(pages(large, 700, 1))).isZero();
+  }
+
+  @Test
+  void aFlippedBitInEveryCachedPageChangesNoAnswerAndIsNoDamage() {
+    Reference reference = new Reference(2, 64, 1);
+    TestReplica replica = new TestReplica(reference, 1);
+    Random random = new Random(1);
+    for (int version = 0; version < 20; version++) {
+      TestReplica.load(Reference.numbered(100 * version, 100 * version + 200), replica);
+      replica.disk.flipInEveryCachedPage(random);
+      replica.assertAnswers(reference.head());
+      replica.disk.flipInEveryCachedPage(random);
+      replica.tidy();
+    }
+    assertThat(replica.holdings.files()).noneMatch(PackFile::hasDamagedSlab);
+    assertThat(replica.scrub()).isEmpty();
+  }
+}

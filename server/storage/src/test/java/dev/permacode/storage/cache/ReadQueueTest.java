@@ -1,0 +1,70 @@
+package dev.permacode.storage.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.storage.cache.ReadQueue.Read;
+import dev.permacode.testkit.InlineScheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReadQueueTest {
+  /** Runs tasks in order of arrival, whenever someone waits. */
+  private static final class Deferring extends InlineScheduler {
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public boolean await(CompletableFuture<?> future, Duration timeout) {
+      while (!future.isDone() && !tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+      return super.await(future, timeout);
+    }
+  }
+
+  private final Deferring scheduler = new Deferring();
+  private final ReadQueue queue = new ReadQueue(scheduler, 1);
+  private final StringBuilder order = new StringBuilder();
+
+  private void run(char name, int count, Priority priority) {
+    queue.run(Collections.nCopies(count, new Read(1, () -> order.append(name))), priority);
+  }
+
+  @Test
+  void loadsTakeTurnsAheadOfRepairAndRepairGoesAheadOfUpkeep() {
+    scheduler.execute(() -> run('r', 2, Priority.REPAIR));
+    scheduler.execute(() -> run('A', 4, Priority.LOAD));
+    scheduler.execute(() -> run('B', 1, Priority.LOAD));
+    run('u', 3, Priority.UPKEEP);
+    assertThat(order).hasToString("uABAAArruu");
+  }
+
+  @Test
+  void nothingStarves() {
+    scheduler.execute(() -> run('u', 100, Priority.UPKEEP));
+    run('A', 1000, Priority.LOAD);
+    assertThat(order.substring(0, 1000).replace("A", "")).hasSizeBetween(5, 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 125, 42", "1000, 125, 128", "100, 100, 256", "500000, 2000, 32"})
+  void itLearnsWhatAnOperationIsWorth(long operations, long mibPerSecond, int kib) {
+    for (int bytes : new int[] {4 << 10, 256 << 10}) {
+      long nanos =
+          Math.max(1_000_000_000 / operations, 1_000_000_000L * bytes / (mibPerSecond << 20));
+      Read read = new Read(bytes, () -> scheduler.sleep(Duration.ofNanos(nanos)));
+      queue.run(Collections.nCopies(1000, read), Priority.LOAD);
+    }
+    assertThat(queue.bytesPerOperation() >> 10).isBetween(kib - 1, kib);
+  }
+}

@@ -2,6 +2,7 @@ package dev.permacode.bench;
 
 import dev.permacode.bench.data.Format;
 import dev.permacode.bench.data.Input;
+import dev.permacode.bench.data.Returning;
 import dev.permacode.bench.data.Share;
 import dev.permacode.bench.data.Traffic;
 import dev.permacode.bench.data.Workload;
@@ -43,12 +44,17 @@ final class HourOptions {
       description = "Which of several overlapping versions of the hour, from 0, the default.")
   int rival;
 
+  @Option(
+      names = "--returning",
+      description = "When the returning ids first appeared: any (the default), recent or none.")
+  private Returning returning = Returning.ANY;
+
   Traffic traffic() {
     int fileCount = files == null ? Math.max(Traffic.DEFAULT_FILES, share.parts()) : files;
     if (fileCount < share.parts() || scale <= 0 || baseSize() < 1 || hour < 0 || rival < 0) {
       throw new BenchException("Sizes must be above 0, with at least one file for each part.");
     }
-    return new Traffic(workload, seed, scale, fileCount);
+    return new Traffic(workload, seed, scale, fileCount, returning);
   }
 
   long baseSize() {

@@ -9,10 +9,14 @@ import java.util.function.LongUnaryOperator;
  *
  * @param scale 1 is the full hour of 83 million rows
  */
-public record Traffic(Workload workload, long seed, double scale, int files) {
+public record Traffic(Workload workload, long seed, double scale, int files, Returning returning) {
   public static final int DEFAULT_FILES = 32;
   private static final double SHARED_BY_RIVALS = 0.8;
   private static final int FEW = 1000;
+
+  public Traffic(Workload workload, long seed, double scale, int files) {
+    this(workload, seed, scale, files, Returning.ANY);
+  }
 
   public static long defaultBaseSize(double scale) {
     return scaled(300e6, scale);
@@ -74,12 +78,12 @@ public record Traffic(Workload workload, long seed, double scale, int files) {
       return new Arrivals(Rows.even(rows, files, knownIds, idOfRow), knownIds, id -> id, idOfRow);
     }
     Permutation shuffle = new Permutation(rows, Permutation.random(key, 0));
-    Zipf returning = new Zipf(knownIds, Permutation.random(key, 1));
+    LongUnaryOperator returningId = returningIds(knownIds, key);
     long repeatKey = Permutation.random(key, 2);
     LongUnaryOperator idOfSlot =
         slot -> {
-          if (slot >= newRows) {
-            return slot < hotEnd ? 0 : returning.draw(slot);
+          if (slot >= newRows && returning != Returning.NONE) {
+            return slot < hotEnd ? 0 : returningId.applyAsLong(slot);
           }
           long fresh =
               slot < newIds
@@ -98,6 +102,20 @@ public record Traffic(Workload workload, long seed, double scale, int files) {
         rival == 0 ? knownIds : knownIds + sharedIds + ownOffset,
         id -> shuffle.invert(id - knownIds - ownOffset),
         idOfSlot);
+  }
+
+  private LongUnaryOperator returningIds(long knownIds, long key) {
+    LongUnaryOperator skewed = new Zipf(knownIds, Permutation.random(key, 1))::draw;
+    return returning == Returning.RECENT
+        ? skewed.andThen(id -> recentId(knownIds, Permutation.random(~key, id)))
+        : skewed;
+  }
+
+  private long recentId(long knownIds, long random) {
+    int percent = Math.floorMod(random, 100);
+    long day = 24 * newIdsAnHour();
+    long among = Math.min(knownIds, percent < 60 ? day : percent < 85 ? 30 * day : knownIds);
+    return knownIds - 1 - Math.unsignedMultiplyHigh(random, among);
   }
 
   private static long scaled(double full, double scale) {

@@ -81,6 +81,20 @@ class TrafficTest {
   }
 
   @Test
+  void returningIdsCanBeMostlyRecentOrAbsent() {
+    long known = 60_000_000;
+    Rows recent = new Traffic(Workload.STANDARD, 1, 0.001, 32, Returning.RECENT).hour(known);
+    long[] ages = ids(recent).filter(id -> id < known).distinct().map(id -> known - id).toArray();
+    long day = 24 * 25_000;
+    assertThat(100 * LongStream.of(ages).filter(age -> age <= day).count() / ages.length)
+        .isBetween(58L, 63L);
+    assertThat(100 * LongStream.of(ages).filter(age -> age > 30 * day).count() / ages.length)
+        .isBetween(9L, 12L);
+    Rows none = new Traffic(Workload.MIXED, 1, 0.001, 32, Returning.NONE).hour(known);
+    assertThat(ids(none).min()).hasValue(known);
+  }
+
+  @Test
   void rivalHoursShareFourFifthsOfTheirNewIdsAndLeaveNoGap() {
     Traffic traffic = traffic(Workload.STANDARD);
     LongStream all = LongStream.range(0, 3).flatMap(r -> ids(traffic.rivalHour(KNOWN, (int) r)));

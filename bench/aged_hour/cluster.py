@@ -54,6 +54,8 @@ class Cluster:
 
     def is_whole(self) -> bool:
         self.require_running()
+        if not all(machine.is_ready() for machine in self.machines):
+            return False
         try:
             status = json.loads(run(self.options.permacode, "status", "--json", "--timeout", 5))
         except CantRun:

@@ -34,6 +34,8 @@ class Hours:
         self.report = Report(options.shrink)
 
     def measure(self) -> None:
+        # A checkout builds itself on first use, which a node's memory would not allow.
+        run(self.options.permacode, "--version")
         if len(self.state.built) < BUILD_LOADS:
             self.build()
         tally("".join(self.state.built))
@@ -57,7 +59,7 @@ class Hours:
         for number in range(len(built), BUILD_LOADS):
             share = ("--part", f"{number}/{BUILD_LOADS}")
             self.loads.generate(0, *share)
-            self.loads.load(writers=1, mib=1500)
+            self.loads.load(writers=1, mib=1500, meanwhile=self.cluster.require_running)
             built.append(self.loads.residue(0, *share))
             self.state.save()
             self.cluster.settle()
@@ -109,6 +111,8 @@ class Hours:
         number, traffic = self.state.hours + 1, ("--returning", returning)
         strings = json.loads(self.loads.generate(number, "--count", *traffic))
         self.cluster.require_running()
+        if not self.options.cache:
+            self.cluster.evict()
         self.cluster.cap_disks(kind != "fast")
         before, due = self.cluster.usage(), fault
 
@@ -118,7 +122,8 @@ class Hours:
                 self.victim.send(due)
                 due = None
 
-        outcome = self.loads.load(writers or self.options.writers, 256, fail_once_busy)
+        meanwhile = fail_once_busy if fault else self.cluster.require_running
+        outcome = self.loads.load(writers or self.options.writers, 256, meanwhile)
         used = self.cluster.usage(before)
         self.cluster.cap_disks(False)
         tally(self.loads.residue(number, *traffic))

@@ -53,7 +53,7 @@ class Loads:
     def clear(self) -> None:
         shutil.rmtree(self.work, ignore_errors=True)
 
-    def load(self, writers: int, mib: int, meanwhile: Callable[[], None] = lambda: None) -> Outcome:
+    def load(self, writers: int, mib: int, meanwhile: Callable[[], None]) -> Outcome:
         """Loads what was generated."""
         o, name = self.options, f"load-{time.time_ns()}"
         logs = [(self.work / f"{part}.json", self.work / f"{part}.err") for part in range(writers)]

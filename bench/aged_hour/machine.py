@@ -5,6 +5,7 @@ import os
 import signal
 import zlib
 from dataclasses import astuple, dataclass
+from http.client import HTTPConnection
 from pathlib import Path
 
 from .options import VOTERS, Options
@@ -59,6 +60,7 @@ class Machine:
         self.image, self.log = self.folder.with_suffix(".img"), self.folder.with_suffix(".log")
         group = f"aged-hour-{zlib.crc32(bytes(home)):08x}-{number}"
         self.memory, self.blkio = own_group("memory") / group, own_group("blkio") / group
+        self.http = f"127.0.0.1:{options.port + options.nodes + number}"
         self.device = ""
         self.slowdown = 1
         self.process: Process | None = None
@@ -101,12 +103,22 @@ class Machine:
             *("sh", "-c", enter, "sh", self.memory, self.blkio, *two_cores(self.number)),
             *(o.permacode, "node", "--data", self.folder / "node"),
             *("--listen", f"127.0.0.1:{o.port + self.number}", "--seeds", o.seeds),
-            *("--memory", f"{mib}m", "--repair-after", o.repair_after, *o.node_arg),
+            *("--memory", f"{mib}m", "--repair-after", o.repair_after),
+            *("--http", self.http),
+            *(("--cache-mib", o.node_cache // o.shrink) if o.node_cache else ()),
         ]
         self.process = Process(words, self.log, self.log)
 
     def is_running(self) -> bool:
         return self.process is not None and self.process.poll() is None
+
+    def is_ready(self) -> bool:
+        with contextlib.closing(HTTPConnection(self.http, timeout=5)) as connection:
+            try:
+                connection.request("GET", "/ready")
+                return connection.getresponse().status == 200
+            except OSError:
+                return False
 
     def send(self, number: signal.Signals) -> None:
         """Reaps nothing, so a killed node's times can still be read."""
@@ -122,6 +134,8 @@ class Machine:
 
     def cap_memory(self) -> None:
         """The cap follows the JVM's size, or what that leaves unused would swell a small cache."""
+        if not self.options.cache:
+            return
         stat = dict(line.split() for line in (self.memory / "memory.stat").read_text().splitlines())
         own = int(stat["rss"]) + int((self.memory / "memory.kmem.usage_in_bytes").read_text())
         cache = self.options.cache * MIB // self.options.shrink

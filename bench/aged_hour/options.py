@@ -34,8 +34,8 @@ class Options:
     shards: int
     memory: int
     cache: int
+    node_cache: int
     repair_after: str
-    node_arg: list[str]
     port: int
     timeout: int
 
@@ -70,19 +70,21 @@ def read_options() -> Options:
     option("--days", 45, "the dictionary's age: 3 billion strings, and 600 million more each day")
     option("--shards", 16, "for each node")
     option("--memory", 3072, "a real node's --memory, in MiB")
-    option("--cache", 4096, "a real machine's page cache, in MiB")
+    option("--cache", 4096, "a real machine's page cache, in MiB; 0 empties it before each hour")
+    option("--node-cache", 0, "a real node's index and cache, in MiB; 0 leaves that to --memory")
     option("--repair-after", "1h", "for the nodes; a short one adds repair to a long hour")
-    parser.add_argument("--node-arg", action="append", default=[], help="passed on to each node")
-    option("--port", 7600, "the first node's; each other takes the next")
+    option("--port", 7600, "the first node's; two for each node follow it")
     option("--timeout", 900, "the most seconds for one load or wait")
     given = parser.parse_args()
     given.kinds, given.checkout = given.kinds.split(","), given.checkout.absolute()
     o = Options(**vars(given))
     if not set(o.kinds) <= set(KINDS):
         parser.error(f"The kinds are {', '.join(KINDS)}.")
-    positive = min(o.shrink, o.writers, o.shards, o.memory, o.cache) > 0
+    positive = min(o.shrink, o.writers, o.shards, o.memory) > 0
     if o.nodes < 4 or o.writers > FILES or min(o.hours, o.days) < 0 or not positive:
         parser.error("A number is out of its range.")
+    if o.cache and o.cache < 64 * o.shrink:
+        parser.error("With under 64 MiB of page cache, the kernel would kill a node that grows.")
     if not o.permacode.is_file():
         parser.error(f"There is no {o.permacode}.")
     if os.geteuid():

@@ -4,8 +4,10 @@ import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.ProgressLine;
+import dev.permacode.formats.Columns;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.formats.parquet.BitmapTableWriter;
 import dev.permacode.pipeline.counts.Synonyms;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Outlet;
@@ -13,12 +15,18 @@ import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.BitmapTask;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(description = "Write a bitmap of codes for each group of rows. It needs no cluster.")
+@Command(
+    description =
+        "Write a bitmap of codes for each group of rows, or roll tables of bitmaps up. It needs no cluster.")
 final class BitmapCommand extends CountingCommand {
   @Option(
       names = "--column",
@@ -26,8 +34,14 @@ final class BitmapCommand extends CountingCommand {
       description = "The codes. Needed if there are several columns.")
   @Nullable String column;
 
-  @Option(names = "--by", paramLabel = "G", description = "The column that names the groups.")
-  @Nullable String by;
+  @Option(
+      names = "--by",
+      paramLabel = "G",
+      description = "The column that names the groups. With --table, give any number.")
+  List<String> by = new ArrayList<>();
+
+  @Option(names = "--table", description = "Write a Parquet table, and not a file for each group.")
+  boolean table;
 
   @Option(
       names = "--format",
@@ -49,9 +63,17 @@ final class BitmapCommand extends CountingCommand {
     PathOptions.check(paths, column, "--input-format", inputFormat);
     output.require();
     UsageException.check(
-        by == null || !output.isStandardOutput(), "With --by, --out must be a folder.");
-    if (exact && synonyms == Synonyms.UNSAID) {
-      synonyms = Synonyms.BYTES;
+        (by.isEmpty() && !table) || !output.isStandardOutput(),
+        "With --by or --table, --out must be a folder.");
+    UsageException.check(table || by.size() < 2, "To group by several columns, add --table.");
+    UsageException.check(
+        !table || format == BitmapFormat.ROARING,
+        "A table holds portable Roaring. Leave out --format.");
+    if (table) {
+      checkColumnsOfTable();
+    }
+    if (exact && synonyms.kind == Synonyms.UNSAID) {
+      synonyms.kind = Synonyms.BYTES;
     }
     ReadOptions options = framing.toReadCodes(exact);
     BitmapTask.Result report;
@@ -69,7 +91,7 @@ final class BitmapCommand extends CountingCommand {
                       by,
                       options,
                       merging(),
-                      format,
+                      table ? null : format,
                       outlet),
                   progress);
     }
@@ -79,5 +101,14 @@ final class BitmapCommand extends CountingCommand {
             .formatted(
                 counted(report.groups(), "bitmap"), counted(report.rows(), "row"), report.nulls()));
     return Exit.DONE;
+  }
+
+  private void checkColumnsOfTable() {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    names.add(BitmapTableWriter.COLUMN);
+    for (String name : by) {
+      UsageException.check(
+          names.add(name), "The table would have two columns named " + Columns.show(name) + ".");
+    }
   }
 }

@@ -4,19 +4,49 @@ import static java.util.stream.Collectors.joining;
 
 import dev.permacode.cli.support.Exit;
 import dev.permacode.pipeline.counts.GroupName;
+import dev.permacode.pipeline.counts.Label;
+import dev.permacode.pipeline.counts.Question;
 import dev.permacode.pipeline.counts.Unions;
 import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.CountTask;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(description = "Print the exact size of the union of bitmap files. It needs no cluster.")
+@Command(
+    description =
+        "Print the exact number of distinct codes in bitmap files or tables. It needs no cluster.")
 final class CountCommand extends CountingCommand {
   @Option(names = "--by-name", description = "Count files of the same name together.")
   boolean byName;
+
+  @Option(names = "--by", paramLabel = "G", description = "Count each group of a table's rows.")
+  List<String> by = new ArrayList<>();
+
+  @Option(
+      names = "--top",
+      paramLabel = "N",
+      description = "With --by, print only the N largest groups.")
+  @Nullable Integer top;
+
+  @Option(
+      names = "--column",
+      paramLabel = "C",
+      description = "A table's column of bitmaps. Default: bitmap.")
+  @Nullable String column;
+
+  @Mixin final QuestionOptions asked = new QuestionOptions();
+
+  /** A name that is not text is given as it is printed. */
+  record GroupRow(Map<String, @Nullable String> group, long count) {}
 
   /** The files' name without its ending, and the group that it stands for if that is text. */
   record Row(String name, @Nullable String group, long count) {}
@@ -24,8 +54,18 @@ final class CountCommand extends CountingCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PathOptions.check(paths, null, "", null);
+    Question question = asked.question();
+    boolean asksTables = column != null || !by.isEmpty() || !question.equals(Question.EVERY_ROW);
+    UsageException.check(
+        !byName || !asksTables,
+        "--by-name is for a file for each group, and the other options are for tables.");
+    UsageException.check(
+        top == null || (top > 0 && !by.isEmpty()), "--top needs --by, and a number from 1.");
     try (var opened = input.open(paths, "stdin", null, memory.spillFolder())) {
-      if (byName) {
+      if (asksTables) {
+        var task = CountTask.inTables(opened.selection(), column, question, by, merging());
+        print(memory.pipeline().run(task, Progress.NONE));
+      } else if (byName) {
         printByName(
             memory.pipeline().run(CountTask.byName(opened.selection(), merging()), Progress.NONE));
       } else {
@@ -35,6 +75,40 @@ final class CountCommand extends CountingCommand {
       }
     }
     return Exit.DONE;
+  }
+
+  private void print(CountTask.Answer answer) {
+    List<CountTask.Group> groups =
+        top == null
+            ? answer.groups()
+            : answer.groups().stream()
+                .sorted(Comparator.comparingLong(group -> -group.count()))
+                .limit(top)
+                .toList();
+    if (by.isEmpty()) {
+      printer.print(answer.total(), Long.toString(answer.total().count()));
+    } else if (printer.json) {
+      printer.print(groups.stream().map(this::rowOf).toList(), "");
+    } else if (!groups.isEmpty()) {
+      printer.print(groups, groups.stream().map(CountCommand::lineOf).collect(joining("\n")));
+    }
+  }
+
+  private GroupRow rowOf(CountTask.Group group) {
+    Map<String, @Nullable String> names = new LinkedHashMap<>();
+    for (int position = 0; position < by.size(); position++) {
+      Label label = group.labels().get(position);
+      names.put(
+          by.get(position),
+          label.name() != null && label.text() == null ? label.stem() : label.text());
+    }
+    return new GroupRow(names, group.count());
+  }
+
+  private static String lineOf(CountTask.Group group) {
+    return group.labels().stream().map(Label::toString).collect(joining("\t"))
+        + "\t"
+        + group.count();
   }
 
   private void printByName(List<Unions.Named> counts) {

@@ -1,7 +1,6 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.pipeline.counts.Merging;
-import dev.permacode.pipeline.counts.Synonyms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -26,18 +25,12 @@ abstract class CountingCommand implements Callable<Integer> {
           "Merge codes that have no mark with others, and groups of columns of other names.")
   boolean assumeSame;
 
-  @Option(
-      names = "--as",
-      paramLabel = "KIND",
-      description =
-          "Groups that spell one integer, number, uuid, boolean, time or text are one. With bytes, they stay apart.")
-  Synonyms synonyms = Synonyms.UNSAID;
-
+  @Mixin final SynonymsOption synonyms = new SynonymsOption();
   @Mixin final PathOptions input = new PathOptions();
   @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final Printer printer = new Printer();
 
   Merging merging() {
-    return new Merging(assumeSame, synonyms);
+    return new Merging(assumeSame, synonyms.kind);
   }
 }

@@ -5,6 +5,7 @@ import static dev.permacode.cli.support.Words.counted;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.permacode.client.Permacode;
 import dev.permacode.formats.Input.Layout;
+import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.tasks.DecodeTask;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,10 +18,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(description = "Write the strings that a column of codes, or a bitmap, stands for.")
+@Command(
+    description =
+        "Write the strings that a column of codes, a bitmap or a set in tables stands for.")
 final class DecodeCommand extends FileCommand {
   @Mixin final AlsoOption also = new AlsoOption();
   @Mixin final VersionOption version = new VersionOption();
+
+  @Mixin final QuestionOptions asked = new QuestionOptions();
+  @Mixin final SynonymsOption synonyms = new SynonymsOption();
 
   @Option(names = "--values-only", description = "Write only the column of values.")
   boolean valuesOnly;
@@ -75,9 +81,10 @@ final class DecodeCommand extends FileCommand {
                     selection,
                     targets,
                     framing.toReadCodes(exact),
-                    assumeSame,
+                    new Merging(assumeSame, synonyms.kind),
                     version::of,
                     valuesOnly ? Layout.NEW_COLUMN_ONLY : Layout.WHOLE_TABLE,
+                    asked.question(),
                     to == null ? null : to.name().toLowerCase(Locale.ROOT),
                     output.outlet(printer, progress)));
     List<Also> others = new ArrayList<>();

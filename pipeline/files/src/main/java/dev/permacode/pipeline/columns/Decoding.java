@@ -70,14 +70,18 @@ public final class Decoding implements Batches<Strings> {
   /** A bitmap's codes, in order. It refuses one that reaches outside the version. */
   public static LongStream membersOf(Source source, Snapshot snapshot) {
     Bitmap bitmap = BitmapFormat.read(source);
-    if (bitmap.count() > 0) {
+    checkWithin(snapshot, bitmap, source.name());
+    return bitmap.members();
+  }
+
+  public static void checkWithin(Snapshot snapshot, Bitmap bitmap, String holder) {
+    if (!bitmap.isEmpty()) {
       for (long code : List.of(bitmap.first(), bitmap.last())) {
         if (!snapshot.holds(code)) {
-          throw snapshot.unused(code, "in " + source.name());
+          throw snapshot.unused(code, "in " + holder);
         }
       }
     }
-    return bitmap.members();
   }
 
   @Override

@@ -35,6 +35,10 @@ public final class Provenance {
     return of("groups", columns, _ -> {});
   }
 
+  public static Origins ofTablesOfBitmaps(List<Column> columns) {
+    return of("codes", columns, _ -> {});
+  }
+
   private static Origins of(String what, List<Column> columns, Consumer<Column> unmarked) {
     Origins origins = new Origins(what);
     for (Column column : columns) {

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.columns;
 
 import dev.permacode.core.strings.Codes;
 import dev.permacode.formats.Numbering;
+import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.pipeline.manifest.Origin;
 import java.util.BitSet;
 import java.util.regex.Pattern;
@@ -25,6 +26,12 @@ public final class Vouching {
   public void check(Codes codes) {
     if (origin != null) {
       origin.mark().checkVouchesFor(codes, holder, ADVICE);
+    }
+  }
+
+  public void check(Bitmap codes) {
+    if (origin != null && !codes.isEmpty()) {
+      check(new Codes(new long[] {codes.last()}));
     }
   }
 

@@ -50,8 +50,7 @@ final class Dealer {
   }
 
   void deal() {
-    long[][] pieces = new long[PARTITIONS][];
-    Arrays.setAll(pieces, this::layOut);
+    long[][] pieces = layOut();
     for (int from = 0; from < rows; from += Strings.STRIDE) {
       scatter(from, Math.min(rows, from + Strings.STRIDE), pieces);
     }
@@ -65,27 +64,34 @@ final class Dealer {
     rows = 0;
   }
 
-  private long[] layOut(int partition) {
-    int length = 0;
-    for (int group = partition; group < places.length; group += PARTITIONS) {
-      length += places[group] == 0 ? 0 : 1 + places[group];
+  private long[][] layOut() {
+    int[] ends = new int[PARTITIONS];
+    for (int group = 0; group < places.length; group++) {
+      ends[partitionOf(group)] += places[group] == 0 ? 0 : 1 + places[group];
     }
-    long[] piece = new long[length];
-    for (int group = partition, at = 0; at < length; group += PARTITIONS) {
+    long[][] pieces = new long[PARTITIONS][];
+    Arrays.setAll(pieces, partition -> new long[ends[partition]]);
+    Arrays.fill(ends, 0);
+    for (int group = 0; group < places.length; group++) {
       int count = places[group];
       if (count > 0) {
-        piece[at] = Partition.header(group, count);
+        int at = ends[partitionOf(group)];
+        pieces[partitionOf(group)][at] = Partition.header(group, count);
         places[group] = at + 1;
-        at += 1 + count;
+        ends[partitionOf(group)] += 1 + count;
       }
     }
-    return piece;
+    return pieces;
+  }
+
+  static int partitionOf(int group) {
+    return group & (PARTITIONS - 1);
   }
 
   private void scatter(int from, int to, long[][] pieces) {
     for (int row = from; row < to; row++) {
       int group = groups[row];
-      pieces[group & (PARTITIONS - 1)][places[group]++] = codes[row];
+      pieces[partitionOf(group)][places[group]++] = codes[row];
     }
   }
 }

@@ -94,7 +94,10 @@ public final class GroupName {
 
   /** The name on one line, with nothing that a terminal would act on; or else the stem. */
   public static String label(String stem) {
-    String text = text(stem);
+    return label(stem, text(stem));
+  }
+
+  static String label(String stem, @Nullable String text) {
     return UNPRINTABLE
         .matcher(text == null || text.isEmpty() || text.startsWith("@") ? stem : text)
         .replaceAll(found -> Matcher.quoteReplacement(escape(found.group())));

@@ -13,9 +13,9 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers groups from 0 as they are met. Finding one that is known takes no lock. */
+/** Numbers one column's groups from 0 as they are met. Finding one that is known takes no lock. */
 final class Groups implements Numbering {
-  /** Each is a file. */
+  /** Each may be a file. */
   static final int MOST = 1_000_000;
 
   /** Its fields are final, so a thread that finds it in the table sees all of it. */
@@ -24,7 +24,7 @@ final class Groups implements Numbering {
   private final KeyedHash hasher = new KeyedHash(ThreadLocalRandom.current().nextLong(), Long.SIZE);
   private final Synonyms synonyms;
   private final Map<String, Integer> numbers = new LinkedHashMap<>();
-  private final Map<String, byte[]> longNames = new HashMap<>();
+  private final Map<String, byte[]> namesByStem = new HashMap<>();
   private int namesInTable;
   private volatile @Nullable Group[] table = new Group[4096];
   private volatile int nullNumber = -1;
@@ -68,11 +68,12 @@ final class Groups implements Numbering {
     }
     int start = names.start(row);
     byte[] name = Arrays.copyOfRange(names.bytes(), start, start + names.length(row));
-    String stem = GroupName.stem(name);
-    if (GroupName.isAbridged(stem)) {
-      longNames.put(stem, name);
+    byte[] nameOfGroup = synonyms.nameOfGroup(name);
+    String stem = nameOfGroup == null ? GroupName.NULL : GroupName.stem(nameOfGroup);
+    if (nameOfGroup != null) {
+      namesByStem.put(stem, nameOfGroup);
     }
-    Group group = new Group(hash, name, add(synonyms.groupOf(stem, name)));
+    Group group = new Group(hash, name, add(stem));
     place(group, table);
     return group.number();
   }
@@ -84,11 +85,11 @@ final class Groups implements Numbering {
     return nullNumber;
   }
 
-  synchronized int add(String stem) {
+  private synchronized int add(String stem) {
     int number = numbers.computeIfAbsent(stem, _ -> numbers.size());
     if (number >= MOST) {
       throw PermacodeException.invalid(
-          "There are over %,d groups, and each would be a file. Check --by.".formatted(MOST));
+          "There are over %,d groups in one column. Check --by.".formatted(MOST));
     }
     return number;
   }
@@ -112,14 +113,15 @@ final class Groups implements Numbering {
   }
 
   synchronized void checkSpellings() {
-    synonyms.check(
-        numbers.keySet(),
-        stem -> GroupName.isAbridged(stem) ? longNames.get(stem) : GroupName.bytes(stem));
-    synonyms.checkIntegers(numbers.keySet());
+    synonyms.check(numbers.keySet(), namesByStem::get);
   }
 
   /** By number. */
-  synchronized List<String> stems() {
-    return List.copyOf(numbers.keySet());
+  synchronized List<Label> labels() {
+    return Label.ranked(List.copyOf(numbers.keySet()), namesByStem);
+  }
+
+  synchronized int count() {
+    return numbers.size();
   }
 }

@@ -1,8 +1,8 @@
 package dev.permacode.pipeline.counts;
 
 import dev.permacode.formats.bitmap.Bitmap;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,6 @@ import java.util.function.Supplier;
  * groups a header, which is the group's number and its count of codes, and then the codes.
  */
 final class Partition {
-  private record Slice(long[] piece, int start, int count) {}
 
   private final long batchBytes;
   private final List<List<Supplier<long[]>>> batches = new ArrayList<>();
@@ -64,23 +63,41 @@ final class Partition {
   }
 
   private static Map<Integer, Bitmap> sort(List<Supplier<long[]>> batch) {
-    Map<Integer, List<Slice>> slices = new HashMap<>();
-    batch.forEach(piece -> slice(piece.get(), slices));
+    List<long[]> pieces = batch.stream().map(Supplier::get).toList();
+    int[] left = countCodes(pieces);
+    long[][] codes = new long[left.length][];
+    Arrays.setAll(codes, place -> new long[left[place]]);
+    for (long[] piece : pieces) {
+      for (int at = 0; at < piece.length; at += 1 + (int) piece[at]) {
+        int place = placeOf(piece[at]);
+        left[place] -= (int) piece[at];
+        System.arraycopy(piece, at + 1, codes[place], left[place], (int) piece[at]);
+      }
+    }
+    int partition = Dealer.partitionOf((int) (pieces.getFirst()[0] >>> Integer.SIZE));
     Map<Integer, Bitmap> bitmaps = new HashMap<>();
-    slices.forEach((group, codes) -> bitmaps.put(group, Bitmap.of(join(codes))));
+    for (int place = 0; place < codes.length; place++) {
+      if (codes[place].length > 0) {
+        bitmaps.put(place * Dealer.PARTITIONS + partition, Bitmap.of(codes[place]));
+      }
+    }
     return bitmaps;
   }
 
-  private static void slice(long[] piece, Map<Integer, List<Slice>> into) {
-    for (int at = 0; at < piece.length; at += 1 + (int) piece[at]) {
-      into.computeIfAbsent((int) (piece[at] >>> Integer.SIZE), _ -> new ArrayList<>())
-          .add(new Slice(piece, at + 1, (int) piece[at]));
+  private static int[] countCodes(List<long[]> pieces) {
+    int[] counts = new int[1];
+    for (long[] piece : pieces) {
+      for (int at = 0; at < piece.length; at += 1 + (int) piece[at]) {
+        int place = placeOf(piece[at]);
+        counts = place < counts.length ? counts : Arrays.copyOf(counts, 2 * place);
+        counts[place] += (int) piece[at];
+      }
     }
+    return counts;
   }
 
-  private static long[] join(List<Slice> slices) {
-    LongBuffer joined = LongBuffer.allocate(slices.stream().mapToInt(Slice::count).sum());
-    slices.forEach(slice -> joined.put(slice.piece(), slice.start(), slice.count()));
-    return joined.array();
+  /** A header's group, counted among those of its partition. */
+  private static int placeOf(long header) {
+    return (int) (header >>> Integer.SIZE) / Dealer.PARTITIONS;
   }
 }

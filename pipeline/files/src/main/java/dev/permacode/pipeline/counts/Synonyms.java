@@ -9,6 +9,7 @@ import dev.permacode.formats.Times;
 import dev.permacode.formats.Utf8;
 import java.math.BigDecimal;
 import java.text.Normalizer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -67,14 +69,22 @@ public enum Synonyms {
 
   /** The same, given the name, which a long one's stem doesn't tell. */
   String groupOf(String stem, byte @Nullable [] bytes) {
-    if (bytes == null || !KINDS.contains(this)) {
+    if (bytes == null) {
       return stem;
     }
-    String name = new String(bytes, ISO_8859_1);
-    if (NULL_MARKER.matcher(name).matches()) {
-      return GroupName.NULL;
+    byte[] name = nameOfGroup(bytes);
+    return name == null ? GroupName.NULL : Arrays.equals(name, bytes) ? stem : GroupName.stem(name);
+  }
+
+  /** The name of the group that a name belongs to, or null for the group of nulls. */
+  byte @Nullable [] nameOfGroup(byte[] bytes) {
+    if (!KINDS.contains(this)) {
+      return bytes;
     }
-    return canonical(name).map(text -> GroupName.stem(text.getBytes(ISO_8859_1))).orElse(stem);
+    String name = new String(bytes, ISO_8859_1);
+    return NULL_MARKER.matcher(name).matches()
+        ? null
+        : canonical(name).map(text -> text.getBytes(ISO_8859_1)).orElse(bytes);
   }
 
   /** Two stems that share one of these may be one group. */
@@ -93,7 +103,8 @@ public enum Synonyms {
     return name == null ? null : new String(name, ISO_8859_1);
   }
 
-  private Optional<String> canonical(String name) {
+  /** Both have a character for each byte. */
+  Optional<String> canonical(String name) {
     return switch (this) {
       case INTEGER -> ValueKind.INTEGER.canonical(name);
       case UUID -> ValueKind.UUID.canonical(name);
@@ -104,6 +115,10 @@ public enum Synonyms {
       case TIME -> Times.canonical(name);
       case UNSAID, BYTES -> Optional.empty();
     };
+  }
+
+  static @Nullable BigDecimal numberOf(String name) {
+    return DECIMAL.matcher(name).matches() ? new BigDecimal(name) : null;
   }
 
   private static String plain(String decimal) {
@@ -164,7 +179,23 @@ public enum Synonyms {
   /** {@code names} gives a stem's name, where that is known. */
   void check(Collection<String> stems, Function<String, byte @Nullable []> names) {
     if (this == UNSAID) {
-      KINDS.forEach(kind -> kind.refuseTwoSpellings(stems, names));
+      KINDS.parallelStream()
+          .flatMap(kind -> Stream.ofNullable(kind.findTwoSpellings(stems, names)))
+          .findFirst()
+          .ifPresent(
+              problem -> {
+                throw PermacodeException.invalid(problem);
+              });
+    }
+  }
+
+  /** Refuses two names that differ, if they may be one group. */
+  void checkApart(byte[] one, byte[] other) {
+    if (this == UNSAID
+        && KINDS.stream()
+            .anyMatch(kind -> Arrays.equals(kind.nameOfGroup(one), kind.nameOfGroup(other)))) {
+      List<String> stems = List.of(GroupName.stem(one), GroupName.stem(other));
+      check(stems, stem -> stem.equals(stems.getFirst()) ? one : other);
     }
   }
 
@@ -193,21 +224,19 @@ public enum Synonyms {
     }
   }
 
-  private void refuseTwoSpellings(
+  private @Nullable String findTwoSpellings(
       Collection<String> stems, Function<String, byte @Nullable []> names) {
     Map<String, String> spellings = new HashMap<>();
     for (String stem : stems) {
       String group = groupOf(stem, names.apply(stem));
       String other = spellings.put(group, stem);
       if (other != null && (this == TEXT || !group.equals(GroupName.NULL))) {
-        throw PermacodeException.invalid(
-            ("The groups '%s' and '%s' spell the same %3$s. Make them one with --as %3$s, or keep"
-                    + " them apart with --as bytes.")
-                .formatted(
-                    GroupName.label(other),
-                    GroupName.label(stem),
-                    name().toLowerCase(Locale.ROOT)));
+        return ("The groups '%s' and '%s' spell the same %3$s. Make them one with --as %3$s, or keep"
+                + " them apart with --as bytes.")
+            .formatted(
+                GroupName.label(other), GroupName.label(stem), name().toLowerCase(Locale.ROOT));
       }
     }
+    return null;
   }
 }

@@ -1,19 +1,33 @@
 package dev.permacode.pipeline.tasks;
 
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Spool;
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.bitmap.LargeBitmap;
+import dev.permacode.formats.parquet.BitmapColumn;
 import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
+import dev.permacode.pipeline.counts.BitmapTables;
+import dev.permacode.pipeline.counts.GroupKeys;
 import dev.permacode.pipeline.counts.Groupings;
+import dev.permacode.pipeline.counts.Label;
 import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.counts.Question;
 import dev.permacode.pipeline.counts.Respellings;
+import dev.permacode.pipeline.counts.TableGrouping;
 import dev.permacode.pipeline.counts.Unions;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Portions;
 import dev.permacode.pipeline.input.Selection;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Gives the exact sizes of unions of bitmap files. It needs no cluster. */
+/** Gives the exact sizes of unions of bitmap files, and of sets in tables. It needs no cluster. */
 public final class CountTask {
   /**
    * A file takes nearly 2 KB while its folder is checked, and that may fill an eighth of the
@@ -23,12 +37,48 @@ public final class CountTask {
 
   public record Total(long count, int files) {}
 
+  public record Group(List<Label> labels, long count) {}
+
+  /** The groups are in their order. */
+  public record Answer(List<Group> groups, int files) {
+    /** Of a question that has no groups. */
+    public Total total() {
+      return new Total(groups.stream().mapToLong(Group::count).sum(), files);
+    }
+  }
+
   private CountTask() {}
+
+  /** With a null column, of our own tables. */
+  public static Task<Answer> inTables(
+      Selection selection,
+      @Nullable String column,
+      Question question,
+      List<String> by,
+      Merging merging) {
+    return means -> {
+      Inputs inputs = Inputs.ofCodes(selection);
+      BitmapTables tables = new BitmapTables(inputs, column, question, merging);
+      var _ = tables.origins().merge(merging.assumeSame());
+      GroupKeys keys = new GroupKeys(tables.files(), by, ReadOptions.DEFAULT, merging);
+      try (Spool spool = means.newSpool()) {
+        Map<Integer, Long> counts =
+            TableGrouping.read(tables, keys, spool, means.memoryBytes()).build(LargeBitmap::count);
+        List<List<Label>> labels = keys.labels();
+        List<Group> groups = new ArrayList<>();
+        counts.forEach((group, count) -> groups.add(new Group(labels.get(group), count)));
+        groups.sort(Comparator.comparing(Group::labels, Label.ORDER));
+        return new Answer(groups, tables.files().size());
+      }
+    };
+  }
 
   public static Task<Total> ofAll(Selection selection, Merging merging) {
     return means -> {
       Unions unions = find(selection, merging, new Groupings(), means.memoryBytes());
-      return new Total(unions.count(), unions.files());
+      return unions != null
+          ? new Total(unions.count(), unions.files())
+          : inTables(selection, null, Question.EVERY_ROW, List.of(), merging).run(means).total();
     };
   }
 
@@ -37,18 +87,27 @@ public final class CountTask {
     return means -> {
       Groupings groupings = new Groupings();
       Unions unions = find(selection, merging, groupings, means.memoryBytes());
+      if (unions == null) {
+        throw PermacodeException.invalid(
+            "--by-name is for a file for each group. For tables, use --by.");
+      }
       groupings.checkSame(merging.assumeSame());
       return unions.countByName(merging.synonyms());
     };
   }
 
-  private static Unions find(
+  /** Gives null if there are tables among the files. */
+  private static @Nullable Unions find(
       Selection selection, Merging merging, Groupings groupings, long memoryBytes)
       throws IOException, InterruptedException {
     Unions unions = new Unions(memoryBytes);
     Origins origins = new Origins("codes");
     for (Selection portion : Portions.of(selection, memoryBytes / MEMORY_FOR_EACH_FILE)) {
-      List<InputFile> files = Inputs.ofCodes(portion).checked();
+      Inputs inputs = Inputs.ofCodes(portion);
+      if (inputs.files().stream().anyMatch(file -> BitmapColumn.isParquet(file.source()))) {
+        return null;
+      }
+      List<InputFile> files = inputs.checked();
       var _ = Provenance.ofBitmaps(files, origins);
       groupings.add(files);
       unions.add(files.stream().map(InputFile::source).toList());

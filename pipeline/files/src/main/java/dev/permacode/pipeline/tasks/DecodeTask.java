@@ -2,16 +2,23 @@ package dev.permacode.pipeline.tasks;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.env.Spool;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.formats.bitmap.LargeBitmap;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Decoding;
 import dev.permacode.pipeline.columns.EntriesOfCodes;
 import dev.permacode.pipeline.columns.Origins;
 import dev.permacode.pipeline.columns.Provenance;
 import dev.permacode.pipeline.columns.Table;
+import dev.permacode.pipeline.counts.BitmapTables;
+import dev.permacode.pipeline.counts.GroupKeys;
+import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.counts.Question;
+import dev.permacode.pipeline.counts.TableGrouping;
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
@@ -22,7 +29,9 @@ import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.output.Plan;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -33,16 +42,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes the strings that some columns of codes, or some bitmaps, stand for.
  *
- * @param assumeSame whether codes that no mark vouches for are this dictionary's
+ * @param merging says too whether codes that no mark vouches for are this dictionary's
+ * @param question for tables of bitmaps
  * @param bitmapsAs the ending of the files that bitmaps become, or null for plain text
  */
 public record DecodeTask(
     Selection selection,
     List<Target> targets,
     ReadOptions options,
-    boolean assumeSame,
+    Merging merging,
     Function<Dictionary, Snapshot> version,
     Layout layout,
+    Question question,
     @Nullable String bitmapsAs,
     Outlet outlet)
     implements Task<DecodeTask.Result> {
@@ -60,7 +71,13 @@ public record DecodeTask(
         Job.digestOf(target.column(), options.framing(), selection.format(), layout, bitmapsAs);
     Job job = Job.read("decode", target.dictionary().get(), Target.addTo(digest, targets));
     LongAdder rows = new LongAdder();
-    if (inputs.files().stream().anyMatch(file -> BitmapFormat.of(file.name()) != null)) {
+    boolean isTable =
+        !question.equals(Question.EVERY_ROW)
+            || BitmapTables.areAmong(inputs.files(), target.column());
+    if (isTable) {
+      UsageException.check(targets.size() == 1, "A set in tables has no column for --also.");
+      decodeAudience(inputs, snapshots.getFirst(), job, means, rows);
+    } else if (inputs.files().stream().anyMatch(file -> BitmapFormat.of(file.name()) != null)) {
       UsageException.check(targets.size() == 1, "A bitmap has no column for --also.");
       decodeBitmaps(inputs, snapshots.getFirst(), job, means, rows);
     } else {
@@ -106,7 +123,11 @@ public record DecodeTask(
                     to,
                     (i, section) ->
                         new Decoding(
-                            table.columns().get(i), section, snapshots.get(i), assumeSame, cells));
+                            table.columns().get(i),
+                            section,
+                            snapshots.get(i),
+                            merging.assumeSame(),
+                            cells));
             long inFile = cells.sum() / targets.size();
             rows.add(inFile);
             return inFile;
@@ -118,21 +139,58 @@ public record DecodeTask(
     Provenance.ofCodes(files, options).checkMixesWith(snapshot);
     List<Column> markable =
         files.stream().filter(it -> it.input().keepsMarks() && !isPiped(it.file())).toList();
-    Provenance.ofCodes(markable, options).requireMarks(snapshot, assumeSame);
+    Provenance.ofCodes(markable, options).requireMarks(snapshot, merging.assumeSame());
   }
 
-  private void decodeBitmaps(Inputs inputs, Snapshot snapshot, Job job, Means means, LongAdder rows)
-      throws IOException, InterruptedException {
+  private String endingForBitmaps() {
     String ending = Objects.requireNonNullElse(bitmapsAs, TEXT);
     UsageException.check(
         layout == Layout.WHOLE_TABLE || ending.equals(TEXT),
         "For a bitmap's values alone, leave out --to.");
+    return ending;
+  }
+
+  private void decodeAudience(
+      Inputs inputs, Snapshot snapshot, Job job, Means means, LongAdder rows)
+      throws IOException, InterruptedException {
+    String name = "audience." + endingForBitmaps();
+    outlet.checkOutside(inputs);
+
+    BitmapTables tables = new BitmapTables(inputs, targets.getFirst().column(), question, merging);
+    tables.origins().checkMixesWith(snapshot);
+    tables.origins().requireMarks(snapshot, merging.assumeSame());
+    GroupKeys oneGroup = new GroupKeys(List.of(), List.of(), options, merging);
+    LargeBitmap audience;
+    try (Spool spool = means.newSpool()) {
+      audience =
+          TableGrouping.read(tables, oneGroup, spool, means.memoryBytes())
+              .build(set -> set)
+              .getOrDefault(0, LargeBitmap.EMPTY);
+    }
+    audience.pieces().forEach(piece -> Decoding.checkWithin(snapshot, piece, "the tables"));
+    // A retry is a run that asks the same of the same files.
+    List<String> request = new ArrayList<>(List.of(question.toString()));
+    tables.files().forEach(file -> request.add(Long.toString(file.source().fingerprint())));
+    var made = new Plan.Fingerprint(inputs.files().getFirst(), null, Layout.WHOLE_TABLE, request);
+    var file =
+        new Plan.File(name, inputs.files(), Plan.NewColumns.exportedTo(name), Map.of(), made);
+    try (Output out = outlet.open(new Plan(job, List.of(file)), means.cores())) {
+      out.write(
+          snapshot.mark(),
+          (_, to) -> EntriesOfCodes.export(name, to, snapshot, audience.members(), rows));
+    }
+  }
+
+  private void decodeBitmaps(Inputs inputs, Snapshot snapshot, Job job, Means means, LongAdder rows)
+      throws IOException, InterruptedException {
+    String ending = endingForBitmaps();
     Inputs renamed = inputs.renamed(name -> BitmapFormat.stem(name) + "." + ending);
     outlet.checkApart(renamed);
     List<InputFile> bitmaps = renamed.checked();
     Origins origins = Provenance.ofBitmaps(bitmaps, new Origins("codes"));
     origins.checkMixesWith(snapshot);
-    origins.requireMarks(snapshot, assumeSame || bitmaps.stream().allMatch(DecodeTask::isPiped));
+    origins.requireMarks(
+        snapshot, merging.assumeSame() || bitmaps.stream().allMatch(DecodeTask::isPiped));
     List<Plan.File> files =
         bitmaps.stream()
             .map(

@@ -17,12 +17,21 @@ public interface Task<R> {
   record Means(long memoryBytes, SpareCores cores, Path spillFolder, Progress progress) {
     private static final int SHARE_FOR_INVALID_ROWS = 64;
 
+    /** Where codes and bitmaps wait, with a quarter of the memory. */
+    Spool newSpool() {
+      return spoolOf(memoryBytes / 4);
+    }
+
     /** Where invalid rows wait to be listed, unless the outlet has no room for the list. */
     @Nullable Spool spoolFor(@Nullable Outlet outlet) {
-      Budget memory = new Budget(memoryBytes / SHARE_FOR_INVALID_ROWS);
       return outlet == null || outlet.isStream()
           ? null
-          : new Spool(new SystemScheduler(), new LocalDisk(spillFolder), memory);
+          : spoolOf(memoryBytes / SHARE_FOR_INVALID_ROWS);
+    }
+
+    private Spool spoolOf(long bytesInMemory) {
+      return new Spool(
+          new SystemScheduler(), new LocalDisk(spillFolder), new Budget(bytesInMemory));
     }
   }
 

@@ -65,7 +65,7 @@ final class FoldersTest {
           new BitmapTask(
               Selection.of(new LocalFile(input)),
               column,
-              by,
+              by == null ? List.of() : List.of(by),
               ReadOptions.DEFAULT,
               Merging.DEFAULT,
               BitmapFormat.ROARING,

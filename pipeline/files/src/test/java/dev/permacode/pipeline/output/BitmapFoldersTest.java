@@ -64,7 +64,7 @@ final class BitmapFoldersTest {
         new BitmapTask(
             select(paths),
             "code",
-            "g",
+            List.of("g"),
             ReadOptions.DEFAULT,
             Merging.DEFAULT,
             BitmapFormat.ROARING,

@@ -83,6 +83,14 @@ public final class Bitmap {
     return append(key, count, Math.min(count, FULL_LENGTH));
   }
 
+  /** Adds a container of the first {@code count} sorted lows, unless that is none. */
+  void appendList(long key, char[] lows, int count) {
+    if (count > 0) {
+      int start = append(key, count);
+      System.arraycopy(lows, 0, data, start, count);
+    }
+  }
+
   /** Whether it is pairs of a first member and a last. */
   boolean isRuns(int container) {
     return starts[container + 1] - starts[container] < Math.min(counts[container], FULL_LENGTH);
@@ -141,6 +149,10 @@ public final class Bitmap {
       count += counts[i];
     }
     return count;
+  }
+
+  public boolean isEmpty() {
+    return containers == 0;
   }
 
   /** The least member. There must be one. */

@@ -143,11 +143,7 @@ public enum BitmapFormat {
     }
     for (Layout layout : format.layouts(source)) {
       try (InputStream file = Channels.newInputStream(source.open())) {
-        FileBytes in = new FileBytes(file, source.sizeBytes());
-        Pieces pieces = new Pieces(pieceLength, taker);
-        pieces.open().reserve(0, (int) Math.min(pieceLength, in.remaining() / Character.BYTES));
-        Bitmap last = layout.read(in, pieces);
-        require(in.remaining() == 0);
+        Bitmap last = layout.readAll(new FileBytes(file, source.sizeBytes()), pieceLength, taker);
         source.checkUnchanged();
         return last;
       } catch (UncheckedIOException e) {
@@ -163,7 +159,31 @@ public enum BitmapFormat {
             + " 'permacode bitmap' makes bitmaps from a column of codes.");
   }
 
+  /** Reads and checks a table's cell, as a file of Roaring. Gives null if it is no bitmap. */
+  public static @Nullable Bitmap readCell(ByteBuffer cell, Source table) {
+    for (Layout layout : ROARING.layouts(table)) {
+      try {
+        return layout.readAll(new FileBytes(cell), Integer.MAX_VALUE, _ -> {});
+      } catch (IOException | BufferUnderflowException | IllegalArgumentException notThisOne) {
+        // A cell's length is stored, so unlike a file this one was not cut short.
+        if (JavaTree.isEmpty(cell)) {
+          return Bitmap.of();
+        }
+      }
+    }
+    return null;
+  }
+
   private interface Layout {
+    default Bitmap readAll(FileBytes in, int pieceLength, Consumer<Bitmap> taker)
+        throws IOException {
+      Pieces pieces = new Pieces(pieceLength, taker);
+      pieces.open().reserve(0, (int) Math.min(pieceLength, in.remaining() / Character.BYTES));
+      Bitmap last = read(in, pieces);
+      require(in.remaining() == 0);
+      return last;
+    }
+
     Bitmap read(FileBytes in, Pieces into) throws IOException;
   }
 

@@ -85,15 +85,46 @@ final class Block {
     return count;
   }
 
-  /** Appends the members, of which there must be some, and empties this. */
+  boolean has(char low) {
+    return (words[low >>> 4] >>> (low & 15) & 1) != 0;
+  }
+
+  /** Becomes those members of a container of bits that it had, or those that it lacked. */
+  void keepOf(char[] bits, int start, boolean had) {
+    int flip = had ? 0 : -1;
+    for (int word = 0; word < FULL_LENGTH; word++) {
+      words[word] = (char) (bits[start + word] & (words[word] ^ flip));
+    }
+    hasBits = true;
+  }
+
+  /** Appends the members, if there are any, and empties this. */
   void moveTo(Bitmap bitmap, long key) {
-    int start = bitmap.append(key, hasBits ? countBits(words, 0) : count);
-    if (hasBits || count > FULL_LENGTH) {
+    int members = hasBits ? countBits(words, 0) : count;
+    if (members > FULL_LENGTH) {
+      int start = bitmap.append(key, members);
       System.arraycopy(words, 0, bitmap.data, start, FULL_LENGTH);
       Arrays.fill(words, '\0');
-    } else {
+    } else if (members > 0) {
+      if (hasBits) {
+        Arrays.fill(used, -1);
+      }
+      int start = bitmap.append(key, members);
       moveToList(bitmap.data, start);
     }
+    noteEmpty();
+  }
+
+  void clear() {
+    for (int group = 0; group < used.length; group++) {
+      if (hasBits || used[group] != 0) {
+        Arrays.fill(words, group * Integer.SIZE, (group + 1) * Integer.SIZE, '\0');
+      }
+    }
+    noteEmpty();
+  }
+
+  private void noteEmpty() {
     Arrays.fill(used, 0);
     count = 0;
     hasBits = false;

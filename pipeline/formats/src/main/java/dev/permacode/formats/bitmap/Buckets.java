@@ -159,7 +159,7 @@ final class Buckets {
       int length = Math.min(count, FULL_LENGTH);
       Bitmap piece = into.open();
       int start = piece.append(keyOf(high, index[i], into), count);
-      in.take(Character.BYTES * length).asCharBuffer().get(piece.data, start, length);
+      in.getChars(piece.data, start, length);
       require(
           count <= FULL_LENGTH
               ? isRising(piece.data, start, start + count)

@@ -15,6 +15,9 @@ import java.nio.ByteBuffer;
 final class FileBytes {
   private static final int READ_BYTES = 64 << 10;
 
+  /** Fewer are not worth making a view for. */
+  private static final int FEW_CHARS = 16;
+
   private final InputStream file;
   private long unread;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
@@ -22,6 +25,12 @@ final class FileBytes {
   FileBytes(InputStream file, long sizeBytes) {
     this.file = file;
     unread = sizeBytes;
+  }
+
+  /** For bytes that are in memory already. */
+  FileBytes(ByteBuffer all) {
+    this(InputStream.nullInputStream(), 0);
+    buffer = all.slice().order(LITTLE_ENDIAN);
   }
 
   long remaining() {
@@ -48,6 +57,17 @@ final class FileBytes {
   ByteBuffer take(int bytes) {
     int start = holding(bytes).position();
     return buffer.position(start + bytes).slice(start, bytes).order(LITTLE_ENDIAN);
+  }
+
+  void getChars(char[] into, int start, int count) {
+    if (count < FEW_CHARS) {
+      ByteBuffer from = holding(Character.BYTES * count);
+      for (int i = start; i < start + count; i++) {
+        into[i] = from.getChar();
+      }
+    } else {
+      take(Character.BYTES * count).asCharBuffer().get(into, start, count);
+    }
   }
 
   private ByteBuffer holding(int bytes) {

@@ -27,6 +27,10 @@ final class JavaTree {
 
   private JavaTree() {}
 
+  static boolean isEmpty(ByteBuffer whole) {
+    return whole.remaining() == 1 && whole.get(whole.position()) == 0;
+  }
+
   /** The same members in the portable form. */
   static FileBytes toPortable(FileBytes in, Source source) throws IOException {
     int size = (int) in.remaining();
@@ -42,8 +46,7 @@ final class JavaTree {
           "it is damaged, or is a Roaring64Bitmap of over %d MiB. Write it with serializePortable, or give more --memory."
               .formatted(MOST_BYTES >> 20));
     }
-    byte[] portable = convert(in, size, keys);
-    return new FileBytes(new ByteArrayInputStream(portable), portable.length);
+    return new FileBytes(ByteBuffer.wrap(convert(in, size, keys)));
   }
 
   private static synchronized byte[] convert(FileBytes rest, int size, long keys)

@@ -42,6 +42,10 @@ public final class RunningUnion {
     keep.accept(new Union(all, firstKey).mergeUpTo(endKey, new Pieces(Pieces.USUAL_LENGTH, keep)));
   }
 
+  public LargeBitmap members() {
+    return new LargeBitmap(ranges.values());
+  }
+
   public long count() {
     return ranges.values().stream().mapToLong(Bitmap::count).sum();
   }

@@ -1,8 +1,10 @@
 package dev.permacode.formats.bitmap;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Merges bitmaps key by key. A large union is cut into ranges of keys, for many cores. */
 final class Union {
@@ -12,18 +14,36 @@ final class Union {
   /** Above every key. */
   static final long END = Long.MAX_VALUE;
 
+  /** Parts queue up by their next keys, for this many keys at a time. */
+  private static final int WINDOW_KEYS = 1024;
+
+  /** Up to so many members of one key are sorted, which beats going through a block. */
+  private static final int FEW_MEMBERS = 24;
+
+  private static final int NOBODY = -1;
+
   private final Bitmap[] parts;
 
   /** Each part's next container, and its key. */
   private final int[] next;
 
   private final long[] nextKeys;
-  private final Block block = new Block();
+
+  /** A bit for each key of the window that some part waits at. */
+  private final BitSet awaited = new BitSet(WINDOW_KEYS);
+
+  private final int[] firstWaiting = new int[WINDOW_KEYS];
+  private final int[] waitingBehind;
+  private long windowStart;
+
+  private final char[] few = new char[FEW_MEMBERS];
+  private @Nullable Block block;
 
   Union(Bitmap[] parts, long firstKey) {
     this.parts = parts;
     next = new int[parts.length];
     nextKeys = new long[parts.length];
+    waitingBehind = new int[parts.length];
     for (int part = 0; part < parts.length; part++) {
       int index = Arrays.binarySearch(parts[part].keys, 0, parts[part].containers, firstKey);
       moveTo(part, index < 0 ? ~index : index);
@@ -80,9 +100,20 @@ final class Union {
 
   /** Gives the last piece. */
   Bitmap mergeUpTo(long endKey, Pieces union) {
-    for (long key = leastKey(); key < endKey; key = leastKey()) {
-      gather(key);
-      block.moveTo(union.open(), key);
+    while ((windowStart = leastKey()) < endKey) {
+      long windowEnd = Math.min(endKey, windowStart + WINDOW_KEYS);
+      awaited.clear();
+      for (int part = 0; part < parts.length; part++) {
+        queue(part, windowEnd);
+      }
+      for (int at = awaited.nextSetBit(0); at >= 0; at = awaited.nextSetBit(at + 1)) {
+        merge(firstWaiting[at], windowStart + at, union.open());
+        for (int part = firstWaiting[at], behind; part != NOBODY; part = behind) {
+          behind = waitingBehind[part];
+          moveTo(part, next[part] + 1);
+          queue(part, windowEnd);
+        }
+      }
     }
     return union.last();
   }
@@ -99,13 +130,52 @@ final class Union {
     return least;
   }
 
-  private void gather(long key) {
-    for (int part = 0; part < parts.length; part++) {
-      if (nextKeys[part] == key) {
+  private void queue(int part, long windowEnd) {
+    if (nextKeys[part] < windowEnd) {
+      int at = (int) (nextKeys[part] - windowStart);
+      waitingBehind[part] = awaited.get(at) ? firstWaiting[at] : NOBODY;
+      firstWaiting[at] = part;
+      awaited.set(at);
+    }
+  }
+
+  /** Appends the union of the next containers of a part and of those that wait behind it. */
+  private void merge(int first, long key, Bitmap into) {
+    long members = 0;
+    boolean hasRuns = false;
+    for (int part = first; part != NOBODY; part = waitingBehind[part]) {
+      members += parts[part].counts[next[part]];
+      hasRuns |= parts[part].isRuns(next[part]);
+    }
+    if (!hasRuns && waitingBehind[first] == NOBODY) {
+      into.append(parts[first], next[first], next[first] + 1);
+    } else if (!hasRuns && members <= FEW_MEMBERS) {
+      into.appendList(key, few, sortFew(first));
+    } else {
+      block = block == null ? new Block() : block;
+      for (int part = first; part != NOBODY; part = waitingBehind[part]) {
         block.add(parts[part], next[part]);
-        moveTo(part, next[part] + 1);
+      }
+      block.moveTo(into, key);
+    }
+  }
+
+  /** Returns how many are distinct. */
+  private int sortFew(int first) {
+    int count = 0;
+    for (int part = first; part != NOBODY; part = waitingBehind[part]) {
+      Bitmap bitmap = parts[part];
+      for (int i = bitmap.starts[next[part]]; i < bitmap.starts[next[part] + 1]; i++) {
+        few[count++] = bitmap.data[i];
       }
     }
+    Arrays.sort(few, 0, count);
+    int last = 0;
+    for (int i = 1; i < count; i++) {
+      last += few[i] == few[last] ? 0 : 1;
+      few[last] = few[i];
+    }
+    return last + 1;
   }
 
   private void moveTo(int part, int container) {

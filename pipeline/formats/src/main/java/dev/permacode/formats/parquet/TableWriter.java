@@ -18,6 +18,7 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -104,6 +105,11 @@ final class TableWriter {
       summary = summary.plus(page.summary());
     }
 
+    void becomeBinary() {
+      element.unsetConverted_type();
+      element.unsetLogicalType();
+    }
+
     long rowsInChunk() {
       return summary.rows();
     }
@@ -111,8 +117,7 @@ final class TableWriter {
     void endChunk() {
       if (!summary.text()) {
         // Readers refuse or mangle a string that isn't UTF-8, so the column becomes binary.
-        element.unsetConverted_type();
-        element.unsetLogicalType();
+        becomeBinary();
       }
       Statistics statistics = new Statistics().setNull_count(summary.nulls());
       if (summary.least() <= summary.greatest()) {
@@ -195,6 +200,11 @@ final class TableWriter {
     marks.forEach((column, mark) -> FooterMarks.write(metadata, column, mark));
     writeFooter(metadata, out);
     out.flush();
+  }
+
+  /** Adds an entry to the footer. */
+  void note(String key, String value) {
+    metadata.addToKey_value_metadata(new KeyValue(key).setValue(value));
   }
 
   static void writeFooter(FileMetaData metadata, OutputStream out) throws IOException {

@@ -45,7 +45,7 @@ final class ValueEncoder implements PageEncoder {
     }
     int start = flags.prependTo(page, rows);
     return Page.of(
-        compress(page, start, end - start),
+        compress(page, start, end - start, compressed),
         end - start,
         Page.Summary.ofValues(rows, flags.nulls(), text));
   }
@@ -71,8 +71,8 @@ final class ValueEncoder implements PageEncoder {
     return true;
   }
 
-  private Slice compress(byte[] page, int start, int length) {
-    byte[] stored = compressed.atLeast(Snappy.maxCompressedLength(length));
+  static Slice compress(byte[] page, int start, int length, Buffer room) {
+    byte[] stored = room.atLeast(Snappy.maxCompressedLength(length));
     try {
       return new Slice(stored, 0, Snappy.compress(page, start, length, stored, 0));
     } catch (IOException e) {

@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,6 +90,29 @@ final class BitmapTest {
       theirs.deserializePortable(
           new DataInputStream(new ByteArrayInputStream(BitmapFormat.ROARING.write(union))));
       assertThat(theirs.toArray()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void intersectionsAndDifferencesAreThoseOfTheMembers() throws IOException {
+    Random random = new Random(1);
+    for (int trial = 0; trial < 200; trial++) {
+      long[][] sides = new long[2][];
+      for (int side = 0; side < 2; side++) {
+        int count = trial == 0 ? 1_500_000 : random.nextInt(1 << random.nextInt(17));
+        LongStream near = random.longs(count, 1, trial == 0 ? 30_000_000 : 200_000);
+        sides[side] = distinct(LongStream.concat(near, LongStream.of(numbers(random, 100_000))));
+      }
+      LargeBitmap one = LargeBitmap.of(read(writtenByTheLibrary(sides[0]), BitmapFormat.ROARING));
+      LargeBitmap other = LargeBitmap.of(read(writtenByTheLibrary(sides[1]), BitmapFormat.ROARING));
+      LongPredicate shared = number -> Arrays.binarySearch(sides[1], number) >= 0;
+
+      assertThat(one.and(other).members().toArray())
+          .isEqualTo(LongStream.of(sides[0]).filter(shared).toArray());
+      assertThat(one.andNot(other).members().toArray())
+          .isEqualTo(LongStream.of(sides[0]).filter(shared.negate()).toArray());
+      assertThat(one.or(other).members().toArray())
+          .isEqualTo(distinct(Arrays.stream(sides).flatMapToLong(LongStream::of)));
     }
   }
 

@@ -1,0 +1,193 @@
+package dev.permacode.cli;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.Page;
+import dev.permacode.testkit.TestCluster;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+
+/** bitmap --table, and the questions that count and decode answer from such tables. */
+final class BitmapTablesTest extends Workbench {
+  private static final String PYTHON = "PERMACODE_PYTHON";
+
+  private record Event(int day, int campaign, String country, long code) {}
+
+  private final List<Event> events = new ArrayList<>();
+
+  @BeforeEach
+  void needNoCluster() {
+    cli = Cli.in(folder);
+  }
+
+  private void table(String input, String out, String... by) throws Exception {
+    List<String> groups = Stream.of(by).map(name -> "--by=" + name).toList();
+    cli.run("bitmap", input, "--column", "code", groups, "--table", "--out", out).succeeded();
+  }
+
+  private String count(Object... args) throws Exception {
+    return cli.run("count", List.of(args)).succeeded().out();
+  }
+
+  private Set<Long> codes(Predicate<Event> chosen) {
+    return events.stream().filter(chosen).map(Event::code).collect(toSet());
+  }
+
+  private void writeDays() throws Exception {
+    Random random = new Random(1);
+    for (int day = 8; day <= 11; day++) {
+      StringBuilder text = new StringBuilder("campaign,country,code\n");
+      for (int row = 0; row < 60_000; row++) {
+        long code =
+            random.nextBoolean()
+                ? 1 + random.nextInt(30_000)
+                : 1 + 999_331L * random.nextInt(20_000);
+        Event event =
+            new Event(
+                day,
+                random.nextInt(1 + random.nextInt(12)),
+                random.nextBoolean() ? "de" : "fr",
+                code);
+        events.add(event);
+        text.append(event.campaign + "," + event.country + "," + code + "\n");
+      }
+      table(write(day + ".csv", text.toString()), "tables/day=" + day, "campaign", "country");
+    }
+  }
+
+  @Test
+  void thePageRuns(TestCluster cluster) throws Exception {
+    Page.read("docs/tables.md").runShell(cluster.cli(folder));
+  }
+
+  @Test
+  void everyAnswerIsThatOfTheRows() throws Exception {
+    writeDays();
+    assertThat(count("tables")).isEqualTo(codes(_ -> true).size() + "\n");
+    assertThat(count("tables", "--where", "day>9", "--where", "country != 'de'"))
+        .isEqualTo(codes(it -> it.day > 9 && it.country.equals("fr")).size() + "\n");
+    assertThat(count("tables", "--where", "day=12")).isEqualTo("0\n");
+
+    StringBuilder kept = new StringBuilder();
+    StringBuilder byBoth = new StringBuilder();
+    for (int campaign : IntStream.range(0, 12).toArray()) {
+      Set<Long> users = new HashSet<>(codes(it -> it.campaign == campaign && it.day <= 9));
+      users.retainAll(codes(it -> it.campaign == campaign && it.day == 10));
+      users.removeAll(
+          codes(it -> it.campaign == campaign && it.day == 11 && it.country.equals("de")));
+      kept.append(campaign + "\t" + users.size() + "\n");
+      for (String country : List.of("de", "fr")) {
+        int size = codes(it -> it.campaign == campaign && it.country.equals(country)).size();
+        byBoth.append(campaign + "\t" + country + "\t" + size + "\n");
+      }
+    }
+    List<String> sets =
+        Stream.of("a:day=8", "b:day=9", "c:day=10", "d:day=11", "d:country=de")
+            .map(set -> "--set=" + set)
+            .toList();
+    assertThat(count("tables", sets, "--of", "((a | b) & c) - d", "--by", "campaign"))
+        .isEqualTo(kept.toString());
+
+    cli.run("bitmap", "tables", "--by", "country", "--by", "campaign", "--table", "--out", "month")
+        .succeeded();
+    assertThat(count("month", "--by", "campaign", "--by", "country")).isEqualTo(byBoth.toString());
+    assertThat(cli.run("count", "month", "--by", "campaign", "--top", 1, "--json").json())
+        .hasToString(
+            "[{\"group\":{\"campaign\":\"0\"},\"count\":%d}]",
+            codes(it -> it.campaign == 0).size());
+    cli.run("bitmap", "month", "--by", "country", "--out", "files").succeeded();
+    assertThat(count("files", "--by-name")).isEqualTo(count("tables", "--by", "country"));
+  }
+
+  @Test
+  void spellingsAndComparisonsAreNotGuessed() throws Exception {
+    table(
+        write("a.csv", "g,dt,code\n7,2026-01-05,1\n,2026-01-05,2\n8,2026-01-05,\n"),
+        "t/a",
+        "g",
+        "dt");
+    table(write("b.csv", "g,dt,code\n7.0,2026-01-12,3\nnone,2026-01-12,4\n"), "t/b", "g", "dt");
+    assertThat(count("t/a", "--by", "g")).isEqualTo("7\t1\n8\t0\n@null\t1\n");
+    assertThat(count("t/a", "--where", "g!=8")).isEqualTo("1\n");
+
+    cli.run("count", "t", "--by", "g").failed(1, "spell the same integer");
+    cli.run("count", "t", "--where", "g=7").failed(1, "spell the same integer");
+    assertThat(count("t", "--where", "g=7", "--as", "integer")).isEqualTo("2\n");
+    assertThat(count("t", "--where", "g=7", "--as", "bytes")).isEqualTo("1\n");
+    cli.run("count", "t", "--where", "g>5").failed(1, "compares numbers, and 'none' is not one");
+    cli.run("count", "t", "--where", "dt<2026-1-9").failed(1, "compares times");
+    assertThat(count("t", "--where", "dt<2026-01-05T07:00")).isEqualTo("2\n");
+
+    cli.run("count", "t", "--where", "site=1").failed(1, "no column \"site\"");
+    cli.run("count", "t", "--where", "g==7").failed(2, "a column, one of");
+    cli.run("count", "t", "--set", "a:g=8").failed(2, "--of");
+    cli.run("count", "t", "--set", "a:g=8", "--of", "a & b").failed(2, "No --set is named b");
+    cli.run("count", "t", "--set", "a:g=8", "--of", "a - a & a").failed(2, "brackets");
+    cli.run("count", "t", "--column", "g").failed(1, "not a Roaring bitmap");
+  }
+
+  @Test
+  void tablesOfTwoDictionariesAreNotMixed(TestCluster cluster) throws Exception {
+    List<String> dictionaries = new ArrayList<>();
+    for (String name : List.of("a", "b")) {
+      create(cluster, new Model());
+      dictionaries.add(dictionary);
+      run("load", write(name + ".txt", List.of(name)), "--out", "coded/" + name).succeeded();
+      cli.run("bitmap", "coded/" + name, "--table", "--out", "t/" + name).succeeded();
+    }
+    cli.run("count", "t").failed(1, "different dictionar");
+    cli.run("bitmap", "t", "--table", "--out", "both").failed(1, "different dictionar");
+    Files.copy(folder.resolve("t/a/bitmaps-00000.parquet"), folder.resolve("away.parquet"));
+    run("decode", "away.parquet", "--out", "-").failed(1, "different dictionary");
+    assertThat(
+            cli.run("decode", dictionaries.getFirst(), "away.parquet", "--out", "-")
+                .succeeded()
+                .out())
+        .isEqualTo("a\n");
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = PYTHON, matches = ".+")
+  void pyarrowReadsOursAndWeReadIts() throws Exception {
+    String rows =
+        LongStream.rangeClosed(1, 1_200_000)
+            .mapToObj(n -> "big," + n * 4001)
+            .collect(joining("\n"));
+    table(write("t.csv", "g,code\nsmall,5\n" + rows), "ours", "g");
+    cli.run("bitmap", "ours", "--by", "g", "--table", "--out", "rolled").succeeded();
+    String script =
+        """
+        import json, pyarrow as pa, pyarrow.parquet as pq, pyroaring
+        table = pq.read_table("rolled")
+        cells = [(row["g"], pyroaring.BitMap64.deserialize(row["bitmap"])) for row in table.to_pylist()]
+        big = [cell for group, cell in cells if group == "big"]
+        assert len(big) > 1 and [n for cell in big for n in cell] == list(range(4001, 4001 * 1200001, 4001))
+        [made] = json.loads(table.schema.metadata[b"permacode.made-from"])
+        assert made["folder"].endswith("/ours") and made["revision"] == 1, made
+        theirs = [pyroaring.BitMap(range(1, 70000)).serialize(), pyroaring.BitMap64([7, 2**40]).serialize(), None]
+        pq.write_table(pa.table({"site": [1, 2, 3], "users": theirs}), "theirs.parquet")
+        """;
+    cli.launchedBy(System.getenv(PYTHON)).run("-c", script).succeeded();
+    List<String> theirs = List.of("theirs.parquet", "--column", "users");
+    assertThat(count(theirs, "--by", "site")).isEqualTo("1\t69999\n2\t2\n3\t0\n");
+    assertThat(count(theirs, "--set=a:site=1", "--set=b:site=2", "--of=a-b")).isEqualTo("69998\n");
+    cli.run("bitmap", theirs, "--table", "--out", "all").succeeded();
+    assertThat(count("all")).isEqualTo("70000\n");
+  }
+}

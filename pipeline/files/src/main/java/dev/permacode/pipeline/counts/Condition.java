@@ -1,0 +1,105 @@
+package dev.permacode.pipeline.counts;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.Columns;
+import dev.permacode.formats.Numbering;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Such as {@code dt>=2026-01-05}. As in SQL, a null meets none. */
+public record Condition(String column, String operator, String value) {
+  private static final Pattern FORM =
+      Pattern.compile("(?s)\\s*([^=!<>]*[^=!<>\\s])\\s*(!=|<=|>=|=|<|>)(?![=<>])\\s*(.*?)\\s*");
+
+  private static final Pattern QUOTED = Pattern.compile("(?s)(['\"])(.*)\\1");
+
+  static final int MET = 1;
+
+  public static Condition parse(String text) {
+    Matcher parts = FORM.matcher(text);
+    if (!parts.matches()) {
+      throw PermacodeException.invalid(
+          "write a column, one of =, !=, <, <=, > and >=, and a value, as in country=de.");
+    }
+    Matcher quoted = QUOTED.matcher(parts.group(3));
+    return new Condition(
+        parts.group(1), parts.group(2), quoted.matches() ? quoted.group(2) : parts.group(3));
+  }
+
+  /** Gives {@link #MET} for the cells that meet it. Any number of threads may use it. */
+  Numbering judge(Synonyms synonyms) {
+    Map<String, Integer> verdicts = new ConcurrentHashMap<>();
+    Predicate<byte[]> test =
+        switch (operator) {
+          case "=" -> equality(synonyms);
+          case "!=" -> equality(synonyms).negate();
+          case "<" -> name -> compare(name, synonyms) < 0;
+          case "<=" -> name -> compare(name, synonyms) <= 0;
+          case ">" -> name -> compare(name, synonyms) > 0;
+          default -> name -> compare(name, synonyms) >= 0;
+        };
+    return (cells, row) ->
+        verdicts.computeIfAbsent(
+            new String(cells.bytes(), cells.start(row), cells.length(row), ISO_8859_1),
+            cell -> {
+              byte[] name = synonyms.nameOfGroup(cell.getBytes(ISO_8859_1));
+              return name != null && test.test(name) ? MET : 0;
+            });
+  }
+
+  private Predicate<byte[]> equality(Synonyms synonyms) {
+    byte[] wanted = synonyms.nameOfGroup(value.getBytes(UTF_8));
+    return name -> {
+      boolean equal = Arrays.equals(name, wanted);
+      if (!equal) {
+        synonyms.checkApart(name, value.getBytes(UTF_8));
+      }
+      return equal;
+    };
+  }
+
+  /** As numbers or as times if the value is one, and otherwise by bytes. */
+  private int compare(byte[] name, Synonyms synonyms) {
+    byte[] bound = value.getBytes(UTF_8);
+    for (Synonyms kind : List.of(Synonyms.NUMBER, Synonyms.TIME)) {
+      String limit = kind.canonical(new String(bound, ISO_8859_1)).orElse(null);
+      if (limit != null) {
+        String cell =
+            kind.canonical(new String(name, ISO_8859_1)).orElseThrow(() -> misfit(name, kind));
+        return kind == Synonyms.TIME
+            ? cell.compareTo(limit)
+            : new BigDecimal(cell).compareTo(new BigDecimal(limit));
+      }
+    }
+    if (Synonyms.TIME.canonical(new String(name, ISO_8859_1)).isPresent()) {
+      throw misfit(bound, Synonyms.TIME);
+    }
+    return Arrays.compareUnsigned(
+        name, Objects.requireNonNullElse(synonyms.nameOfGroup(bound), bound));
+  }
+
+  private PermacodeException misfit(byte[] name, Synonyms kind) {
+    return PermacodeException.invalid(
+        "The condition %s compares %ss, and '%s' is not one."
+            .formatted(
+                Columns.show(toString()),
+                kind.name().toLowerCase(Locale.ROOT),
+                GroupName.label(GroupName.stem(name))));
+  }
+
+  @Override
+  public String toString() {
+    return column + operator + value;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.permacode.pipeline.counts;
+
+import dev.permacode.formats.Numbering;
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.pipeline.columns.Column;
+import dev.permacode.pipeline.columns.Vouching;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.manifest.GroupColumn;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Numbers from 0 the groups that some columns make together. No columns make one group. */
+public final class GroupKeys {
+  private final Synonyms synonyms;
+  private final boolean assumeSame;
+  private final GroupColumns opened;
+  private final Groups[] columns;
+
+  /** Each joins one more column to those before it. */
+  private final Pairs[] joins;
+
+  public GroupKeys(List<InputFile> files, List<String> by, ReadOptions options, Merging merging)
+      throws IOException, InterruptedException {
+    opened = new GroupColumns(files, by, "--by", options, merging);
+    int columnCount = by.size();
+    synonyms = merging.synonyms();
+    assumeSame = merging.assumeSame();
+    columns = Stream.generate(() -> new Groups(synonyms)).limit(columnCount).toArray(Groups[]::new);
+    joins = Stream.generate(Pairs::new).limit(Math.max(0, columnCount - 1)).toArray(Pairs[]::new);
+  }
+
+  public List<GroupColumn> columns() {
+    return opened.described();
+  }
+
+  Vouching vouching(Column codes) {
+    return new Vouching(codes, assumeSame);
+  }
+
+  /** Reads one section of one file's columns, in batches that line up with those of its codes. */
+  final class Reader implements AutoCloseable {
+    private final NumberedColumns names = new NumberedColumns();
+    private int[][] numbers = {};
+
+    Reader(InputFile file, int section) {
+      for (int i = 0; i < columns.length; i++) {
+        Column column = opened.of(file).get(i);
+        names.add(column, section, vouching(column).checking(columns[i]));
+      }
+    }
+
+    void advance(int rows) {
+      numbers = names.next(rows);
+    }
+
+    boolean isNameless(int row) {
+      for (int[] column : numbers) {
+        if (column[row] != Numbering.NULL) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    int groupOf(int row) {
+      int group = 0;
+      for (int i = 0; i < numbers.length; i++) {
+        int own = numbers[i][row] == Numbering.NULL ? columns[i].numberOfNull() : numbers[i][row];
+        group = i == 0 ? own : joins[i - 1].numberOf(group, own);
+      }
+      return group;
+    }
+
+    @Override
+    public void close() {
+      names.close();
+    }
+  }
+
+  void checkSpellings() {
+    Stream.of(columns).forEach(Groups::checkSpellings);
+  }
+
+  /** By the groups' numbers. */
+  public List<List<Label>> labels() {
+    if (columns.length == 0) {
+      return List.of(List.of());
+    }
+    List<List<Label>> labels = columns[0].labels().stream().map(List::of).toList();
+    for (int i = 1; i < columns.length; i++) {
+      List<Label> own = columns[i].labels();
+      List<List<Label>> longer = new ArrayList<>();
+      for (int number = 0; number < joins[i - 1].count(); number++) {
+        List<Label> group = new ArrayList<>(i + 1);
+        group.addAll(labels.get(joins[i - 1].firstOf(number)));
+        group.add(own.get(joins[i - 1].secondOf(number)));
+        longer.add(group);
+      }
+      labels = longer;
+    }
+    return labels;
+  }
+
+  int count() {
+    return switch (columns.length) {
+      case 0 -> 1;
+      case 1 -> columns[0].count();
+      default -> joins[joins.length - 1].count();
+    };
+  }
+
+  /** Of a file for each group, by their numbers, where there is at most one column. */
+  public List<String> fileStems() {
+    List<String> stems =
+        labels().stream().map(it -> it.isEmpty() ? GroupName.ALL : it.getFirst().stem()).toList();
+    synonyms.checkIntegers(new LinkedHashSet<>(stems));
+    return stems;
+  }
+}

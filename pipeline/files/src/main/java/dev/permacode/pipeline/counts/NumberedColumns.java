@@ -1,0 +1,36 @@
+package dev.permacode.pipeline.counts;
+
+import dev.permacode.formats.Batches;
+import dev.permacode.formats.Numbering;
+import dev.permacode.pipeline.columns.Column;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The numbers of several columns' values in one section of a file, a batch at a time. */
+final class NumberedColumns implements AutoCloseable {
+  private final List<Column> columns = new ArrayList<>();
+  private final List<Batches<int[]>> readers = new ArrayList<>();
+
+  void add(Column column, int section, Numbering numbering) {
+    columns.add(column);
+    readers.add(column.input().readNumbers(section, numbering));
+  }
+
+  /** Each column's next batch, which another column has shown to have that many rows. */
+  int[][] next(int rows) {
+    int[][] numbers = new int[readers.size()][];
+    for (int i = 0; i < numbers.length; i++) {
+      int[] batch = readers.get(i).next();
+      if (batch == null || batch.length != rows) {
+        throw columns.get(i).source().changed();
+      }
+      numbers[i] = batch;
+    }
+    return numbers;
+  }
+
+  @Override
+  public void close() {
+    readers.forEach(Batches::close);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.permacode.pipeline.counts;
+
+import dev.permacode.client.Mark;
+import dev.permacode.core.env.Spool;
+import dev.permacode.formats.Destination;
+import dev.permacode.formats.bitmap.Bitmap;
+import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.formats.bitmap.LargeBitmap;
+import dev.permacode.formats.parquet.BitmapTableWriter;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Listed;
+import dev.permacode.pipeline.manifest.GroupColumn;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.support.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Lays groups' bitmaps out as the files of one table, in the order of the groups. */
+public final class TableFiles {
+  /** A file is read by one core, and is one row group. */
+  private static final long FILE_BYTES = 16 << 20;
+
+  /** An output that a table was made from. One from before revisions has 0. */
+  record MadeFrom(String folder, String id, long revision) {}
+
+  private record Cell(Supplier<byte[]> bytes, int length) {}
+
+  private final List<List<BitmapTableWriter.Row>> files = new ArrayList<>();
+  private final BitmapTableWriter writer;
+  private final Map<String, Origin> groupCodes = new TreeMap<>();
+  private final int groups;
+
+  public TableFiles(GroupedSets sets, GroupKeys keys, List<InputFile> from, Spool spool)
+      throws IOException, InterruptedException {
+    Map<String, String> marks = new TreeMap<>();
+    keys.columns().forEach(by -> by.mark().ifPresent(mark -> marks.put(by.column(), mark)));
+    marks.forEach((column, mark) -> groupCodes.put(column, new Origin("", Mark.parse(mark))));
+    List<String> names = keys.columns().stream().map(GroupColumn::column).toList();
+    writer = new BitmapTableWriter(names, marks, Json.of(outputsOf(from)));
+
+    Map<Integer, List<Cell>> cells = sets.build(set -> cut(set, spool));
+    groups = cells.size();
+    List<List<Label>> labels = keys.labels();
+    List<Integer> order = new ArrayList<>(cells.keySet());
+    order.sort(Comparator.comparing(labels::get, Label.ORDER));
+    files.add(new ArrayList<>());
+    long bytesInLast = 0;
+    for (int group : order) {
+      for (Cell cell : Objects.requireNonNull(cells.get(group))) {
+        if (bytesInLast >= FILE_BYTES) {
+          files.add(new ArrayList<>());
+          bytesInLast = 0;
+        }
+        List<Label> own = labels.get(group);
+        files
+            .getLast()
+            .add(new BitmapTableWriter.Row(column -> own.get(column).name(), cell.bytes));
+        bytesInLast += cell.length;
+      }
+    }
+  }
+
+  private static List<Cell> cut(LargeBitmap set, Spool spool) {
+    List<Cell> cells = new ArrayList<>(1);
+    for (Bitmap piece : set.pieces().isEmpty() ? List.of(Bitmap.of()) : set.pieces()) {
+      byte[] bytes = BitmapFormat.ROARING.write(piece);
+      cells.add(new Cell(spool.keep(bytes), bytes.length));
+    }
+    return cells;
+  }
+
+  private static Set<MadeFrom> outputsOf(List<InputFile> files) throws IOException {
+    Set<MadeFrom> outputs = new LinkedHashSet<>();
+    for (InputFile file : files) {
+      Listed listed = file.listed();
+      if (listed != null) {
+        String folder = listed.folder().real().toString();
+        outputs.add(
+            switch (listed.manifest().place()) {
+              case Manifest.Revised place ->
+                  new MadeFrom(folder, place.revision().id(), place.revision().number());
+              case Manifest.Earlier place -> new MadeFrom(folder, place.id(), 0);
+            });
+      }
+    }
+    return outputs;
+  }
+
+  public int groups() {
+    return groups;
+  }
+
+  public List<Plan.File> plan(List<InputFile> from, boolean isMarked) {
+    List<String> added = List.of(BitmapTableWriter.COLUMN);
+    var columns = new Plan.NewColumns(added, isMarked ? added : List.of());
+    return IntStream.range(0, files.size())
+        .mapToObj(file -> "bitmaps-%05d.parquet".formatted(file))
+        .map(name -> new Plan.File(name, from, columns, groupCodes, null))
+        .toList();
+  }
+
+  /** Returns how many rows the file has. */
+  public long write(int file, Destination to) throws IOException {
+    writer.write(files.get(file), to);
+    return files.get(file).size();
+  }
+}

@@ -1,0 +1,144 @@
+package dev.permacode.pipeline.counts;
+
+import dev.permacode.core.env.Spool;
+import dev.permacode.formats.Columns;
+import dev.permacode.formats.bitmap.Bitmap;
+import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.formats.bitmap.LargeBitmap;
+import dev.permacode.formats.bitmap.RunningUnion;
+import dev.permacode.formats.parquet.BitmapColumn;
+import dev.permacode.pipeline.columns.Column;
+import dev.permacode.pipeline.columns.Vouching;
+import dev.permacode.pipeline.support.Parallel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Answers a question for each group of some tables' rows. Readers deal the cells out to partitions,
+ * and then each partition is merged on its own. Cells spill to disk beyond a budget.
+ */
+public final class TableGrouping implements GroupedSets {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final byte[] NO_CODES = BitmapFormat.ROARING.write(Bitmap.of());
+
+  private final BitmapTables tables;
+  private final List<String> setNames;
+  private final Spool spool;
+  private final long memoryBytes;
+  private final List<CellPartition> partitions =
+      Stream.generate(CellPartition::new).limit(Dealer.PARTITIONS).toList();
+  private final LongAdder rows = new LongAdder();
+  private final LongAdder nulls = new LongAdder();
+
+  private TableGrouping(BitmapTables tables, Spool spool, long memoryBytes) {
+    this.tables = tables;
+    this.spool = spool;
+    this.memoryBytes = memoryBytes;
+    setNames = List.copyOf(tables.question.sets().keySet());
+  }
+
+  public static TableGrouping read(
+      BitmapTables tables, GroupKeys keys, Spool spool, long memoryBytes)
+      throws IOException, InterruptedException {
+    TableGrouping grouping = new TableGrouping(tables, spool, memoryBytes);
+    Parallel.forEach(tables.sections, section -> grouping.read(section, keys));
+    keys.checkSpellings();
+    return grouping;
+  }
+
+  private void read(BitmapTables.Section section, GroupKeys keys) throws InterruptedException {
+    Column column = section.column();
+    Vouching vouching = keys.vouching(column);
+    CellDealer dealer = new CellDealer(partitions, spool, cell -> parse(cell, column, vouching));
+    try (BitmapColumn.Cells cells = section.cells().read(section.index());
+        RowFilter.Reader sets = tables.filter.new Reader(column.file(), section.index());
+        GroupKeys.Reader groups = keys.new Reader(column.file(), section.index())) {
+      for (int batch : section.batches()) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        sets.advance(batch);
+        groups.advance(batch);
+        for (int row = 0; row < batch; row++) {
+          ByteBuffer cell = cells.next();
+          if (cell == null) {
+            nulls.increment();
+            cell = ByteBuffer.wrap(NO_CODES);
+          }
+          for (int set = 0; set < setNames.size(); set++) {
+            if (sets.isIn(set, row)) {
+              int group = groups.groupOf(row);
+              dealer.add(group, group * setNames.size() + set, cell);
+            }
+          }
+        }
+        rows.add(batch);
+      }
+    }
+    dealer.dealAll();
+  }
+
+  private static Bitmap parse(ByteBuffer cell, Column column, Vouching vouching) {
+    Bitmap bitmap = BitmapFormat.readCell(cell, column.source());
+    if (bitmap == null) {
+      throw column
+          .source()
+          .invalid(
+              "a cell of the column %s is damaged, or is not a Roaring bitmap. Check --column."
+                  .formatted(Columns.show(String.valueOf(column.input().columnName()))));
+    }
+    vouching.check(bitmap);
+    return bitmap;
+  }
+
+  @Override
+  public long rows() {
+    return rows.sum();
+  }
+
+  @Override
+  public long nulls() {
+    return nulls.sum();
+  }
+
+  /** It leaves out the groups that have no row in any set. */
+  @Override
+  public <R> Map<Integer, R> build(Function<LargeBitmap, R> use)
+      throws IOException, InterruptedException {
+    Map<Integer, R> built = new ConcurrentHashMap<>();
+    double weight = partitions.stream().mapToLong(CellPartition::weight).sum();
+    Parallel.forEach(
+        partitions.stream()
+            .filter(partition -> partition.weight() > 0)
+            .sorted(Comparator.comparingLong(CellPartition::weight).reversed())
+            .toList(),
+        partition -> {
+          // A sparse bitmap is twice as large in memory, and the unions need room too.
+          double share = Math.max(1.0 / CORES, partition.weight() / weight) / 24;
+          Map<Integer, RunningUnion> unions = partition.merge((long) (share * memoryBytes));
+          unions.keySet().stream()
+              .map(union -> union / setNames.size())
+              .distinct()
+              .forEach(group -> built.put(group, use.apply(answer(group, unions))));
+        });
+    return built;
+  }
+
+  private LargeBitmap answer(int group, Map<Integer, RunningUnion> unions) {
+    return tables
+        .question
+        .of()
+        .evaluate(
+            name -> {
+              RunningUnion set = unions.get(group * setNames.size() + setNames.indexOf(name));
+              return set == null ? LargeBitmap.EMPTY : set.members();
+            });
+  }
+}

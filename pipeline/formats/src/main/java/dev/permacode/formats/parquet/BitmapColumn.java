@@ -1,0 +1,111 @@
+package dev.permacode.formats.parquet;
+
+import dev.permacode.formats.Columns;
+import dev.permacode.formats.Source;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of bitmaps, whose cells may be far longer than any value. Its sections are the file's.
+ */
+public final class BitmapColumn {
+  private final Source source;
+  private final Footer.Column column;
+  private final List<Section> sections;
+
+  public BitmapColumn(Source source, String name) {
+    this.source = source;
+    Footer footer = Footer.read(source);
+    column = footer.columns().get(Columns.choose(source, footer.names(), name));
+    if (!isBinary(column)) {
+      throw source.invalid(
+          "the column %s does not hold bitmaps. 'permacode bitmap' makes them from codes."
+              .formatted(Columns.show(name)));
+    }
+    try {
+      sections = Section.of(footer, column, null);
+    } catch (BadData e) {
+      throw source.invalid(e.problem());
+    }
+  }
+
+  public static boolean isParquet(Source source) {
+    return source.name().toLowerCase(Locale.ROOT).endsWith(".parquet");
+  }
+
+  private static boolean isBinary(Footer.Column column) {
+    return column.element().type == Type.BYTE_ARRAY
+        && column.element().repetition_type != FieldRepetitionType.REPEATED;
+  }
+
+  /**
+   * Whether a file has a column of bitmaps by that name, unless it has no cell to tell by. Every
+   * form of bitmap has a zero byte, and the text of a code has none.
+   */
+  public static Optional<Boolean> probe(Source source, String name) {
+    if (!isParquet(source)
+        || Footer.read(source).columns().stream()
+            .noneMatch(column -> column.name().equalsIgnoreCase(name) && isBinary(column))) {
+      return Optional.of(false);
+    }
+    BitmapColumn column = new BitmapColumn(source, name);
+    for (int section = 0; section < column.sections.size(); section++) {
+      try (Cells cells = column.read(section)) {
+        for (long left = column.rows(section); left > 0; left--) {
+          ByteBuffer cell = cells.next();
+          if (cell != null) {
+            return Optional.of(IntStream.range(0, cell.limit()).anyMatch(at -> cell.get(at) == 0));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  public long rows(int section) {
+    return sections.get(section).chunks().stream().mapToLong(Section.Chunk::rows).sum();
+  }
+
+  public Cells read(int section) {
+    return new Cells(new ColumnReader(source, column, sections.get(section), _ -> {}, false));
+  }
+
+  /** A section's cells, in order. */
+  public static final class Cells implements AutoCloseable {
+    private final ColumnReader reader;
+
+    private Cells(ColumnReader reader) {
+      this.reader = reader;
+    }
+
+    /** The next row's bytes, which last until the next call, or null for a null. */
+    public @Nullable ByteBuffer next() {
+      try {
+        if (reader.run() == 0) {
+          throw BadData.damaged("a column has fewer rows than its footer says");
+        }
+        Values values = reader.values();
+        ByteBuffer cell = null;
+        if (values != null) {
+          values.advance();
+          cell = ByteBuffer.wrap(values.bytes).slice(values.start, values.length);
+        }
+        reader.consumed(1);
+        return cell;
+      } catch (BadData e) {
+        throw reader.failure(e, reader.rowsBefore());
+      }
+    }
+
+    @Override
+    public void close() {
+      reader.close();
+    }
+  }
+}

@@ -8,6 +8,8 @@ dependencies:
   - libarrow-flight=23.0.1
   - pandas=3.0
   - pandas-stubs=3.0
+  - polars=1.44
+  - hatchling=1.32
   - pyroaring=1.0.4
   - pyspark=4.1.2
   - ruff=0.16.9

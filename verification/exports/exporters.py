@@ -105,7 +105,7 @@ def from_polars(table: Table) -> Iterator[Export]:
     yield Export("one-column.csv", frame.select("id").write_csv, "", "")
     yield Export("lines.jsonl", frame.write_ndjson)
     yield Export("avro.txt", frame.write_avro, None, "")
-    for codec in ["zstd", "lz4", "uncompressed"]:
+    for codec in ("zstd", "lz4", "uncompressed"):
         yield Export(f"{codec}.parquet", partial(frame.write_parquet, compression=codec))
     if not any(c in (cell or "") for cell in table.ids + table.notes for c in "\t\n"):
         never = partial(frame.write_csv, separator="\t", quote_style="never")

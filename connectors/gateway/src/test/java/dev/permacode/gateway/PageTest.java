@@ -14,22 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 @NeedsPython
 @ExtendWith(SharedCluster.class)
 final class PageTest {
-  private static final String DECODED_ELSEWHERE =
-      """
-
-      ```python
-      import unittest
-
-      events["device"] = ["phone", "tablet", "watch", "phone"]
-      devices = call(events.device, op="load", dictionary="device_id")
-      events[devices.name] = devices
-      events.attrs |= devices.attrs
-      assert call(events.user_code, op="decode", dictionary="user_id")[1] == "bob"
-      for column in (codes, events.user_code, events[events.user == "bob"].user_code):
-          with unittest.TestCase().assertRaisesRegex(pa.ArrowInvalid, "different dictionaries"):
-              call(column, op="decode", dictionary="device_id")
-      ```
-      """;
+  
 
   @Test
   void theExamplesRun(TestCluster cluster, @TempDir Path folder) throws Exception {
@@ -38,11 +23,10 @@ final class PageTest {
     try (TestGateway gateway = TestGateway.start(cli)) {
       Page page =
           Page.read("docs/gateway.md")
-              .replacing("grpc://127.0.0.1:8815", gateway.flightUrl())
+              
               .replacing("http://127.0.0.1:8816", gateway.httpUrl())
               .replacing("5c1f0e6a9b2d7c43", identity);
-      cli.run("create", "device_id").succeeded();
-      new Page(page.section("From pandas").text() + DECODED_ELSEWHERE)
+      Page.read("docs/python.md").replacing("grpc://127.0.0.1:8815", gateway.flightUrl())
           .run("python", gateway.python());
       Page curl = page.section("From curl");
       // The eras in a mark are random.

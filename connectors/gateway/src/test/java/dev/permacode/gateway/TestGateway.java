@@ -13,7 +13,9 @@ import java.util.regex.Pattern;
 /** A real {@code permacode gateway}, and the stock clients that call it. */
 record TestGateway(Cli cli, Running process, String flightUrl, String httpUrl)
     implements AutoCloseable {
-  static TestGateway start(Cli cli, Object... options) throws Exception {
+  static final Path PYTHON_PACKAGE = Cli.CHECKOUT.resolve("connectors/python");
+
+static TestGateway start(Cli cli, Object... options) throws Exception {
     return startOn("127.0.0.1", cli, options);
   }
 
@@ -39,7 +41,7 @@ record TestGateway(Cli cli, Running process, String flightUrl, String httpUrl)
 
   Cli python() {
     return cli.launchedBy(System.getenv("PERMACODE_PYTHON"))
-        .with("LAUNCHER", Cli.LAUNCHER)
+        .with("PYTHONPATH", PYTHON_PACKAGE.resolve("src")).with("LAUNCHER", Cli.LAUNCHER)
         .with("FLIGHT", flightUrl);
   }
 

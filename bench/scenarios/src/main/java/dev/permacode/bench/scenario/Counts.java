@@ -31,9 +31,12 @@ import tools.jackson.databind.JsonNode;
 /** Distinct users by campaign: from bitmaps of codes, and in DuckDB from the strings. */
 @Command(
     name = "counts",
-    description = "Make each day's bitmaps and merge them, against DuckDB's count(distinct).")
+    description = "Make each day's table of bitmaps, and count users and retention, against DuckDB.")
 public final class Counts extends Scenario {
   private static final String CAMPAIGN = "campaign";
+
+/** The users of the first half of the days who came back in the second. */
+private static final List<String> RETENTION = List.of("--set=a:half=1", "--set=b:half=2", "--of=a&b");
 
   @Option(names = "--days", description = "Each has an hour's rows. Default: 3.")
   private int days = 3;
@@ -60,32 +63,38 @@ public final class Counts extends Scenario {
                   Input.COLUMN,
                   "--out",
                   coded);
-      Path bitmaps = lab.scratch("bitmaps/" + day);
+      Path bitmaps = lab.scratch("bitmaps/" + folderOf(day));
       List<Figures> ours = new ArrayList<>();
       List<Figures> theirs = new ArrayList<>();
       for (int run = 0; run < runs; run++) {
         ours.add(bitmap(lab, coded, bitmaps));
-        theirs.add(duckDbAgreeing(lab, events.folder(), count(lab, bitmaps).result()));
+        theirs.add(duckDbAgreeing(lab, "count", events.folder(), count(lab, bitmaps, List.of()).result()));
       }
       report.addSpread("bitmap of day " + day, ours);
       report.addSpread("duckdb on day " + day, theirs);
       bitmapSeconds += Figures.median(ours).get(WALL);
       lab.check(events, load);
     }
+    return "all days' bitmaps %s s; %s; %s"
+        .formatted(show(bitmapSeconds), ask(lab, report, "count", List.of()), ask(lab, report, "retention", RETENTION));
+  }
+
+  private String ask(Lab lab, Report report, String question, List<String> options) throws IOException {
     List<Figures> ours = new ArrayList<>();
     List<Figures> theirs = new ArrayList<>();
     for (int run = 0; run < runs; run++) {
-      Measured<JsonNode> count = count(lab, lab.scratch("bitmaps"));
+      Measured<JsonNode> count = count(lab, lab.scratch("bitmaps"), options);
       ours.add(count.figures());
-      theirs.add(duckDbAgreeing(lab, lab.scratch("days/*"), count.result()));
+      theirs.add(duckDbAgreeing(lab, question, lab.scratch("days/*/*"), count.result()));
     }
-    report.addSpread("count of all days", ours);
-    report.addSpread("duckdb on all days", theirs);
-    return "all days' bitmaps %s s, their count %s s, DuckDB %s s"
-        .formatted(
-            show(bitmapSeconds),
-            show(Figures.median(ours).get(WALL)),
-            show(Figures.median(theirs).get(WALL)));
+    report.addSpread(question + " of all days", ours);
+    report.addSpread("duckdb's " + question, theirs);
+    return "%s %s s, DuckDB %s s"
+        .formatted(question, show(Figures.median(ours).get(WALL)), show(Figures.median(theirs).get(WALL)));
+  }
+
+  private String folderOf(int day) {
+    return "half=%d/day=%d".formatted(2 * day <= days ? 1 : 2, day);
   }
 
   private Input writeDay(Lab lab, int day) throws IOException {
@@ -93,7 +102,7 @@ public final class Counts extends Scenario {
         new Input(
             lab.traffic().hour(lab.ledger().size()),
             Format.PARQUET,
-            Files.createDirectories(lab.scratch("days/" + day)));
+            Files.createDirectories(lab.scratch("days/" + folderOf(day))));
     Zipf campaign = new Zipf(campaigns, 0);
     Share.ALL.forEachFile(
         events.rows(),
@@ -112,19 +121,19 @@ public final class Counts extends Scenario {
 
   private static Figures bitmap(Lab lab, Path coded, Path out) throws IOException {
     FileUtils.deleteDirectory(out.toFile());
-    List<String> columns = List.of("--column", Input.CODE_COLUMN, "--by", CAMPAIGN);
+    List<String> columns = List.of("--column", Input.CODE_COLUMN, "--by", CAMPAIGN, "--table");
     return Meter.alone(() -> lab.cluster().run("bitmap", coded, columns, "--out", out))
         .figures()
         .with("output_mb", FileUtils.sizeOfDirectory(out.toFile()) / 1e6);
   }
 
-  private static Measured<JsonNode> count(Lab lab, Path bitmaps) throws IOException {
-    return Meter.alone(() -> lab.cluster().run("count", bitmaps, "--by-name"));
+  private static Measured<JsonNode> count(Lab lab, Path bitmaps, List<String> options) throws IOException {
+    return Meter.alone(() -> lab.cluster().run("count", bitmaps, "--by", CAMPAIGN, options));
   }
 
-  private static Figures duckDbAgreeing(Lab lab, Path events, JsonNode counts) throws IOException {
+  private static Figures duckDbAgreeing(Lab lab, String script, Path events, JsonNode counts) throws IOException {
     Path answer = lab.scratch("duckdb.tsv");
-    Figures figures = DuckDb.run("count", "", events, answer);
+    Figures figures = DuckDb.run(script, "", events, answer);
     Set<String> ours =
         counts
             .valueStream()

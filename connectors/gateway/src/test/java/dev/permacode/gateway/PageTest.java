@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 @NeedsPython
 @ExtendWith(SharedCluster.class)
 final class PageTest {
-  
 
   @Test
   void theExamplesRun(TestCluster cluster, @TempDir Path folder) throws Exception {
@@ -23,10 +22,10 @@ final class PageTest {
     try (TestGateway gateway = TestGateway.start(cli)) {
       Page page =
           Page.read("docs/gateway.md")
-              
               .replacing("http://127.0.0.1:8816", gateway.httpUrl())
               .replacing("5c1f0e6a9b2d7c43", identity);
-      Page.read("docs/python.md").replacing("grpc://127.0.0.1:8815", gateway.flightUrl())
+      Page.read("docs/python.md")
+          .replacing("grpc://127.0.0.1:8815", gateway.flightUrl())
           .run("python", gateway.python());
       Page curl = page.section("From curl");
       // The eras in a mark are random.

@@ -1,10 +1,10 @@
 package dev.permacode.gateway;
 
 import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.SharedCluster;
+import dev.permacode.testkit.TestCluster;
 import java.io.File;
 import java.nio.file.Path;
-import dev.permacode.testkit.TestCluster;
-import dev.permacode.testkit.SharedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +17,7 @@ final class PythonPackageTest {
     try (TestGateway gateway = TestGateway.start(cluster.cli(folder))) {
       Cli builder = Cli.in(TestGateway.PYTHON_PACKAGE).launchedBy(gateway.python().program());
       builder.run("-m", "hatchling", "build", "-t", "wheel", "-d", folder).succeeded();
-File[] wheels = folder.toFile().listFiles((_, name) -> name.endsWith(".whl"));
+      File[] wheels = folder.toFile().listFiles((_, name) -> name.endsWith(".whl"));
       gateway
           .python()
           .with("PYTHONPATH", wheels[0])

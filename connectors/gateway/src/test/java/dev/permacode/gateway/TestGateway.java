@@ -15,7 +15,7 @@ record TestGateway(Cli cli, Running process, String flightUrl, String httpUrl)
     implements AutoCloseable {
   static final Path PYTHON_PACKAGE = Cli.CHECKOUT.resolve("connectors/python");
 
-static TestGateway start(Cli cli, Object... options) throws Exception {
+  static TestGateway start(Cli cli, Object... options) throws Exception {
     return startOn("127.0.0.1", cli, options);
   }
 
@@ -41,7 +41,8 @@ static TestGateway start(Cli cli, Object... options) throws Exception {
 
   Cli python() {
     return cli.launchedBy(System.getenv("PERMACODE_PYTHON"))
-        .with("PYTHONPATH", PYTHON_PACKAGE.resolve("src")).with("LAUNCHER", Cli.LAUNCHER)
+        .with("PYTHONPATH", PYTHON_PACKAGE.resolve("src"))
+        .with("LAUNCHER", Cli.LAUNCHER)
         .with("FLIGHT", flightUrl);
   }
 

@@ -86,7 +86,10 @@ final class TlsTest {
         page.section("With TLS")
             .replacing("localhost:8815", onLocalhost(gateway.flightUrl()))
             .replacing("localhost:8816", onLocalhost(gateway.httpUrl()));
-    Page.read("docs/python.md").replacing("gateway = permacode.connect(\"grpc://127.0.0.1:8815\")", tls.examples("python").getFirst())
+    Page.read("docs/python.md")
+        .replacing(
+            "gateway = permacode.connect(\"grpc://127.0.0.1:8815\")",
+            tls.examples("python").getFirst())
         .run("python", gateway.python());
     assertThat(tls.runShell(gateway.cli()).out()).containsAnyOf("[\"ann\"]", "[\"bob\"]");
   }

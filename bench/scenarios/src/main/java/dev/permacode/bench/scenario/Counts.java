@@ -31,12 +31,14 @@ import tools.jackson.databind.JsonNode;
 /** Distinct users by campaign: from bitmaps of codes, and in DuckDB from the strings. */
 @Command(
     name = "counts",
-    description = "Make each day's table of bitmaps, and count users and retention, against DuckDB.")
+    description =
+        "Make each day's table of bitmaps, and count users and retention, against DuckDB.")
 public final class Counts extends Scenario {
   private static final String CAMPAIGN = "campaign";
 
-/** The users of the first half of the days who came back in the second. */
-private static final List<String> RETENTION = List.of("--set=a:half=1", "--set=b:half=2", "--of=a&b");
+  /** The users of the first half of the days who came back in the second. */
+  private static final List<String> RETENTION =
+      List.of("--set=a:half=1", "--set=b:half=2", "--of=a&b");
 
   @Option(names = "--days", description = "Each has an hour's rows. Default: 3.")
   private int days = 3;
@@ -68,7 +70,8 @@ private static final List<String> RETENTION = List.of("--set=a:half=1", "--set=b
       List<Figures> theirs = new ArrayList<>();
       for (int run = 0; run < runs; run++) {
         ours.add(bitmap(lab, coded, bitmaps));
-        theirs.add(duckDbAgreeing(lab, "count", events.folder(), count(lab, bitmaps, List.of()).result()));
+        theirs.add(
+            duckDbAgreeing(lab, "count", events.folder(), count(lab, bitmaps, List.of()).result()));
       }
       report.addSpread("bitmap of day " + day, ours);
       report.addSpread("duckdb on day " + day, theirs);
@@ -76,10 +79,14 @@ private static final List<String> RETENTION = List.of("--set=a:half=1", "--set=b
       lab.check(events, load);
     }
     return "all days' bitmaps %s s; %s; %s"
-        .formatted(show(bitmapSeconds), ask(lab, report, "count", List.of()), ask(lab, report, "retention", RETENTION));
+        .formatted(
+            show(bitmapSeconds),
+            ask(lab, report, "count", List.of()),
+            ask(lab, report, "retention", RETENTION));
   }
 
-  private String ask(Lab lab, Report report, String question, List<String> options) throws IOException {
+  private String ask(Lab lab, Report report, String question, List<String> options)
+      throws IOException {
     List<Figures> ours = new ArrayList<>();
     List<Figures> theirs = new ArrayList<>();
     for (int run = 0; run < runs; run++) {
@@ -90,7 +97,8 @@ private static final List<String> RETENTION = List.of("--set=a:half=1", "--set=b
     report.addSpread(question + " of all days", ours);
     report.addSpread("duckdb's " + question, theirs);
     return "%s %s s, DuckDB %s s"
-        .formatted(question, show(Figures.median(ours).get(WALL)), show(Figures.median(theirs).get(WALL)));
+        .formatted(
+            question, show(Figures.median(ours).get(WALL)), show(Figures.median(theirs).get(WALL)));
   }
 
   private String folderOf(int day) {
@@ -127,11 +135,13 @@ private static final List<String> RETENTION = List.of("--set=a:half=1", "--set=b
         .with("output_mb", FileUtils.sizeOfDirectory(out.toFile()) / 1e6);
   }
 
-  private static Measured<JsonNode> count(Lab lab, Path bitmaps, List<String> options) throws IOException {
+  private static Measured<JsonNode> count(Lab lab, Path bitmaps, List<String> options)
+      throws IOException {
     return Meter.alone(() -> lab.cluster().run("count", bitmaps, "--by", CAMPAIGN, options));
   }
 
-  private static Figures duckDbAgreeing(Lab lab, String script, Path events, JsonNode counts) throws IOException {
+  private static Figures duckDbAgreeing(Lab lab, String script, Path events, JsonNode counts)
+      throws IOException {
     Path answer = lab.scratch("duckdb.tsv");
     Figures figures = DuckDb.run(script, "", events, answer);
     Set<String> ours =

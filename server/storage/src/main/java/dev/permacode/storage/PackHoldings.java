@@ -204,8 +204,23 @@ final class PackHoldings implements Holdings {
     // Hashed, since every lookup asks, and still in order.
     shards = new LinkedHashMap<>(next);
     before.forEach(this::keepIfDeparted);
+    keepLeftoversOf(
+        next.keySet().stream()
+            .filter(shard -> !held.contains(shard) && !departed.containsKey(shard))
+            .collect(Collectors.toSet()));
     if (!unreadable.isEmpty()) {
       held.forEach(this::noteIfDeparted);
+    }
+  }
+
+  /** A shard that returns takes back even what it had released, if that is still in a file. */
+  private void keepLeftoversOf(Set<Integer> arrived) {
+    for (PackFile file : files) {
+      for (Slab slab : file.slabs()) {
+        if (arrived.contains(slab.header().shard())) {
+          departed.computeIfAbsent(slab.header().shard(), _ -> new ArrayList<>()).add(slab);
+        }
+      }
     }
   }
 

@@ -101,6 +101,21 @@ class OnlyCopyTest {
   }
 
   @Test
+  void aShardThatComesBackBetweenItsReleaseAndTheSweepKeepsItsFiles() {
+    loadVersions(0, 10);
+    replica.holdings.place(new int[0]);
+    replica.holdings.departed().forEach(replica.holdings::release);
+    replica.holdings.place(new int[] {0, 1});
+    replica.sweep();
+
+    replica.holdings.takeBackDeparted();
+    replica.holdings.confirm(_ -> true, _ -> true);
+
+    assertThat(replica.follow()).isTrue();
+    replica.assertAnswers(reference.head());
+  }
+
+  @Test
   void aShardThatComesBackHasWhatItLeft() {
     loadVersions(0, 10);
     replica.holdings.place(new int[] {0});

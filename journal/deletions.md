@@ -59,3 +59,9 @@ that any file can be from, and such files stay until all of those have ended (`D
 
 **A late first Join ended a drain.** It deletes nothing itself, but the node is then given replicas just as its operator stops it and
 wipes its disk. The leader now asks the address before it believes a Join (`AdmissionsTest`, and a planted bug).
+
+## A shard that returns just after its release
+
+Seed 1637 at 03969901 failed `DeletesOnlyTheNeedless`. A node released a departed shard on a holder's proof, and 0.2 s later a move brought the shard back, before the
+sweep. The sweep then deleted a whole copy that the move had to fetch again. Nothing was at risk, since three holders had the shard, but the check was kept as it is.
+Instead a shard that arrives now starts from all that the files hold of it, as it does after a restart (`OnlyCopyTest`). The seed then passes.

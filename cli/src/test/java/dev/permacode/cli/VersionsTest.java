@@ -32,7 +32,13 @@ final class VersionsTest extends Workbench {
     run("load", "a.txt", "--id", "two").succeeded();
     run("load", write("empty.txt", ""), "--id", "three").succeeded();
 
-    assertThat(run("versions", "--json").succeeded().out())
+    assertThat(
+            run("versions", "--json")
+                .succeeded()
+                .out()
+                .replaceAll(
+                    ",\"kind\":\"load\",\"time\":\"[-0-9]{10}T[:0-9]{8}Z\",\"credential\":null",
+                    ""))
         .isEqualToIgnoringWhitespace(
             """
             [{"version": 1, "load_id": "one", "new": 2, "size": 2, "retired": 0},

@@ -2,33 +2,55 @@ package dev.permacode.cli.commands;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.permacode.cli.support.Table;
+import dev.permacode.cli.support.Times;
 import dev.permacode.client.Permacode;
+import dev.permacode.core.protocol.Version;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 @Command(description = "List a dictionary's versions, oldest first.")
 final class VersionsCommand extends DictionaryCommand {
   record Row(
-      long version, String loadId, @JsonProperty("new") long added, long size, long retired) {}
+      long version,
+      String loadId,
+      @JsonProperty("new") long added,
+      long size,
+      long retired,
+      String kind,
+      @Nullable String time,
+      @Nullable String credential) {}
 
   @Override
   void run(Permacode permacode) {
-    List<Row> rows =
-        dictionary(permacode).versions().stream()
-            .map(
-                each ->
-                    new Row(
-                        each.version(), each.loadId(), each.added(), each.size(), each.retired()))
-            .toList();
-    Table table = new Table("VERSION", "LOAD", "NEW", "SIZE", "RETIRED");
-    rows.forEach(
-        row ->
-            table.add(
-                row.version(),
-                row.loadId().isEmpty() ? "(resume)" : row.loadId(),
-                row.added(),
-                row.size(),
-                row.retired()));
+    List<Row> rows = dictionary(permacode).versions().stream().map(VersionsCommand::row).toList();
+    Table table =
+        new Table("VERSION", "LOAD", "NEW", "SIZE", "RETIRED", "KIND", "TIME", "CREDENTIAL");
+    for (Row row : rows) {
+      table.add(
+          row.version(),
+          row.loadId().isEmpty() ? "(" + row.kind() + ")" : row.loadId(),
+          row.added(),
+          row.size(),
+          row.retired(),
+          row.kind(),
+          Objects.toString(row.time(), "-"),
+          Objects.toString(row.credential(), "-"));
+    }
     printer.print(rows, table.toString());
+  }
+
+  private static Row row(Version it) {
+    return new Row(
+        it.version(),
+        it.loadId(),
+        it.added(),
+        it.size(),
+        it.retired(),
+        it.kind().name().toLowerCase(Locale.ROOT),
+        Times.instant(it.timeMillis()),
+        it.credential().isEmpty() ? null : it.credential());
   }
 }

@@ -2,8 +2,10 @@ package dev.permacode.cli.support;
 
 import dev.permacode.core.PermacodeException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Lengths of time as users write and read them. */
 public final class Times {
@@ -29,6 +31,11 @@ public final class Times {
       case "d" -> 86_400_000;
       default -> 1_000;
     };
+  }
+
+  /** In UTC, to the second. Null for 0, which stands for a time that is not known. */
+  public static @Nullable String instant(long millisSince1970) {
+    return millisSince1970 == 0 ? null : Instant.ofEpochSecond(millisSince1970 / 1000).toString();
   }
 
   public static double seconds(Duration time) {

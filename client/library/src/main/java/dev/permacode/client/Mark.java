@@ -50,7 +50,7 @@ public record Mark(String dictionary, long version, long size, String eras)
 
   static Mark of(DictionarySpec spec, Lineage lineage) {
     Head head = lineage.head();
-    return new Mark(spec.identity(), head.version(), head.size(), Eras.of(lineage.eras()));
+    return new Mark(spec.originalIdentity(), head.version(), head.size(), Eras.of(lineage.eras()));
   }
 
   /** That of version 0, which mixes with every history of the dictionary. */

@@ -220,7 +220,7 @@ public final class Snapshot {
 
   /** Whether the mark's version is this or leads to it, or was given up with {@code resume}. */
   public boolean accountsFor(Mark mark) {
-    return mark.dictionary().equals(shardMap.spec.identity())
+    return mark.dictionary().equals(shardMap.spec.originalIdentity())
         && ((mark.version() <= version() && mark.mixesWith(mark()))
             || lineage.isResumedAfter(mark.size()));
   }

@@ -41,7 +41,8 @@ class OutcomeTest {
   private static final Address NODE = new Address("node", 1);
   private static final DictionarySpec SPEC = new DictionarySpec(1, "users", 1, 1, 1, 64, 1);
   private static final Reply TROUBLE = new Reply.Failure(Kind.DISK_FULL, "A disk is full.");
-  private static final Version VERSION = new Version(1, "id", 1, 1, 1, 1, 0, Version.Kind.LOAD);
+  private static final Version VERSION =
+      new Version(1, "id", 1, 1, 1, 1, 0, Version.Kind.LOAD, 0, "");
   private static final RuleState VALUES = RuleState.of(Rule.DEFAULT);
   private static final long ERA = 11;
   private static final Reply STOPPED = new LoadState.Stopped(false, ERA);

@@ -53,6 +53,25 @@ final class RemadeClusterTest {
   }
 
   @Test
+  void aGatewayFollowsANameThatIsSwappedOrDropped() throws Exception {
+    try (TestCluster cluster = new TestCluster()) {
+      Cli cli = startWith(cluster, "ann");
+      cli.run("create", "next", "--replicas", 1).succeeded();
+      try (TestGateway gateway = TestGateway.start(cli)) {
+        assertThat(call(gateway, "decode", "\"codes\": [1]")).contains("[\"ann\"]");
+        cli.run("rename", "users", "old").succeeded();
+        cli.run("rename", "next", "users").succeeded();
+        assertThat(call(gateway, "load", "\"values\": [\"bob\"]")).endsWith("200");
+        assertThat(call(gateway, "decode", "\"codes\": [1]")).contains("[\"bob\"]");
+
+        cli.run("drop", "users", "--confirm", "users").succeeded();
+        cli.run("rename", "old", "users").succeeded();
+        assertThat(call(gateway, "decode", "\"codes\": [1]")).contains("[\"ann\"]");
+      }
+    }
+  }
+
+  @Test
   void aGatewayRefusesEveryCallUntilItIsRestarted() throws Exception {
     String code = "\"codes\": [1]";
     try (TestCluster old = new TestCluster();

@@ -1,5 +1,6 @@
 package dev.permacode.core.security;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The sender of one request, as its server sees it. Any thread may ask. */
@@ -30,6 +31,11 @@ public interface Caller {
 
   /** On a port without TLS, every caller that is let in counts as a node. */
   Role role();
+
+  /** Empty on a port without TLS. */
+  default Optional<Identity> identity() {
+    return Optional.empty();
+  }
 
   /** Whether its connection has closed, or it has given up an answer that was reserved. */
   boolean isGone();

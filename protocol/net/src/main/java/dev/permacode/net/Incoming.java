@@ -11,6 +11,7 @@ import dev.permacode.net.FrameReader.Admission;
 import io.netty.channel.Channel;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,6 +60,8 @@ final class Incoming extends Connection {
   /** Null until the caller has been let in. */
   private @Nullable Role role;
 
+  private volatile Optional<Identity> identity = Optional.empty();
+
   Incoming(Channel channel, @Nullable Tls tls, String host, Service service, ServerMemory memory) {
     super(channel, SILENCE_LIMIT_SECONDS, tls);
     this.role = tls == null ? Role.NODE : null;
@@ -72,6 +75,7 @@ final class Incoming extends Connection {
   @Override
   void meet(Identity peer) {
     role = peer.role();
+    identity = Optional.of(peer);
     greet();
     resumeReading();
   }
@@ -181,6 +185,11 @@ final class Incoming extends Connection {
     @Override
     public Role role() {
       return sender;
+    }
+
+    @Override
+    public Optional<Identity> identity() {
+      return identity;
     }
 
     @Override

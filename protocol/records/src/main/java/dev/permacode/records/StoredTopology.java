@@ -11,7 +11,8 @@ public record StoredTopology(
     @Tag(2) long revision,
     @Tag(3) List<StoredMember> members,
     @Tag(4) List<StoredLayout> layouts,
-    @Tag(5) int level) {
+    @Tag(5) int level,
+    @Tag(600) List<StoredDropped> dropped) {
 
   /** A cluster of an earlier format runs at the oldest level that is written. */
   public StoredTopology {
@@ -24,7 +25,8 @@ public record StoredTopology(
         topology.revision(),
         topology.members().stream().map(StoredMember::of).toList(),
         topology.layouts().stream().map(StoredLayout::of).toList(),
-        topology.level());
+        topology.level(),
+        topology.dropped().stream().map(StoredDropped::of).toList());
   }
 
   public Topology toTopology() {
@@ -33,6 +35,7 @@ public record StoredTopology(
         revision,
         members.stream().map(StoredMember::toMember).toList(),
         layouts.stream().map(StoredLayout::toLayout).toList(),
-        level);
+        level,
+        dropped.stream().map(StoredDropped::toDropped).toList());
   }
 }

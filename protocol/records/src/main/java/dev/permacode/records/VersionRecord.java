@@ -32,7 +32,9 @@ public record VersionRecord(
     @Tag(10) long[] shardDigests,
     @Tag(11) long era,
     @Tag(12) long retired,
-    @Tag(400) long[] lastListed) {
+    @Tag(400) long[] lastListed,
+    @Tag(600) long timeMillis,
+    @Tag(601) String credential) {
 
   public enum Kind {
     @Tag(0)
@@ -43,8 +45,8 @@ public record VersionRecord(
     IMPORT
   }
 
-  /** An operator's word: the codes after the parent's, so many, are never given out. */
-  public static VersionRecord resume(Head parent, long retired, long era) {
+  /** An operator's word: the codes after the parent's, up to the word's, are never given out. */
+  public static VersionRecord resume(Head parent, Command.Resume word) {
     return new VersionRecord(
         Kind.RESUME,
         StoredHead.of(parent),
@@ -56,9 +58,11 @@ public record VersionRecord(
         new int[0],
         new int[0],
         new long[0],
-        era,
-        retired,
-        new long[0]);
+        word.era(),
+        Math.max(0, word.after() - parent.size()),
+        new long[0],
+        word.timeMillis(),
+        word.credential());
   }
 
   public Version version() {
@@ -83,7 +87,9 @@ public record VersionRecord(
           case LOAD -> Version.Kind.LOAD;
           case RESUME -> Version.Kind.RESUME;
           case IMPORT -> Version.Kind.IMPORT;
-        });
+        },
+        timeMillis,
+        credential);
   }
 
   public Reply.Spread spread() {

@@ -18,6 +18,8 @@ public record WitnessEntry(
    * @param resumptions an id for each version by which an operator had resumed it
    * @param eras those of its history, and of histories that it has given up. No code has two
    *     strings in all of their versions.
+   * @param origin as in its spec
+   * @param isDropped whether this is only kept for a catalog from before that, or a restore
    */
   public record Reached(
       @Tag(1) long dictionary,
@@ -25,11 +27,19 @@ public record WitnessEntry(
       @Tag(3) StoredHead head,
       @Tag(4) StoredAlteredRule rule,
       @Tag(5) long[] resumptions,
-      @Tag(6) List<Era> eras) {
+      @Tag(6) List<Era> eras,
+      @Tag(7) long origin,
+      @Tag(8) int renames,
+      @Tag(9) boolean isDropped) {
+    public Reached asDropped() {
+      return new Reached(dictionary, name, head, rule, resumptions, eras, origin, renames, true);
+    }
 
     /** Of two that are in one history. */
     public boolean isAsFarAs(Reached other) {
-      return head.version() >= other.head.version() && rule.number() >= other.rule.number();
+      return head.version() >= other.head.version()
+          && rule.number() >= other.rule.number()
+          && renames >= other.renames;
     }
   }
 

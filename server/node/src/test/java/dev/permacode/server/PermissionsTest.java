@@ -39,11 +39,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class PermissionsTest {
   private static final String READS =
-      "Describe Revision Latest ListVersions Locate Status Probe Encode Decode";
+      "Describe ListDictionaries Revision Latest ListVersions Locate Status Probe Encode Decode";
   private static final String LOADS =
       READS + " Begin Report Queue Survey Withdraw Offer Resolve Bundle";
   private static final String ADMINISTERS =
-      LOADS + " Create Alter Drain Init GiveUp Resume Upgrade Verify ListFiles CheckFile";
+      LOADS
+          + " Create Alter Rename Drop PlanImport Drain Init GiveUp Resume Upgrade Verify ListFiles CheckFile";
 
   private static final Map<Class<?>, Object> PLAIN_VALUES =
       Map.of(

@@ -192,7 +192,7 @@ class WatchedClientTest {
             .getFirst()
             .spec()
             .id();
-    Head head = catalog.call(new CatalogRequest.Latest(id, false, 0), timeout).lineage().head();
+    Head head = catalog.call(new CatalogRequest.Latest(id, false, 0, ""), timeout).lineage().head();
     catalog.call(
         new CatalogRequest.Survey(id, head, 0, new Spellings(List.of(spellings))), timeout);
     users.alter(_ -> Rule.DEFAULT);

@@ -58,6 +58,18 @@ final class WitnessPlants {
               "test WitnessTest theResumeOfAnotherDictionaryConfirmsNoFork",
               new Edit(ROUND, "fork(it.dictionary()).isEmpty()", "true")),
           new Plant(
+              "a lost rename goes unnoticed",
+              "test HousekeepingTest aRestoreFromBeforeASwapOfNamesStopsLoads",
+              new Edit("server.witness.Standing", "!lacksNewName(seen)", "true")),
+          new Plant(
+              "the witness forgets a dropped dictionary",
+              "test HousekeepingTest aRestoreFromBeforeADropIsHeldToTheDroppedCodes",
+              new Edit(ROUND, "filter(standing::isDropped)", "filter(_ -> false)")),
+          new Plant(
+              "a drop in an old catalog deletes files at once",
+              "test HousekeepingTest aDropInAnOldCatalogDeletesNothingWhileTheNewestCanBePutBack",
+              new Edit("server.replica.Drops", "isFinal || !it.wasStopped()", "true")),
+          new Plant(
               "the word on a missing witness opens every dictionary",
               "test WitnessTest theWordOnOneDictionaryDoesNotVouchForAnother",
               new Edit(

@@ -13,9 +13,7 @@ import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.WitnessState;
 import dev.permacode.core.protocol.Request;
-import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.ValueKind;
-import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.SimWitness;
@@ -27,56 +25,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What the witness adds, and what it costs when it is out of reach. No client remembers. */
-class WitnessTest {
-  private static final String IDS = Cluster.DICTIONARY;
-  private static final Duration A_WHILE = Duration.ofSeconds(10);
-
-  private final Scene scene = new Scene(1, 4, 3, 1, 1 << 30, true);
-  private final Cluster cluster = scene.cluster;
+class WitnessTest extends ScriptedCluster {
   private final SimWitness witness = cluster.witness;
 
   WitnessTest() {
-    scene.world.allowLoggedErrors(true);
+    super(new Scene(1, 4, 3, 1, 1 << 30, true));
     assertThat(load(IDS, "apple")).isEqualTo(1);
-  }
-
-  private <T> T call(Function<Permacode, T> work) {
-    return scene.new Client().call(work);
-  }
-
-  private static long load(Permacode client, String dictionary, String value) {
-    return client.dictionary(dictionary).load(Strings.of(List.of(value))).codes().get(0);
-  }
-
-  private long load(String dictionary, String value) {
-    return call(it -> load(it, dictionary, value));
-  }
-
-  private void create(String name) {
-    call(it -> it.create(name, DictionaryOptions.defaults().withShards(1)));
-  }
-
-  private String failure(Kind kind, Function<Permacode, ?> work) {
-    CompletableFuture<?> outcome = scene.finish(scene.new Client().start(work));
-    assertThat(outcome).isCompletedExceptionally();
-    Throwable thrown = outcome.exceptionNow();
-    assertThat(thrown)
-        .isInstanceOfSatisfying(
-            PermacodeException.class, it -> assertThat(it.kind()).as("%s", it).isEqualTo(kind));
-    return String.valueOf(thrown.getMessage());
-  }
-
-  private void restore(List<Drive.Image> disks) {
-    IntStream.range(0, disks.size()).forEach(each -> scene.host(each).stopWith(disks.get(each)));
-    cluster.hosts().forEach(Host::startIfDown);
-    scene.world.runFor(A_WHILE);
   }
 
   private long latest() {
@@ -258,12 +218,8 @@ class WitnessTest {
   }
 
   private void assertThatTheNewestCatalogRecoversIt(List<Drive.Image> newest) {
-    List<Drive.Image> data = scene.copyDisks();
     witness.setHealth(Health.SOUND);
-    restore(
-        IntStream.range(0, data.size())
-            .mapToObj(each -> OldCatalogTest.mix(newest.get(each), data.get(each)))
-            .toList());
+    restoreCatalogs(newest);
     assertThat(load(IDS, "banana")).isEqualTo(2);
   }
 

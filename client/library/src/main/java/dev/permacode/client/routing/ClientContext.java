@@ -34,6 +34,8 @@ public record ClientContext(
       boolean isChange =
           request instanceof CatalogRequest.Create
               || request instanceof CatalogRequest.Alter
+              || request instanceof CatalogRequest.Rename
+              || request instanceof CatalogRequest.Drop
               || request instanceof CatalogRequest.Drain;
       if (isChange && e.kind() == PermacodeException.Kind.UNAVAILABLE) {
         throw new PermacodeException(

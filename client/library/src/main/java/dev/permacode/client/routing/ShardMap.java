@@ -111,7 +111,7 @@ public final class ShardMap {
   private void refetch(Duration timeout) {
     Topology before = topology;
     // Only the leader answers for a revision that nobody has, and only after a barrier.
-    CatalogRequest.Describe newest = new CatalogRequest.Describe(spec.name(), Long.MAX_VALUE);
+    CatalogRequest.Describe newest = new CatalogRequest.Describe("", Long.MAX_VALUE, spec.id());
     learn(context.catalog().call(newest, timeout), before::equals);
   }
 
@@ -122,7 +122,7 @@ public final class ShardMap {
   private void catchUpWith(long revision, Duration timeout) {
     if (topology.revision() < revision) {
       learn(
-          askWithAnyCrowd(new CatalogRequest.Describe(spec.name(), revision), timeout),
+          askWithAnyCrowd(new CatalogRequest.Describe("", revision, spec.id()), timeout),
           known -> false);
     }
   }

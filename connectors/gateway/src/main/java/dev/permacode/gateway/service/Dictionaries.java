@@ -23,7 +23,10 @@ public final class Dictionaries {
     this.cluster = cluster;
   }
 
-  /** After a restore a name may stand for a new dictionary, and then the call is made on that. */
+  /**
+   * After a rename, a drop or a restore a name may stand for another dictionary, and then the call
+   * is made on that.
+   */
   public <T> T in(String name, Function<Dictionary, T> call) {
     Dictionary known = named(name);
     try {
@@ -33,10 +36,11 @@ public final class Dictionaries {
         throw failure;
       }
       Dictionary current = cluster.dictionary(name);
-      if (current.identity().equals(known.identity())) {
+      if (current.isSameAs(known)) {
         throw failure;
       }
       opened.put(name, current);
+      surveyed.remove(name);
       return call.apply(current);
     }
   }

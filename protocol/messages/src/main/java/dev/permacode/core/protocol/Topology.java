@@ -22,11 +22,27 @@ public record Topology(
     @Tag(2) long revision,
     @Tag(3) List<Member> members,
     @Tag(4) List<Layout> layouts,
-    @Tag(5) int level)
+    @Tag(5) int level,
+    @Tag(600) List<Dropped> dropped)
     implements Reply {
+  public Topology(
+      long cluster, long revision, List<Member> members, List<Layout> layouts, int level) {
+    this(cluster, revision, members, layouts, level, List.of());
+  }
+
+  /** Whether the operator who dropped its dictionary gave this version up. */
+  public boolean isDropped(long dictionary, Head version) {
+    return dropped.stream().anyMatch(it -> it.covers(dictionary, version));
+  }
+
+  public static PermacodeException noSuchDictionary() {
+    return new PermacodeException(
+        Kind.NOT_FOUND,
+        "This cluster has no such dictionary. It was dropped, or the catalog is from before it was created.");
+  }
 
   public Topology withRevision(long value) {
-    return new Topology(cluster, value, members, layouts, level);
+    return new Topology(cluster, value, members, layouts, level, dropped);
   }
 
   public Member member(int id) {
@@ -55,6 +71,6 @@ public record Topology(
         return layout;
       }
     }
-    throw new PermacodeException(Kind.NOT_FOUND, "This cluster has no such dictionary.");
+    throw noSuchDictionary();
   }
 }

@@ -6,6 +6,9 @@ import dev.permacode.core.wire.Tag;
  * A committed version. A load's or an import's has {@code added} strings. An operator's resumption
  * has no load id. It leaves {@code retired} codes unused, as does an import with gaps. {@code size}
  * is the highest code, retired or not.
+ *
+ * @param timeMillis since 1970, by the leader's clock; or 0 if an earlier release committed it
+ * @param credential the name of the one that began it, or empty without TLS
  */
 public record Version(
     @Tag(1) long version,
@@ -15,7 +18,9 @@ public record Version(
     @Tag(5) long digest,
     @Tag(6) long era,
     @Tag(7) long retired,
-    @Tag(400) Kind kind) {
+    @Tag(400) Kind kind,
+    @Tag(600) long timeMillis,
+    @Tag(601) String credential) {
   public enum Kind {
     @Tag(0)
     LOAD,

@@ -4,6 +4,8 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Change;
+import dev.permacode.core.protocol.DictionaryInfo;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Lineage;
@@ -12,6 +14,7 @@ import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.records.VersionRecord;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -34,8 +37,20 @@ public final class Facts {
     return catalog.topology();
   }
 
-  public Topology describe(String name) {
+  public Topology describe(CatalogRequest.Describe request) {
     Topology all = catalog.topology();
+    return describe(
+        all,
+        request.dictionary() == 0
+            ? request.name()
+            : all.layout(request.dictionary()).spec().name());
+  }
+
+  public Topology describe(String name) {
+    return describe(catalog.topology(), name);
+  }
+
+  private static Topology describe(Topology all, String name) {
     for (Layout layout : all.layouts()) {
       if (layout.spec().name().equals(name)) {
         return new Topology(
@@ -45,6 +60,43 @@ public final class Facts {
     throw new PermacodeException(
         Kind.NOT_FOUND,
         "There is no dictionary named '" + name + "'. Check the name, or create it first.");
+  }
+
+  public Reply.Dictionaries list() {
+    synchronized (catalog) {
+      Topology all = catalog.topology();
+      return new Reply.Dictionaries(
+          all.layouts().stream()
+              .map(layout -> infoOf(layout.spec()))
+              .sorted(Comparator.comparing(DictionaryInfo::name))
+              .toList(),
+          all.dropped());
+    }
+  }
+
+  private DictionaryInfo infoOf(DictionarySpec spec) {
+    Lineage lineage = catalog.lineage(spec.id());
+    return new DictionaryInfo(
+        spec.id(),
+        spec.name(),
+        spec.originalIdentity(),
+        spec.formerNames(),
+        stateOf(spec.id()),
+        lineage.head().version(),
+        lineage.head().size(),
+        lineage.count(spec),
+        catalog.read(spec.id(), VersionLog::changedMillis),
+        spec.shards(),
+        spec.replicas());
+  }
+
+  private DictionaryInfo.State stateOf(long dictionary) {
+    if (catalog.closure(dictionary).isPresent()) {
+      return DictionaryInfo.State.STOPPED;
+    }
+    return catalog.hold(dictionary).isPresent()
+        ? DictionaryInfo.State.HELD
+        : DictionaryInfo.State.OPEN;
   }
 
   /** The newest version, or none while it is empty. A catalog that lost history can't tell. */
@@ -81,6 +133,7 @@ public final class Facts {
   }
 
   public Reply.Versions versions(CatalogRequest.ListVersions request) {
+    catalog.requireNamed(request.dictionary(), request.name());
     List<Version> versions = new ArrayList<>();
     int entries = 0;
     for (long version = request.from();

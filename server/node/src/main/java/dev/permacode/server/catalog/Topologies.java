@@ -1,6 +1,7 @@
 package dev.permacode.server.catalog;
 
 import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.Dropped;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Member;
@@ -27,7 +28,8 @@ final class Topologies {
   /** The nodes join again, from wherever they are now. */
   static Topology move(Topology old, long cluster) {
     List<Member> members = old.members().stream().map(Topologies::nowhere).toList();
-    return new Topology(cluster, old.revision() + 1, members, old.layouts(), old.level());
+    return new Topology(
+        cluster, old.revision() + 1, members, old.layouts(), old.level(), old.dropped());
   }
 
   /** Nobody dials port 0. */
@@ -39,7 +41,8 @@ final class Topologies {
   static Topology upgrade(Topology old, int level) {
     FormatLevel.requireKnown("The catalog", level);
     return level > old.level()
-        ? new Topology(old.cluster(), old.revision() + 1, old.members(), old.layouts(), level)
+        ? new Topology(
+            old.cluster(), old.revision() + 1, old.members(), old.layouts(), level, old.dropped())
         : old;
   }
 
@@ -86,8 +89,39 @@ final class Topologies {
     return revise(old, old.members(), layouts);
   }
 
+  static Topology rename(Topology old, Command.Rename rename) {
+    Layout layout = old.layout(rename.dictionary());
+    if (layout.spec().formerNames().size() != rename.renames()
+        || old.layouts().stream().anyMatch(it -> it.spec().name().equals(rename.name()))) {
+      return old;
+    }
+    return replace(
+        old,
+        new Layout(
+            layout.spec().renamed(rename.name()),
+            layout.epoch(),
+            layout.holders(),
+            layout.moves(),
+            layout.ring()));
+  }
+
+  static Topology drop(Topology old, Dropped gone) {
+    return new Topology(
+        old.cluster(),
+        old.revision() + 1,
+        old.members(),
+        old.layouts().stream().filter(it -> it.spec().id() != gone.dictionary()).toList(),
+        old.level(),
+        Stream.concat(old.dropped().stream(), Stream.of(gone)).toList());
+  }
+
   private static Topology revise(Topology old, List<Member> members, List<Layout> layouts) {
     return new Topology(
-        old.cluster(), old.revision() + 1, List.copyOf(members), layouts, old.level());
+        old.cluster(),
+        old.revision() + 1,
+        List.copyOf(members),
+        layouts,
+        old.level(),
+        old.dropped());
   }
 }

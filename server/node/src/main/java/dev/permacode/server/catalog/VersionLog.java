@@ -31,6 +31,7 @@ final class VersionLog {
   private final long[] shardDigests;
   private final long[] shardSizes;
   private Lineage lineage;
+  private long changedMillis;
   private long[] sizes = new long[16];
   private long[] digests = new long[16];
   private long[] loadIdHashes = new long[16];
@@ -48,6 +49,10 @@ final class VersionLog {
 
   Head head() {
     return lineage.head();
+  }
+
+  long changedMillis() {
+    return changedMillis;
   }
 
   Lineage lineage() {
@@ -93,7 +98,9 @@ final class VersionLog {
             extended,
             commit.era(),
             plan.map(Hold.Plan::retired).orElse(0L),
-            plan.map(Hold.Plan::lastListed).orElse(new long[0])));
+            plan.map(Hold.Plan::lastListed).orElse(new long[0]),
+            commit.timeMillis(),
+            attempt.credential()));
     rules.mostlyKnownLoads = commit.values().mostlyKnownLoads();
     if (commit.values().spelled()) {
       rules.survey(count(commit.parent()), count(head()), commit.values().spellings());
@@ -116,6 +123,7 @@ final class VersionLog {
     }
     lineage = lineage.then(record.version());
     Head head = lineage.head();
+    changedMillis = record.timeMillis();
     sizes[version] = head.size();
     digests[version] = head.digest();
     loadIdHashes[version] = hash(record.loadId());

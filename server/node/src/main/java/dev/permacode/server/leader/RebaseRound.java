@@ -13,6 +13,7 @@ import dev.permacode.records.Attempt;
 import dev.permacode.records.Command;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
 
   private final Office office;
   private final long[] runs;
+  private final Instant began;
   private final Topology topology;
   private final Layout layout;
   private final int[] nodes;
@@ -43,6 +45,7 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   RebaseRound(Office office, Signal news, Attempt attempt, long[] runs) {
     this.office = office;
     this.runs = runs;
+    this.began = office.scheduler.now();
     this.topology = office.catalog.topology();
     this.layout = topology.layout(attempt.dictionary());
     Head head = office.catalog.head(attempt.dictionary());
@@ -119,15 +122,16 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   private Command.Commit commitOf(Stream<Acknowledgement> shards) {
     List<Acknowledgement> added = shards.filter(c -> c.count() > 0).toList();
     return new Command.Commit(
-        request.staging().attempt(),
-        request.parent(),
-        request.epoch(),
-        runs,
-        request.rebase(),
-        added.stream().mapToInt(Acknowledgement::shard).toArray(),
-        added.stream().mapToInt(Acknowledgement::count).toArray(),
-        added.stream().mapToLong(Acknowledgement::digest).toArray(),
-        office.era);
+            request.staging().attempt(),
+            request.parent(),
+            request.epoch(),
+            runs,
+            request.rebase(),
+            added.stream().mapToInt(Acknowledgement::shard).toArray(),
+            added.stream().mapToInt(Acknowledgement::count).toArray(),
+            added.stream().mapToLong(Acknowledgement::digest).toArray(),
+            office.era)
+        .at(began);
   }
 
   String waitingFor(IntPredicate isUp) {

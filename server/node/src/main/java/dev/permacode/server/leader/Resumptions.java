@@ -94,7 +94,9 @@ final class Resumptions {
               office.era,
               request.oldRule(),
               new StoredPosition(at.term(), at.index()),
-              endsHold));
+              endsHold,
+              office.scheduler.now().toEpochMilli(),
+              request.credential()));
       pulses.hurry();
       awaitNodes(dictionary);
     }
@@ -108,7 +110,7 @@ final class Resumptions {
   private Version newest(DictionarySpec spec, Head head) {
     return head.version() > 0
         ? catalog.version(spec.id(), head.version())
-        : new Version(0, "", 0, head.size(), head.digest(), 0, 0, Version.Kind.LOAD);
+        : new Version(0, "", 0, head.size(), head.digest(), 0, 0, Version.Kind.LOAD, 0, "");
   }
 
   /**

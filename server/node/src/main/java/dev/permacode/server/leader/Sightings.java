@@ -107,7 +107,10 @@ final class Sightings {
   }
 
   private List<Sighting> unknown(List<Sighting> seen) {
-    return seen.stream().filter(each -> !catalog.knows(each.dictionary(), each.head())).toList();
+    return seen.stream()
+        .filter(each -> !catalog.knows(each.dictionary(), each.head()))
+        .filter(each -> !catalog.topology().isDropped(each.dictionary(), each.head()))
+        .toList();
   }
 
   private boolean isNews(Sighting version) {

@@ -271,6 +271,11 @@ final class WitnessKeeper {
     round.refuseIfAnythingIsLost();
   }
 
+  /** By the last check. */
+  void refuseNameOfALostOne(String name, long origin) {
+    round.refuseNameOfALostOne(name, origin);
+  }
+
   /** Tries the witness first, since an idle leader doesn't. */
   ClusterStatus addTo(Supplier<ClusterStatus> status) {
     if (isUnused()) {

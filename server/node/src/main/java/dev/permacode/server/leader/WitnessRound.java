@@ -14,6 +14,7 @@ import dev.permacode.server.witness.WitnessFiles;
 import dev.permacode.server.witness.WitnessFiles.Contents;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,9 @@ final class WitnessRound {
 
   /** What has come to light as lost, and stands in the way of a word that nothing is. */
   private volatile List<Reached> losses = List.of();
+
+  /** What the last round carried on. */
+  private volatile List<Reached> gone = List.of();
 
   private volatile Map<Long, Fork> forks = Map.of();
 
@@ -128,6 +132,9 @@ final class WitnessRound {
     losses =
         lost.values().stream()
             .filter(each -> catalog.has(each.dictionary()) || !carried.contains(each.dictionary()))
+            // An entry that was about to be replaced must not be the one that the operator hears
+            // of.
+            .sorted(Comparator.comparingLong(each -> -each.head().size()))
             .toList();
     for (Reached each : losses) {
       // A resume doesn't bring a dictionary back, and the entry that says so comes only after it.
@@ -144,7 +151,11 @@ final class WitnessRound {
     seen.stream()
         .filter(each -> forks.containsKey(each.dictionary()))
         .forEach(each -> lost.put(keyOf(each), each));
-    return List.copyOf(lost.values());
+    seen.stream()
+        .filter(standing::isDropped)
+        .forEach(each -> lost.put(keyOf(each), each.asDropped()));
+    gone = List.copyOf(lost.values());
+    return gone;
   }
 
   /** By the last round. */
@@ -186,10 +197,24 @@ final class WitnessRound {
         !catalog.has(lost.dictionary())
             ? "an earlier dictionary"
             : catalog.knows(lost.dictionary(), lost.head().toHead())
-                ? "an alter of"
+                ? (standing.lacksNewName(lost) ? "a rename or drop of" : "an alter of")
                 : "a version " + lost.head().version() + " of";
     return "The catalog has lost committed history: the witness %s has seen %s '%s', with codes up to %d."
         .formatted(witness, what, lost.name(), lost.head().size());
+  }
+
+  /** A dictionary that has codes already can't go on above the lost one's. */
+  void refuseNameOfALostOne(String name, long origin) {
+    for (Reached lost : gone) {
+      if (lost.name().equals(name)
+          && lost.origin() != origin
+          && lost.head().version() > 0
+          && !lost.isDropped()
+          && !catalog.has(lost.dictionary())) {
+        throw PermacodeException.invalid(
+            evidenceOf(lost) + " Its codes may still be in use, so choose another name.");
+      }
+    }
   }
 
   void refuseIfAnythingIsLost() {

@@ -63,6 +63,11 @@ final class SeenVersions {
     seen.remove(abandoned.dictionary(), abandoned);
   }
 
+  synchronized void forgetAllOf(long dropped) {
+    seen.remove(dropped);
+    doubts.remove(dropped);
+  }
+
   /** All that the leader must hold against the catalog. */
   synchronized List<Sighting> evidence() {
     Stream<Sighting> doubted =

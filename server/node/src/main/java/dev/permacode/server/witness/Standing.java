@@ -2,6 +2,7 @@ package dev.permacode.server.witness;
 
 import dev.permacode.core.Digests;
 import dev.permacode.core.protocol.AlteredRule;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Lineage;
@@ -34,9 +35,11 @@ public final class Standing {
   public List<Reached> toReplace(List<Reached> seen) {
     Map<Long, List<Reached>> byId =
         seen.stream().collect(Collectors.groupingBy(Reached::dictionary));
-    return catalog.topology().layouts().stream()
-        .map(it -> of(it, byId.getOrDefault(it.spec().id(), List.of())))
-        .toList();
+    synchronized (catalog) {
+      return catalog.topology().layouts().stream()
+          .map(it -> of(it, byId.getOrDefault(it.spec().id(), List.of())))
+          .toList();
+    }
   }
 
   public Reached of(long dictionary) {
@@ -54,7 +57,10 @@ public final class Standing {
         StoredHead.of(lineage.head()),
         StoredAlteredRule.of(catalog.alteredRule(id)),
         resumptionsOf(lineage),
-        VersionSet.of(lineage).addAll(erasToInherit(id, seen)).eras());
+        VersionSet.of(lineage).addAll(erasToInherit(id, seen)).eras(),
+        layout.spec().origin(),
+        layout.spec().formerNames().size(),
+        false);
   }
 
   /**
@@ -133,6 +139,7 @@ public final class Standing {
   /** Whether the records reach these, in every dictionary that takes loads. */
   public boolean reach(Map<Long, Reached> records, List<Reached> wanted) {
     return wanted.stream()
+        .filter(each -> catalog.has(each.dictionary()))
         .filter(each -> catalog.closure(each.dictionary()).isEmpty())
         .allMatch(
             each -> {
@@ -141,25 +148,45 @@ public final class Standing {
             });
   }
 
-  /** The dictionary that would give the codes again: that very one, or else one of its name. */
+  /**
+   * The dictionary that would give the codes again: that very one, or else one of its name. One
+   * that was restored from its backup takes no loads before a resume above those codes anyway.
+   */
   public OptionalLong heirOf(Reached seen) {
     return catalog.has(seen.dictionary())
         ? OptionalLong.of(seen.dictionary())
-        : catalog.layout(seen.name()).stream().mapToLong(it -> it.spec().id()).findAny();
+        : catalog.layout(seen.name()).stream()
+            .filter(it -> !isDropped(seen) && it.spec().origin() != seen.origin())
+            .mapToLong(it -> it.spec().id())
+            .findAny();
+  }
+
+  /** Whether it has gone on an operator's word. */
+  public boolean isDropped(Reached seen) {
+    return !catalog.has(seen.dictionary())
+        && (seen.isDropped()
+            || catalog.topology().isDropped(seen.dictionary(), seen.head().toHead()));
   }
 
   /** Whether the catalog lacks some of it, and no operator has given that up. */
   public boolean lacks(Reached seen) {
     OptionalLong heir = heirOf(seen);
     if (heir.isEmpty()) {
-      return true;
+      return !isDropped(seen);
     } else if (heir.getAsLong() != seen.dictionary()) {
       return seen.head().version() > 0 && !isGivenUp(seen, heir.getAsLong());
     }
     AlteredRule own = catalog.alteredRule(seen.dictionary());
     return (seen.rule().number() >= own.number() && !seen.rule().options().equals(own.options()))
-        || !(catalog.knows(seen.dictionary(), seen.head().toHead())
+        || !((catalog.knows(seen.dictionary(), seen.head().toHead()) && !lacksNewName(seen))
             || isGivenUp(seen, seen.dictionary()));
+  }
+
+  /** For a dictionary that the catalog has: whether it lacks its rename or its drop. */
+  public boolean lacksNewName(Reached seen) {
+    DictionarySpec own = catalog.topology().layout(seen.dictionary()).spec();
+    return seen.isDropped()
+        || (seen.renames() >= own.formerNames().size() && !seen.name().equals(own.name()));
   }
 
   /** By a resume that came after the two histories had parted, and left no code to both. */

@@ -1,0 +1,43 @@
+package dev.permacode.core.protocol;
+
+import dev.permacode.core.wire.Tag;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One of a cluster's dictionaries.
+ *
+ * @param id as in its {@link DictionarySpec}
+ * @param identity as in its marks
+ * @param formerNames oldest first
+ * @param size its highest code
+ * @param changedMillis when its newest version was committed, since 1970; or 0 if that is unknown
+ */
+public record DictionaryInfo(
+    @Tag(1) long id,
+    @Tag(2) String name,
+    @Tag(3) String identity,
+    @Tag(4) List<String> formerNames,
+    @Tag(5) State state,
+    @Tag(6) long version,
+    @Tag(7) long size,
+    @Tag(8) long strings,
+    @Tag(9) long changedMillis,
+    @Tag(10) int shards,
+    @Tag(11) int replicas) {
+  public enum State {
+    @Tag(0)
+    OPEN,
+    /** Loads wait for a resume, after an import or a restore. */
+    @Tag(1)
+    HELD,
+    /** It may have lost versions. */
+    @Tag(2)
+    STOPPED;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+}

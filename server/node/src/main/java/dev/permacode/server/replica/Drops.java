@@ -1,0 +1,48 @@
+package dev.permacode.server.replica;
+
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.protocol.Dropped;
+import dev.permacode.core.protocol.Progress;
+import dev.permacode.core.protocol.Reply.Sighting;
+import dev.permacode.core.protocol.Topology;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+
+/** Deletes the files of dictionaries that the catalog lists as dropped (R8). */
+final class Drops {
+  /** A merge or a repair that was under way may yet leave a file. */
+  private static final Duration LOOK_AGAIN = Duration.ofSeconds(30);
+
+  private final Machine machine;
+  private final Deadline nextLook;
+  private List<Dropped> cleared = List.of();
+
+  Drops(Machine machine) {
+    this.machine = machine;
+    this.nextLook = new Deadline(machine.scheduler(), LOOK_AGAIN);
+  }
+
+  /** Their replicas must be closed. */
+  void clear(Topology topology, List<Progress> others) {
+    // Until some dictionary takes loads again, the newest catalog can still be put back.
+    boolean isFinal = others.stream().anyMatch(it -> !it.inDoubt());
+    List<Dropped> due =
+        topology.dropped().stream().filter(it -> isFinal || !it.wasStopped()).toList();
+    if (due.isEmpty() || (due.equals(cleared) && !nextLook.passed())) {
+      return;
+    }
+    List<Sighting> seen = machine.seenVersions().evidence();
+    Collection<String> files = machine.disk().list();
+    for (Dropped each : due) {
+      long id = each.dictionary();
+      if (seen.stream().allMatch(it -> it.dictionary() != id || each.covers(id, it.head()))) {
+        String prefix = "%016x".formatted(id);
+        files.stream().filter(name -> name.startsWith(prefix)).forEach(machine.disk()::delete);
+        machine.seenVersions().forgetAllOf(id);
+      }
+    }
+    cleared = due;
+    nextLook.restart();
+  }
+}

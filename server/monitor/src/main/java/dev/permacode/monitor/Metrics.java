@@ -75,6 +75,18 @@ final class Metrics {
         "When all of its files were last checked; 0 if never.",
         one(node.stock().checked().orElse(Instant.EPOCH).getEpochSecond()));
     page.gauge("permacode_disk_free_bytes", "Free space for its folder.", one(node.freeBytes()));
+    page.gauge(
+        "permacode_cache_capacity_bytes",
+        "The size of its cache.",
+        one(node.cache().capacityBytes()));
+    page.gauge(
+        "permacode_cache_used_bytes", "How much of that is filled.", one(node.cache().heldBytes()));
+    page.counter(
+        "permacode_disk_reads",
+        "Reads of strings and indexes from the disk.",
+        one(node.cache().reads()));
+    page.counter(
+        "permacode_disk_read_bytes", "The size of those reads.", one(node.cache().bytesRead()));
   }
 
   private void addCluster(ClusterStatus cluster) {

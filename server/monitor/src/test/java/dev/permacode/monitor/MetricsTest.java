@@ -8,6 +8,7 @@ import dev.permacode.core.env.Meter;
 import dev.permacode.server.NodeOptions;
 import dev.permacode.server.NodeState;
 import dev.permacode.server.replica.ReplicaService;
+import dev.permacode.storage.cache.Cache;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.Page;
 import java.io.IOException;
@@ -34,6 +35,7 @@ class MetricsTest {
             new ReplicaService.Stock(
                 75, List.of(), 1 << 30, Optional.of(Instant.ofEpochSecond(7)), ""),
             1L << 40,
+            new Cache.Usage(1 << 30, 1 << 20, 5, 1 << 16),
             List.of(
                 new Meter.Reading(
                     "Encode", new long[] {1, 2, 0, 0, 0, 0, 4}, Duration.ofSeconds(12), 3)),

@@ -3,6 +3,7 @@ package dev.permacode.server;
 import dev.permacode.core.env.Meter;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.server.replica.ReplicaService;
+import dev.permacode.storage.cache.Cache;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,5 +19,6 @@ public record NodeState(
     boolean voter,
     ReplicaService.Stock stock,
     long freeBytes,
+    Cache.Usage cache,
     List<Meter.Reading> requests,
     Optional<ClusterStatus> cluster) {}

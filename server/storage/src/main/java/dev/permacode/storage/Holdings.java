@@ -45,6 +45,9 @@ public interface Holdings extends AutoCloseable {
   /** The shards that have left, and are yet to be released. */
   List<Integer> departed();
 
+  /** Those of them that keep a file which could otherwise be deleted. */
+  List<Integer> departedKeepingFiles();
+
   /** Lets go of what a shard left here, since one of its holders has it whole. */
   void release(int shard);
 

@@ -243,6 +243,21 @@ final class PackHoldings implements Holdings {
   }
 
   @Override
+  public synchronized List<Integer> departedKeepingFiles() {
+    if (departed.isEmpty() || !unreadable.isEmpty()) {
+      return departed();
+    }
+    Set<PackFile> needed =
+        Stream.concat(slabsInUse().stream(), unconfirmed.stream())
+            .map(Slab::file)
+            .collect(Collectors.toSet());
+    return departed.entrySet().stream()
+        .filter(left -> left.getValue().stream().anyMatch(slab -> !needed.contains(slab.file())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  @Override
   public synchronized void release(int shard) {
     departed.remove(shard);
     retraced.remove(shard);

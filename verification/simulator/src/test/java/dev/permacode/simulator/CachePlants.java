@@ -17,6 +17,13 @@ final class CachePlants {
                   "return Pages.isSound(into, start, header.salt(), page);",
                   "return true;")),
           new Plant(
+              "a bit that flips in the cache is blamed on the disk",
+              "test RottenStringTest aBitThatFlipsInEveryCacheIsNoDamage",
+              new Edit(
+                  "storage.Slab",
+                  "file.bytes().forget(positionOf(page), Pages.STORED_BYTES);",
+                  "")),
+          new Plant(
               "verify reads the cache",
               BYTES,
               new Edit(

@@ -12,9 +12,11 @@ import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Damage;
 import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A node gives up its copy only for ones that are on other disks, and not just in their caches. */
@@ -58,6 +60,32 @@ class OtherCopiesTest {
     scene.world.runFor(A_WHILE);
 
     assertThat(full.drive().packs()).contains(file);
+  }
+
+  @Test
+  void aRestartAfterAMoveHasNoOtherNodeReadItsDisk() {
+    Strings ids = Strings.of(IntStream.range(0, 2000).mapToObj(i -> "id-" + i).toList());
+    client.call(it -> it.create("many", DictionaryOptions.defaults().withShards(20)).load(ids));
+    List<Host> first = holders();
+    Host added = scene.cluster.addHost();
+    scene.world.runFor(A_WHILE.multipliedBy(6));
+    assertThat(added.drive().packs()).isNotEmpty();
+    List<Request<?>> requests = new ArrayList<>();
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            requests.add(request);
+          }
+        });
+
+    first.forEach(Host::losePower);
+    first.forEach(Host::startIfDown);
+    scene.world.runFor(A_WHILE.multipliedBy(2));
+
+    assertThat(requests)
+        .hasAtLeastOneElementOfType(NodeRequest.Prove.class)
+        .doesNotHaveAnyElementsOfTypes(NodeRequest.Verify.class);
   }
 
   @Test

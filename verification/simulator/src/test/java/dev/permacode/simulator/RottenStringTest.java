@@ -52,6 +52,18 @@ class RottenStringTest {
   }
 
   @Test
+  void aBitThatFlipsInEveryCacheIsNoDamage() {
+    List<String> packs = scene.host(0).drive().packs();
+    // Some flips land in padding, or in the directory.
+    for (int round = 0; round < 10; round++) {
+      scene.cluster.hosts().forEach(host -> host.drive().flipCachedBits(100));
+      assertThat(decode()).isCompletedWithValue(value);
+    }
+    scene.world.runFor(Duration.ofSeconds(10));
+    assertThat(scene.host(0).drive().packs()).as("after no repair").isEqualTo(packs);
+  }
+
+  @Test
   void itIsRefusedThoughEveryCopyHasTheSameBadBit() {
     scene.cluster.hosts().forEach(RottenStringTest::rot);
 

@@ -18,11 +18,28 @@ import java.util.TreeSet;
 /**
  * Lets go of the shards that are no longer placed here, once a holder has read them from its disk.
  * A placement alone is not enough (R8): a catalog that has lost a move names nodes that have none.
+ * That reading waits until it would free some room, or every restart would ask for it again.
  */
 final class Departures {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  private Departures() {}
+  private final Shards shards;
+
+  /** The departed shards that a holder had, by its own word, when they were last asked about. */
+  private volatile Set<Integer> heldElsewhere = Set.of();
+
+  Departures(Shards shards) {
+    this.shards = shards;
+  }
+
+  boolean areDue(boolean needsRoom) {
+    return !heldElsewhere.equals(Set.copyOf(shards.holdings.departed()))
+        || !worthReleasing(needsRoom).isEmpty();
+  }
+
+  private List<Integer> worthReleasing(boolean needsRoom) {
+    return needsRoom ? shards.holdings.departed() : shards.holdings.departedKeepingFiles();
+  }
 
   /** A slab that goes on into lost versions counts, since its first strings can be fetched. */
   static Reply.Proved prove(Shards shards, NodeRequest.ProveKept request) {
@@ -39,10 +56,12 @@ final class Departures {
   }
 
   /** Throws, saying why, if all of some shard's holders answer that they lack it. */
-  static void settle(Shards shards, Progress progress) {
+  void settle(Progress progress, boolean needsRoom) {
     Head head = progress.head();
     // A proof of the surviving versions says nothing of the later ones, which may yet return.
     boolean mayRelease = !progress.inDoubt() && !shards.isInDoubt();
+    List<Integer> toRelease = mayRelease ? worthReleasing(needsRoom) : List.of();
+    Set<Integer> proved = new TreeSet<>();
     Layout layout = shards.layout();
     OtherCopies others = new OtherCopies(shards, head);
     Set<Integer> lacked = new TreeSet<>(shards.holdings.departed());
@@ -59,7 +78,8 @@ final class Departures {
           try {
             for (int shard : call.await(PATIENCE).shards()) {
               lacked.remove(shard);
-              if (mayRelease
+              proved.add(shard);
+              if (toRelease.contains(shard)
                   && shards.holdings.departed().contains(shard)
                   && others.hasOnDisk(node, shard)) {
                 shards.holdings.release(shard);
@@ -69,6 +89,7 @@ final class Departures {
             lacked.removeIf(shard -> layout.holds(node, shard));
           }
         });
+    heldElsewhere = proved;
     if (!lacked.isEmpty()) {
       try {
         shards.retrace(lacked, head.version());

@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(description = "Write a whole version as a table of value and code, in the order of codes.")
+@Command(description = "Write a version as a table of value and code, in the order of codes.")
 final class ExportCommand extends DictionaryCommand {
   enum Format {
     PARQUET,
@@ -31,6 +31,12 @@ final class ExportCommand extends DictionaryCommand {
 
   @Option(names = "--format", paramLabel = "parquet|csv", description = "Default: parquet.")
   Format format = Format.PARQUET;
+
+  @Option(
+      names = "--since",
+      paramLabel = "VERSION",
+      description = "Only what was added after this version.")
+  long since;
 
   record Report(String dictionary, long version, long rows, int files) {}
 
@@ -58,11 +64,17 @@ final class ExportCommand extends DictionaryCommand {
     try (ProgressLine progress = new ProgressLine()) {
       Outlet outlet = output.outlet(printer, progress);
       result =
-          memory.pipeline().run(new ExportTask(dictionary, snapshot, ending, outlet), progress);
+          memory
+              .pipeline()
+              .run(new ExportTask(dictionary, snapshot, since, ending, outlet), progress);
     }
     printer.print(
         new Report(name, snapshot.version(), result.rows(), result.files()),
-        "Exported the %s of version %d of %s."
-            .formatted(counted(result.rows(), "string"), snapshot.version(), name));
+        "Exported the %s of version %d of %s%s."
+            .formatted(
+                counted(result.rows(), "string"),
+                snapshot.version(),
+                name,
+                since == 0 ? "" : " that came after version " + since));
   }
 }

@@ -2,42 +2,17 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
-import dev.permacode.cli.support.ProgressLine;
-import dev.permacode.client.ClientOptions;
-import dev.permacode.client.Permacode;
 import dev.permacode.formats.Columns;
-import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Part;
-import dev.permacode.pipeline.support.Parallel;
-import dev.permacode.pipeline.support.UsageException;
-import dev.permacode.pipeline.tasks.Coding;
-import dev.permacode.pipeline.tasks.Target;
-import dev.permacode.pipeline.tasks.Task;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** A command that reads a column of some files, and can write them again with a new one. */
-abstract class FileCommand extends DictionaryCommand {
-  @Parameters(
-      index = "1..*",
-      arity = "1..*",
-      paramLabel = "PATH",
-      description = PathOptions.PATH_HELP)
-  List<String> paths = new ArrayList<>();
-
-  @Option(names = "--column", paramLabel = "C", description = "Needed if there are several.")
-  @Nullable String column;
-
-  @Option(names = "--format", paramLabel = "ENDING", description = PathOptions.FORMAT_HELP)
-  @Nullable String format;
+abstract class FileCommand extends ColumnCommand {
 
   @Option(
       names = "--id",
@@ -45,74 +20,16 @@ abstract class FileCommand extends DictionaryCommand {
       description = "Names the output's files, and a load, so that a rerun commits nothing more.")
   @Nullable String givenId;
 
-  @Mixin final PathOptions input = new PathOptions();
-  @Mixin final FramingOptions framing = new FramingOptions();
-  @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final OutputOptions output = new OutputOptions();
-
-  /** Makes the command's task. */
-  @FunctionalInterface
-  interface TaskMaker<R> {
-    Task<R> make(Selection selection, List<Target> targets, ProgressLine progress);
-  }
-
-  @Override
-  void checkUsage() {
-    PathOptions.check(paths, column, "--format", format);
-    var _ = framing.framing();
-  }
-
-  @Override
-  ClientOptions clientOptions() throws IOException {
-    return memory.pipeline().limit(super.clientOptions());
-  }
 
   @Override
   Closeable beginOutput() throws IOException {
     return output.begin(givenId, Part.WHOLE, paths);
   }
 
-  <R> R runTask(Permacode permacode, String standardInputStem, TaskMaker<R> maker)
-      throws IOException, InterruptedException {
-    // The cluster is asked while files are being opened, but before standard input is used up.
-    List<Target> targets = targets(permacode);
-    if (paths.contains(PathOptions.STANDARD_STREAM)) {
-      for (Target target : targets) {
-        var _ = target.dictionary().get();
-      }
-    }
-    try (var opened = input.open(paths, standardInputStem, format, memory.spillFolder());
-        ProgressLine progress = new ProgressLine()) {
-      UsageException.check(
-          format != null || !opened.standardInputLooksStructured(),
-          "Standard input's first line doesn't look like one value. Give its --format, such as csv,"
-              + " jsonl.gz or parquet, or --format txt to take each line whole.");
-      Task<R> task = maker.make(output.asReader(opened.selection()), targets, progress);
-      return memory.pipeline().run(task, progress);
-    }
-  }
-
-  /** The columns after the first. */
-  List<AlsoOption.Also> also() {
-    return List.of();
-  }
-
-  private List<Target> targets(Permacode permacode) {
-    return Stream.concat(
-            Stream.of(new Target(name, Parallel.start(() -> dictionary(permacode)), column)),
-            also().stream()
-                .map(
-                    it ->
-                        new Target(
-                            it.dictionary(),
-                            Parallel.start(() -> permacode.dictionary(it.dictionary())),
-                            it.column())))
-        .toList();
-  }
-
-  Coding coding(Selection selection, List<Target> targets, ReadingOptions values, Layout layout) {
-    return new Coding(
-        selection, targets, values.reading(), framing.framing(), framing.asIs, layout);
+  @Override
+  Selection toRead(Selection named) throws IOException {
+    return output.asReader(named);
   }
 
   /** What starts a column's line of a summary, if there are several. */

@@ -16,6 +16,7 @@ import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.values.RowTally;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Strings that go straight to the shards, for a load that another process commits. No call waits
@@ -66,6 +67,10 @@ public final class Contribution implements AutoCloseable {
 
   private void follow(LoadState.Open load) {
     attempt = load.attempt();
+    follow(shardMap, router, load);
+  }
+
+  static void follow(ShardMap shardMap, Router router, LoadState.Open load) {
     router.choice.merge(load.strikes());
     shardMap.follow(load.edition());
   }
@@ -103,17 +108,34 @@ public final class Contribution implements AutoCloseable {
     }
     follow(open);
     finish();
+    return settle(
+        shardMap, router, attempt, promise(), routing -> run.resendAstray(attempt, routing));
+  }
+
+  /**
+   * Sends a run's pieces until none is astray, and says so. Failing that, it returns the old
+   * receipt.
+   */
+  static Receipt settle(
+      ShardMap shardMap, Router router, long attempt, Receipt old, Predicate<Routing> sendAstray) {
+    Receipt.Facts facts = old.facts();
     Deadline deadline = shardMap.context.newDeadline();
     while (true) {
       long revision = shardMap.topology().revision();
       Routing routing = router.choice.routing();
-      if (!run.resendAstray(attempt, routing)) {
+      if (!sendAstray.test(routing)) {
         return Receipt.of(
             new Receipt.Facts(
-                run.id, attempt, routing.digest(), routing.strikes(), revision, rule, tally));
+                facts.run(),
+                attempt,
+                routing.digest(),
+                routing.strikes(),
+                revision,
+                facts.rule(),
+                facts.tally()));
       } else if (deadline.passed()) {
         // Nodes keep failing in turn. The writer knows how long that may go on.
-        return promise();
+        return old;
       }
     }
   }

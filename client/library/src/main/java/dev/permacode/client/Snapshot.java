@@ -28,6 +28,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 
 /** One version of a dictionary: all of it, and nothing later. Thread-safe. */
@@ -199,9 +200,20 @@ public final class Snapshot {
 
   /** The codes in use, rising: those from the one at index {@code from} up to {@code to}. */
   public LongStream codes(long from, long to) {
-    return LongStream.range(from, Math.min(to, count()))
-        .map(index -> firstCode() + index)
-        .map(lineage.passingRetired());
+    long end = Math.min(to, count());
+    LongUnaryOperator position = lineage.passingRetired().compose(index -> firstCode() + index);
+    if (lineage.imports().stream().allMatch(each -> each.retired() == 0)) {
+      return LongStream.range(from, end).map(position);
+    }
+    return LongStream.iterate(from, first -> first < end, first -> first + BATCH)
+        .flatMap(
+            first ->
+                LongStream.of(
+                    lookups.codesRankedAs(
+                        lineage,
+                        LongStream.range(first, Math.min(end, first + BATCH))
+                            .map(position)
+                            .toArray())));
   }
 
   /** What to keep with this version's codes, so that they are never mixed with others. */
@@ -270,6 +282,7 @@ public final class Snapshot {
             .strip());
   }
 
+  /** Whether the code is in use, or else a gap in an import: only decoding tells those apart. */
   public boolean holds(long code) {
     return code >= firstCode() && code <= size() && !lineage.isRetired(code);
   }

@@ -48,8 +48,8 @@ public final class KeyedHash {
   private static long labelled(long term, Label label) {
     return label.code() == Codes.NONE
         ? term
-        : Digests.mix(
-            Digests.mix(Digests.mix(term + label.code()) + label.skipped()) + label.target());
+        : Label.termOfCode(term, label.code())
+            + Label.termOfListing(label.skipped(), label.target());
   }
 
   private long whole(Strings strings, int index) {

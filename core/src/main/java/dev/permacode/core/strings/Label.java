@@ -1,5 +1,7 @@
 package dev.permacode.core.strings;
 
+import dev.permacode.core.Digests;
+
 /**
  * What an imported string has beside its bytes. Its <em>position</em>, which is the code that a
  * load would have given it, still says where it is stored, but no longer is its code.
@@ -14,4 +16,13 @@ package dev.permacode.core.strings;
  */
 public record Label(long code, long skipped, long target) {
   static final int WORDS = 3;
+
+  /** A labelled string's digest term is this of the one that it would have, plus a listing's. */
+  public static long termOfCode(long bareTerm, long code) {
+    return Digests.mix(bareTerm + code);
+  }
+
+  public static long termOfListing(long skipped, long target) {
+    return Digests.mix(Digests.mix(skipped) + target);
+  }
 }

@@ -177,7 +177,7 @@ public final class PackedBlock {
   }
 
   /** The same block with a label for each string. */
-  static byte[] withLabels(byte[] block, IntFunction<Label> labels) {
+  public static byte[] withLabels(byte[] block, IntFunction<Label> labels) {
     PackedBlock bare = new PackedBlock(block, 0);
     long[] words = new long[bare.count * Label.WORDS];
     for (int i = 0, at = 0; i < bare.count; i++) {

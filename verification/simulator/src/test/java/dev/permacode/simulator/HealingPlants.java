@@ -90,7 +90,10 @@ final class HealingPlants {
           new Plant(
               "resume takes a code below those that survive",
               "test OldCatalogTest aCodeBelowThoseThatSurviveIsRefusedAndGivesNoVoterUp",
-              new Edit("server.catalog.LostHistory", "word.after() < surviving.size()", "false")),
+              new Edit(
+                  "server.catalog.LostHistory",
+                  "word.after(surviving) < surviving.size()",
+                  "false")),
           new Plant(
               "a restored machine gives way although it was resumed since",
               "test GrownClusterTest unlessAnotherHasFollowedTheRestore",

@@ -2,6 +2,7 @@ package dev.permacode.client.read;
 
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
@@ -27,6 +28,7 @@ public final class Lookups {
   private final ShardMap shardMap;
   private final Router router;
   private final CodeMap codeMap;
+  private final ImportedCodes imported;
 
   /** From the last answer, so that the next one's list need not grow. */
   private volatile int usualStringBytes;
@@ -35,6 +37,7 @@ public final class Lookups {
     this.shardMap = shardMap;
     this.router = router;
     this.codeMap = new CodeMap(shardMap, pages);
+    this.imported = new ImportedCodes(shardMap, router, codeMap);
   }
 
   public Codes encode(Head version, Strings values) {
@@ -141,7 +144,10 @@ public final class Lookups {
     return parts[0];
   }
 
-  private Strings decode(Lineage version, long[] codes, int from, int to, AnswerLimit allowance) {
+  /** Rising codes, and which of them each row has, if it has one. */
+  private record Distinct(long[] codes, int count, int[] rankOfRow) {}
+
+  private Distinct distinct(long[] codes, int from, int to) {
     long[] keys = new long[to - from];
     int count = 0;
     for (int row = from; row < to; row++) {
@@ -160,6 +166,14 @@ public final class Lookups {
       }
       rankOfRow[(char) sorted[i]] = ranks - 1;
     }
+    return new Distinct(distinct, ranks, rankOfRow);
+  }
+
+  private Strings decode(Lineage version, long[] codes, int from, int to, AnswerLimit allowance) {
+    Distinct wanted = distinct(codes, from, to);
+    int ranks = wanted.count;
+    Distinct positions = hasImported(version, wanted) ? positionsOf(version, wanted) : null;
+    long[] distinct = positions == null ? wanted.codes : positions.codes;
     Strings found =
         new Strings(ranks, (int) Math.min(MAX_RESERVED_BYTES, (long) ranks * usualStringBytes));
     int[] indexOfRank = new int[ranks];
@@ -170,11 +184,56 @@ public final class Lookups {
           return decoding(version.head(), some, distinct, found, indexOfRank);
         });
     usualStringBytes = found.totalBytes() / Math.max(1, ranks) + 1;
+    int[] indexOfCode =
+        positions == null ? indexOfRank : match(wanted, positions, indexOfRank, found);
     int[] indexOfRow = new int[to - from];
     for (int row = from; row < to; row++) {
-      indexOfRow[row - from] = codes[row] == Codes.NONE ? -1 : indexOfRank[rankOfRow[row - from]];
+      indexOfRow[row - from] =
+          codes[row] == Codes.NONE ? -1 : indexOfCode[wanted.rankOfRow[row - from]];
     }
     return inRowOrder(found, indexOfRow, allowance);
+  }
+
+  private static boolean hasImported(Lineage version, Distinct wanted) {
+    return !version.imports().isEmpty()
+        && Arrays.stream(wanted.codes, 0, wanted.count)
+            .anyMatch(code -> version.importOf(code) != null);
+  }
+
+  private Distinct positionsOf(Lineage version, Distinct wanted) {
+    long[] positions = imported.positionsOf(version, wanted.codes, wanted.count);
+    for (int i = 0; i < positions.length; i++) {
+      if (positions[i] == Codes.NONE) {
+        throw new PermacodeException(
+            PermacodeException.Kind.MISSING,
+            "Code %d is retired in '%s': it was a gap among the imported codes."
+                .formatted(wanted.codes[i], shardMap.spec.name()));
+      }
+    }
+    return distinct(positions, 0, positions.length);
+  }
+
+  /** Where each code's string is. That has the code in its label, so both ways must agree. */
+  private static int[] match(
+      Distinct wanted, Distinct positions, int[] indexOfRank, Strings found) {
+    int[] indexOfCode = new int[wanted.count];
+    for (int i = 0; i < wanted.count; i++) {
+      int rank = positions.rankOfRow[i];
+      indexOfCode[i] = indexOfRank[rank];
+      long own = found.label(indexOfCode[i]).code();
+      if ((own == Codes.NONE ? positions.codes[rank] : own) != wanted.codes[i]) {
+        throw PermacodeException.damaged("A node answered with the string of another code.");
+      }
+    }
+    found.dropLabels();
+    return indexOfCode;
+  }
+
+  /**
+   * For rising positions, the codes that have the same ranks. Only an import with gaps has others.
+   */
+  public long[] codesRankedAs(Lineage version, long[] positions) {
+    return imported.listedAt(version, positions);
   }
 
   /** A negative index gives a null. */
@@ -205,12 +264,7 @@ public final class Lookups {
     int[] ranks = Stretch.places(stretches);
     long[] codes = new long[ranks.length];
     Arrays.setAll(codes, i -> distinct[ranks[i]]);
-    int[] shards = new int[ranks.length];
-    int filled = 0;
-    for (Stretch stretch : stretches) {
-      Arrays.fill(shards, filled, filled + stretch.count(), stretch.shard());
-      filled += stretch.count();
-    }
+    int[] shards = Stretch.shards(stretches);
     return new Router.Errand<>(
         new NodeRequest.Decode(shardMap.spec.id(), version, shards, codes),
         (blocks, route) -> {

@@ -2,6 +2,7 @@ package dev.permacode.client.read;
 
 import dev.permacode.client.routing.Router;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Neighbours in a sorted batch, {@code from} up to {@code to}, that belong to one shard. */
@@ -25,6 +26,17 @@ record Stretch(int shard, int from, int to) implements Router.Parcel {
       }
     }
     return places;
+  }
+
+  /** The shard of each of those members. */
+  static int[] shards(List<Stretch> stretches) {
+    int[] shards = new int[stretches.stream().mapToInt(Stretch::count).sum()];
+    int filled = 0;
+    for (Stretch stretch : stretches) {
+      Arrays.fill(shards, filled, filled + stretch.count(), stretch.shard);
+      filled += stretch.count();
+    }
+    return shards;
   }
 
   /** What is left of the stretches when their first members are taken away. */

@@ -64,4 +64,13 @@ public record Coding(
     String identity = target().dictionary().get().identity();
     return tables.stream().map(table -> table.plan(table.fingerprint(identity, request))).toList();
   }
+
+  /** Opens a column of codes in the same files as the values, and in the same order. */
+  List<Column> openCodes(Inputs inputs, String name) throws IOException, InterruptedException {
+    return Column.openAnother(
+        inputs.files(),
+        name,
+        "--code-column",
+        new ReadOptions(framing, () -> ValueKind.BYTES, true));
+  }
 }

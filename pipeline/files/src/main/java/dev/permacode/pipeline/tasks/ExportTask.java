@@ -7,6 +7,7 @@ import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.output.Plan;
+import dev.permacode.pipeline.support.UsageException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -14,11 +15,13 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Writes a whole version as a table of value and code, in the order of codes.
+ * Writes a version as a table of value and code, in the order of codes.
  *
+ * @param since the version whose strings are left out; 0 has none
  * @param ending of the files, which says what format they have
  */
-public record ExportTask(Dictionary dictionary, Snapshot snapshot, String ending, Outlet outlet)
+public record ExportTask(
+    Dictionary dictionary, Snapshot snapshot, long since, String ending, Outlet outlet)
     implements Task<ExportTask.Result> {
   private static final long LEAST_ROWS_PER_FILE = 250_000;
   private static final long MOST_ROWS_PER_FILE = 4_000_000;
@@ -30,7 +33,15 @@ public record ExportTask(Dictionary dictionary, Snapshot snapshot, String ending
 
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
-    long rows = snapshot.count();
+    UsageException.check(
+        since >= 0 && since <= snapshot.version(),
+        "--since must be from 0 to the version that is exported, " + snapshot.version() + ".");
+    Snapshot earlier = since == 0 ? null : dictionary.at(since);
+    if (earlier != null) {
+      snapshot.checkMark(earlier.mark(), earlier.toString());
+    }
+    long first = earlier == null ? 0 : earlier.count();
+    long rows = snapshot.count() - first;
     long target =
         Math.clamp(Math.ceilDiv(rows, FILES_WANTED), LEAST_ROWS_PER_FILE, MOST_ROWS_PER_FILE);
     int count = outlet.isStream() ? 1 : (int) Math.max(1, Math.ceilDiv(rows, target));
@@ -40,14 +51,15 @@ public record ExportTask(Dictionary dictionary, Snapshot snapshot, String ending
             .mapToObj(file -> "part-%05d.%s".formatted(file, ending))
             .map(name -> new Plan.File(name, List.of(), Plan.NewColumns.exportedTo(name)))
             .toList();
-    Job job = Job.read("export", dictionary, ending);
+    Job job = Job.read("export", dictionary, since == 0 ? ending : ending + " since " + since);
     LongAdder done = new LongAdder();
     try (Output out = outlet.open(new Plan(job, files), means.cores())) {
       means.progress().show("Exporting", done::sum, rows);
       out.write(
           snapshot.mark(),
           (file, to) -> {
-            LongStream codes = snapshot.codes(file * rowsPerFile, (file + 1) * rowsPerFile);
+            LongStream codes =
+                snapshot.codes(first + file * rowsPerFile, first + (file + 1) * rowsPerFile);
             return EntriesOfCodes.export(files.get(file).name(), to, snapshot, codes, done);
           });
     }

@@ -4,10 +4,8 @@ import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Snapshot;
-import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.NewColumn;
-import dev.permacode.formats.ReadOptions;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Encoding;
 import dev.permacode.pipeline.columns.Pass;
@@ -41,8 +39,7 @@ public record MarkTask(Coding coding, @Nullable String codeColumn, Outlet outlet
     Snapshot snapshot = dictionary.latest().reading(coding.reading());
     List<Column> values = coding.open(inputs, _ -> snapshot.rule().kind()).getFirst();
     String name = Objects.requireNonNullElseGet(codeColumn, this::usualCodeColumn);
-    ReadOptions asCodes = new ReadOptions(coding.framing(), () -> ValueKind.BYTES, true);
-    List<Column> codes = Column.openAnother(inputs.files(), name, "--code-column", asCodes);
+    List<Column> codes = coding.openCodes(inputs, name);
     Job job =
         Job.read(
             "mark", dictionary, Job.digestOf(coding.target().column(), name, coding.options()));

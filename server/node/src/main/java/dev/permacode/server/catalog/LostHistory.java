@@ -46,7 +46,7 @@ public final class LostHistory {
   public static void requireSizeCovered(
       CatalogRequest.Resume word, DictionarySpec spec, Head surviving) {
     if (!word.nothingLost()
-        && word.after() < surviving.size()
+        && word.after(surviving) < surviving.size()
         && surviving.size() > spec.emptyHead().size()) {
       throw PermacodeException.invalid(
           "%d is not the highest code of '%s': the surviving versions have higher ones, and lost versions may have added more. Give the largest size that any load of this dictionary has reported, or more. If no version is lost, run 'permacode resume --nothing-lost'."

@@ -62,6 +62,10 @@ final class History {
     return lineage.count(spec);
   }
 
+  Lineage lineage() {
+    return lineage;
+  }
+
   private synchronized List<Change> learn(Reply.Changes answer) {
     if (answer.lineage().contains(lineage.head())) {
       lineage = answer.lineage();

@@ -14,6 +14,7 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Chain;
 import dev.permacode.storage.Finder;
 import dev.permacode.storage.Holdings;
+import dev.permacode.storage.Labels;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,9 +35,11 @@ final class Lookups {
   private final KeyedHash secondHash;
   private final int secondShardCount;
   private final Holdings holdings;
+  private final History history;
   private final Proof proof;
 
-  Lookups(Holdings holdings, Proof proof) {
+  Lookups(Holdings holdings, History history, Proof proof) {
+    this.history = history;
     this.holdings = holdings;
     this.spec = holdings.spec();
     this.secondHash = spec.hash();
@@ -46,7 +49,14 @@ final class Lookups {
   }
 
   long[] find(Finder finder, Chain chain, Head version, Strings strings) {
-    return finder.find(chain, version.size(), strings, hash.ofAll(strings)).codes;
+    long[] codes = finder.find(chain, version.size(), strings, hash.ofAll(strings)).codes;
+    newLabels().toCodes(chain, codes, 0, codes.length);
+    return codes;
+  }
+
+  /** For chains that have been proven by now, so that it knows of all their imports. */
+  Labels newLabels() {
+    return new Labels(history.lineage());
   }
 
   Reply.Blocks encode(NodeRequest.Encode encode) {
@@ -71,6 +81,8 @@ final class Lookups {
       }
       long[] codes = finder.find(parts, encode.at().size(), strings, hashes);
       confirmMisses(finder, encode.at(), strings, codes);
+      Labels labels = newLabels();
+      parts.forEach(part -> labels.toCodes(part.chain(), codes, part.from(), part.to()));
       answers.add(PackedCodes.pack(codes));
     }
     return new Reply.Blocks(answers);
@@ -109,19 +121,34 @@ final class Lookups {
 
   Reply.Blocks decode(NodeRequest.Decode decode) {
     long[] codes = decode.codes();
-    int[] shardOfRow = decode.shards();
-    Chain[] chains = new Chain[codes.length];
-    boolean inVersion = true;
-    for (int i = 0; i < codes.length; i++) {
-      boolean sameShard = i > 0 && shardOfRow[i] == shardOfRow[i - 1];
-      chains[i] = sameShard ? chains[i - 1] : proof.proven(shardOfRow[i], decode.at());
-      inVersion &= codes[i] <= decode.at().size();
-    }
+    Chain[] chains = chainsOf(decode.shards(), codes, decode.at());
     int expected = Math.min(codes.length, PackedBlock.MAX_COUNT);
     Strings strings = new Strings(expected, USUAL_STRING_BYTES * expected);
-    if (!inVersion || !holdings.newFinder().decode(chains, codes, strings)) {
-      throw PermacodeException.invalid("A code is not in the shard that was asked.");
+    if (!holdings.newFinder().decode(chains, codes, strings)) {
+      throw Labels.notInShard();
     }
     return new Reply.Blocks(List.of(Packer.pack(strings)));
+  }
+
+  Reply.Blocks readLabels(NodeRequest.ReadLabels read) {
+    Chain[] chains = chainsOf(read.shards(), read.codes(), read.at());
+    Labels labels = newLabels();
+    long[] found =
+        read.byPosition()
+            ? labels.listedAt(chains, read.codes())
+            : labels.positionsOf(chains, read.codes());
+    return new Reply.Blocks(List.of(PackedCodes.pack(found)));
+  }
+
+  private Chain[] chainsOf(int[] shardOfRow, long[] codes, Head version) {
+    Chain[] chains = new Chain[codes.length];
+    for (int i = 0; i < codes.length; i++) {
+      boolean sameShard = i > 0 && shardOfRow[i] == shardOfRow[i - 1];
+      chains[i] = sameShard ? chains[i - 1] : proof.proven(shardOfRow[i], version);
+      if (codes[i] > version.size()) {
+        throw Labels.notInShard();
+      }
+    }
+    return chains;
   }
 }

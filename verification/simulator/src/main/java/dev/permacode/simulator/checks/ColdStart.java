@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** A copy of the cluster that starts from nothing but its disks, in a world of its own. */
 final class ColdStart {
@@ -61,12 +60,12 @@ final class ColdStart {
       return "version " + version + " is gone";
     }
     Snapshot snapshot = dictionary.at(version);
-    long[] codes =
-        LongStream.rangeClosed(copy.settings.firstCode(), ledger.size(version)).toArray();
+    long[] codes = ledger.codes(version);
     Strings strings = Strings.of(Arrays.stream(codes).mapToObj(ledger::value).toList());
     Strings decoded = snapshot.decode(new Codes(codes.clone()));
     boolean right =
         IntStream.range(0, codes.length).allMatch(i -> decoded.equal(i, strings, i))
+            && Arrays.equals(snapshot.codes(0, Long.MAX_VALUE).toArray(), codes)
             && Arrays.equals(snapshot.find(strings).array(), codes);
     return right ? "" : "version " + version + " has other codes";
   }

@@ -44,7 +44,8 @@ public final class Recovery extends Check {
     if (reply instanceof Reply.Failure failure && !cluster.truth.isFrozen()) {
       boolean alarming =
           switch (failure.kind()) {
-            case INTERNAL, HALTED, TOO_NEW, TOO_OLD -> true;
+            case INTERNAL, TOO_NEW, TOO_OLD -> true;
+            case HALTED -> !cluster.truth.explains(failure.message());
             case INVALID -> request instanceof NodeRequest;
             default -> false;
           };

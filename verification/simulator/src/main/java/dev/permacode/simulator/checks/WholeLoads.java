@@ -1,5 +1,6 @@
 package dev.permacode.simulator.checks;
 
+import dev.permacode.client.Import;
 import dev.permacode.client.LoadResult;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.simulator.cluster.Cluster;
@@ -31,11 +32,15 @@ public final class WholeLoads extends Check {
     for (int part = 0; part < entry.inputs().size(); part++) {
       Ledger.Input input = entry.inputs().get(part);
       require(
-          input.loadId().equals(id)
+          (input.isImport() || input.loadId().equals(id))
               && input.part() == part
               && input.parts() == entry.inputs().size(),
           () -> id + " was committed without one run of each part");
     }
+    long version = entry.recorded().version();
+    require(
+        ledger.isHeldAt(version) || !ledger.isHeldAt(version - 1),
+        () -> id + " was committed after an import, with no resume");
     int[] expected = new int[cluster.settings.shards()];
     entry.added().forEach(value -> expected[ledger.shardOf(value)]++);
     int[] counts = new int[expected.length];
@@ -60,6 +65,15 @@ public final class WholeLoads extends Check {
             .isPresent(),
         () -> "a writer was told of " + result + ", which the catalog doesn't have");
     require(!lacksSomething(input), () -> input.loadId() + " was called saved, but lacks strings");
+  }
+
+  public void checkImported(Ledger.Input input, Import.Result result) {
+    require(
+        result.version() <= ledger.latest()
+            && ledger.size(result.version()) == result.size()
+            && input.codes().entrySet().stream()
+                .allMatch(pair -> ledger.code(pair.getKey(), result.version()) == pair.getValue()),
+        () -> "an importer was told of " + result + ", which lacks its pairs");
   }
 
   /** The writer was told for certain that its run was not committed. */
@@ -87,7 +101,7 @@ public final class WholeLoads extends Check {
 
   private void requireLeftOut(Ledger.Input input) {
     require(
-        ledger.find(input.loadId()).filter(entry -> entry.inputs().contains(input)).isEmpty(),
+        ledger.entries().stream().noneMatch(entry -> entry.inputs().contains(input)),
         () -> input.writer() + " was told that its run had failed, and the run is committed");
   }
 }

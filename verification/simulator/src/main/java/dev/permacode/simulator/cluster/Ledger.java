@@ -8,14 +8,17 @@ import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.records.Command;
+import dev.permacode.simulator.world.Violation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +26,22 @@ import org.jspecify.annotations.Nullable;
  * inputs it predicts every code, sharing none of the product's hashing, sorting or numbering.
  */
 public final class Ledger {
-  /** What one writer was given. */
+  /** What one writer was given. An importer has codes too, and no load id of its own. */
   public record Input(
-      String writer, String loadId, int part, int parts, List<@Nullable String> rows) {}
+      String writer,
+      String loadId,
+      int part,
+      int parts,
+      List<@Nullable String> rows,
+      Map<String, Long> codes) {
+    public Input(String writer, String loadId, int part, int parts, List<@Nullable String> rows) {
+      this(writer, loadId, part, parts, rows, Map.of());
+    }
+
+    public boolean isImport() {
+      return !codes.isEmpty();
+    }
+  }
 
   /** A version as the catalog recorded it, and the strings that it should have added, in order. */
   public record Entry(
@@ -39,7 +55,7 @@ public final class Ledger {
   private final Settings settings;
   private final Hasher64 hasher;
   private final List<Entry> entries = new ArrayList<>();
-  private final List<String> byCode = new ArrayList<>();
+  private final NavigableMap<Long, String> byCode = new TreeMap<>();
   private final Map<String, Long> codes = new HashMap<>();
   private int lostAfter = Integer.MAX_VALUE;
 
@@ -60,13 +76,33 @@ public final class Ledger {
                 Comparator.<String, Long>comparing(this::hash, Long::compareUnsigned)
                     .thenComparing(value -> value.getBytes(UTF_8), Arrays::compareUnsigned))
             .toList();
+    long size = size(latest());
     for (String value : added) {
-      codes.put(value, settings.firstCode() + byCode.size());
-      byCode.add(value);
+      long code = inputs.getFirst().codes.getOrDefault(value, size + 1);
+      codes.put(value, code);
+      if (code <= size(latest()) || byCode.put(code, value) != null) {
+        throw new Violation("OneCodeEach", "an import was committed with the spent code " + code);
+      }
+      size = Math.max(size, code);
     }
-    entries.add(
-        new Entry(recorded, commit, inputs, added, settings.firstCode() - 1 + byCode.size()));
+    entries.add(new Entry(recorded, commit, inputs, added, size));
     return entries.getLast();
+  }
+
+  /**
+   * Whether an import is the last that happened, up to a version, so that only a resume may follow.
+   */
+  public boolean isHeldAt(long version) {
+    return version > 0 && entries.get((int) version - 1).inputs.stream().anyMatch(Input::isImport);
+  }
+
+  /** The codes that the version has, rising. */
+  public long[] codes(long version) {
+    return byCode.headMap(size(version), true).keySet().stream().mapToLong(code -> code).toArray();
+  }
+
+  public boolean has(long code, long version) {
+    return code <= size(version) && byCode.containsKey(code);
   }
 
   public long hash(String value) {
@@ -115,6 +151,6 @@ public final class Ledger {
   }
 
   public String value(long code) {
-    return byCode.get((int) (code - settings.firstCode()));
+    return Objects.requireNonNull(byCode.get(code));
   }
 }

@@ -26,6 +26,10 @@ import java.util.stream.IntStream;
 
 /** A catalog that applies each command the instant it is logged, and so is never behind. */
 public final class Truth implements Observer {
+  private static final Command.Commit NOTHING =
+      new Command.Commit(
+          0, new Head(0, 0, 0), 0, new long[0], 0, new int[0], new int[0], new long[0], 0);
+
   private final World world;
   private final Ledger ledger;
   private final List<Observer> observers;
@@ -39,6 +43,7 @@ public final class Truth implements Observer {
 
   private boolean frozen;
   private boolean resumed;
+  private boolean hasHeldLoads;
 
   Truth(World world, Ledger ledger, List<Observer> observers) {
     this.world = world;
@@ -87,6 +92,11 @@ public final class Truth implements Observer {
     return frozen;
   }
 
+  /** Whether this is the refusal of a load, and an import may have been the reason. */
+  public boolean explains(String refusal) {
+    return hasHeldLoads && refusal.contains("are held");
+  }
+
   public void give(Ledger.Input input) {
     inputByWriter.put(input.writer(), input);
   }
@@ -125,12 +135,17 @@ public final class Truth implements Observer {
       return;
     }
     catalog.apply(bytes);
+    hasHeldLoads |= command instanceof Command.HoldLoads;
     for (Ledger each : ledgers()) {
       if (command instanceof Command.Commit commit
           && catalog.head(layout(each).spec().id()).version() > each.latest()) {
         Ledger.Entry entry = enter(each, commit);
         world.log("catalog", () -> "COMMITTED " + TraceText.describe(entry.recorded()));
         observers.forEach(observer -> observer.committed(entry));
+      } else if (command instanceof Command.Resume resume
+          && resume.endsHold()
+          && catalog.head(layout(each).spec().id()).version() > each.latest()) {
+        enter(each, NOTHING);
       }
     }
     observers.forEach(observer -> observer.logged(command));

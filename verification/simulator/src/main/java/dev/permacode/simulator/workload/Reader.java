@@ -130,7 +130,8 @@ final class Reader {
     checks
         .reads()
         .checkMissing(
-            Arrays.stream(codes).anyMatch(code -> code > size),
+            Arrays.stream(codes)
+                .anyMatch(code -> code != Codes.NONE && !ledger.has(code, snapshot.version())),
             () ->
                 checks
                     .reads()

@@ -8,6 +8,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.checks.Checks;
+import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.cluster.Settings;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The clients of one dictionary. All of them use the production library. */
@@ -30,6 +32,7 @@ public final class Workload {
   final Values values;
 
   private final List<LoadJob> jobs = new ArrayList<>();
+  private final List<ImportJob> imports = new ArrayList<>();
 
   public Workload(Cluster cluster, Checks checks) {
     this(cluster, cluster.ledger, checks, new Values(cluster.chance));
@@ -95,6 +98,15 @@ public final class Workload {
     }
   }
 
+  /** Starts an import within the span, and now and then a rival. Each is followed by a resume. */
+  public void startImports(Duration span) {
+    for (int left = chance.pickOf(1, 1, 2); left > 0; left--) {
+      ImportJob job = new ImportJob(this);
+      imports.add(job);
+      job.launch(chance.within(span));
+    }
+  }
+
   /** Starts one load, and gives it the time to finish. */
   public void loadWithin(Duration limit) {
     LoadJob job = newJob();
@@ -119,11 +131,14 @@ public final class Workload {
   }
 
   public boolean isFinished() {
-    return jobs.stream().allMatch(LoadJob::isFinished);
+    return unfinished().isEmpty();
   }
 
   public List<String> unfinished() {
-    return jobs.stream().filter(job -> !job.isFinished()).map(LoadJob::id).toList();
+    return Stream.concat(
+            jobs.stream().filter(job -> !job.isFinished()).map(LoadJob::id),
+            imports.stream().filter(job -> !job.isFinished()).map(_ -> "an import"))
+        .toList();
   }
 
   Permacode connect(SimProcess process) {
@@ -160,7 +175,12 @@ public final class Workload {
         process.name(), () -> "fails, " + failure.kind() + ": " + failure.getMessage());
     switch (failure.kind()) {
       case UNAVAILABLE, OUTCOME_UNKNOWN, DISK_FULL, DAMAGED -> {}
-      default -> throw failure;
+      default -> {
+        if (!cluster.truth.explains(failure.getMessage())) {
+          throw failure;
+        }
+        cluster.coverage.reach(Case.LOAD_HELD_FOR_AN_IMPORT);
+      }
     }
   }
 }

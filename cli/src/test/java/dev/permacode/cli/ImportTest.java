@@ -73,6 +73,21 @@ final class ImportTest extends Workbench {
   }
 
   @Test
+  void oldBitmapsAreCountedWithNewOnesOnceTheyAreMarked() throws Exception {
+    cli.run("bitmap", write("codes.txt", "1\n3\n"), "--out", "old").succeeded();
+    run("import", write("old.csv", "value,code\nann,2\nbob,1\n")).succeeded();
+    run("mark", "old", "--assume-same", "--out", "early").failed(1, "Code 3");
+    run("import", write("more.csv", "value,code\ncy,3\n")).succeeded();
+    run("resume").succeeded();
+    run("load", write("a.txt", "cy\ndee\n"), "--out", "hour").succeeded();
+    cli.run("bitmap", "hour", "--out", "new").succeeded();
+    cli.run("count", "old", "new").failed(1, "no mark");
+    run("mark", "old", "--out", "marked").failed(2, "--assume-same");
+    run("mark", "old", "--assume-same", "--out", "marked").succeeded();
+    assertThat(cli.run("count", "marked", "new").succeeded().out().strip()).isEqualTo("3");
+  }
+
+  @Test
   void gapsNeedAWordAndAreNeverFilled() throws Exception {
     // As Spark numbers rows: each partition starts at a multiple of 2^33.
     List<String> pairs =
@@ -90,9 +105,13 @@ final class ImportTest extends Workbench {
           .failed(1, "Code " + gap + " is retired");
     }
     run("import", write("late.csv", "value,code\nlate,5\n")).failed(1, "used or retired");
+    write("spent.csv", "value,code\nlast,%d\n,%d\n".formatted(size + 1, size + 2));
+    run("import", "spent.csv").failed(1, "no value has " + (size + 2));
+    run("import", "spent.csv", "--allow-gaps").succeeded();
+    run("decode", write("gap.txt", (size + 2) + "\n"), "--out", "-").failed(1, "is retired");
     run("resume").succeeded();
     assertThat(run("load", write("a.txt", "late\n"), "--out", "-").succeeded().out().strip())
-        .isEqualTo(Long.toString(size + 1));
+        .isEqualTo(Long.toString(size + 3));
     run("verify").succeeded();
   }
 
@@ -112,8 +131,9 @@ final class ImportTest extends Workbench {
     run("import", write("zero.csv", "value,code\nbob,0\n")).failed(1, "zero.csv");
     run("import", write("high.csv", "value,code\nbob," + (1L << 47) + "\n"), "--allow-gaps")
         .failed(1, "2^47", "high.csv, row 1");
-    run("import", write("half.csv", "value,code\nbob,2\n,\ncy,\n,3\n"))
+    run("import", write("half.csv", "value,code\nbob,2\n,\ncy,\n-,3\n"), "--null", "-")
         .failed(1, "Values with no code: 1", "half.csv, row 3", "half.csv, row 4");
+    run("import", write("spent.csv", "value,code\n,3\n"), "--allow-gaps").failed(1, "--after");
     run("import", write("null.csv", "value,code\nNULL,2\n")).failed(1, "--null");
     run("import", write("other.csv", "id,n\nbob,2\n"), "--column", "id").failed(1, "--code-column");
     run("load", "a.txt").succeeded();

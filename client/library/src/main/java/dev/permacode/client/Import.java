@@ -82,7 +82,7 @@ public final class Import implements AutoCloseable {
       this.source = intake.open(origin);
     }
 
-    /** A row with neither a value nor a code is passed over. */
+    /** A row with neither a value nor a code is passed over. A code beside a null is a gap. */
     public void add(Strings cells, Codes codes) {
       if (ended || cells.count() != codes.count()) {
         throw new IllegalStateException("A stream takes as many codes as values, until it ends.");
@@ -90,11 +90,17 @@ public final class Import implements AutoCloseable {
       Strings values = source.read(cells);
       for (int row = 0; row < values.count(); row++) {
         long code = codes.array()[row];
-        if (!values.isNull(row) && code > 0 && code < Lineage.CODE_LIMIT) {
-          feed.add(values, row, code);
+        if (code < 0 || code >= Lineage.CODE_LIMIT) {
+          refuse(Faults.Kind.OUT_OF_RANGE, rows + row);
+        } else if (code == Codes.NONE) {
+          if (!values.isNull(row)) {
+            refuse(Faults.Kind.NO_CODE, rows + row);
+          }
         } else if (!values.isNull(row)) {
-          refuse(code == Codes.NONE ? Faults.Kind.NO_CODE : Faults.Kind.OUT_OF_RANGE, rows + row);
-        } else if (code != Codes.NONE) {
+          feed.add(values, row, code);
+        } else if (cells.isNull(row)) {
+          feed.addSpent(code);
+        } else {
           refuse(Faults.Kind.NO_VALUE, rows + row);
         }
       }

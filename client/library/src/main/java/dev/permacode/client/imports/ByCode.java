@@ -13,6 +13,7 @@ final class ByCode {
 
   private final Workspace workspace;
   private final long sizeBefore;
+  private final long size;
   private final Faults faults;
   private final boolean allowGaps;
   private final Piles piles;
@@ -21,6 +22,7 @@ final class ByCode {
   ByCode(Workspace workspace, long sizeBefore, long size, Faults faults, boolean allowGaps) {
     this.workspace = workspace;
     this.sizeBefore = sizeBefore;
+    this.size = size;
     this.faults = faults;
     this.allowGaps = allowGaps;
     this.piles = new Piles(workspace, workspace.newSpool(), sizeBefore, size);
@@ -71,6 +73,12 @@ final class ByCode {
                       starts[i],
                       blocks,
                       listing));
+          long last = all.isEmpty() ? sizeBefore : all.get(all.size() - 1).mostKey;
+          if (last < size && all.isEmpty()) {
+            faults.add(Faults.Kind.ONLY_GAPS, size, () -> "up to " + size);
+          } else if (last < size && !allowGaps) {
+            noteGap(last + 1, size);
+          }
           return listing;
         });
   }

@@ -67,8 +67,13 @@ public final class ByValue {
     public void add(Strings values, int row, long code) {
       hand.values.add(values, row);
       hand.add(shardMap.hash.of(values, row), code);
-      highest = Math.max(highest, code);
+      addSpent(code);
       piles.dealIfFull(hand);
+    }
+
+    /** Notes a code that must not be given out, whether or not it has a value. */
+    public void addSpent(long code) {
+      highest = Math.max(highest, code);
     }
 
     public void end() {

@@ -14,11 +14,13 @@ public final class Faults {
 
   public enum Kind {
     NO_CODE("Values with no code"),
-    NO_VALUE("Codes whose value is null or invalid"),
+    NO_VALUE("Codes whose value is invalid, or stands for a null"),
     OUT_OF_RANGE("Codes that are not from 1 to 2^47 - 1"),
     TWO_CODES("Values with two codes"),
     TWO_VALUES("Codes with two values"),
     CLASH("Pairs that clash with the dictionary"),
+    ONLY_GAPS(
+        "Higher codes with no value, and no new pair to retire them with; give the highest to 'resume --after'"),
     GAP("Gaps in the codes, which --allow-gaps would retire for good");
 
     private final String heading;

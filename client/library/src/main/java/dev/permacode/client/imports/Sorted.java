@@ -83,7 +83,8 @@ public final class Sorted {
       if (number == 0) {
         pieces.add(new Piece(shard, 0, NO_BLOCK));
       } else if (hasGaps) {
-        lastListed.add(listing.codeAt(blocks.firstRankOfBlock(block) - 1));
+        lastListed.add(
+            block == blocks.all.size() ? size : listing.codeAt(blocks.firstRankOfBlock(block) - 1));
       }
       pieces.get(pieces.size() - 1).last = true;
     }

@@ -1,0 +1,38 @@
+# Importing codes
+
+**Problem.** A firm has 3 billion codes already. Here a code is a position in hash order, so loading its table kept 0 codes of 1,000,000. An imported code doesn't
+tell its shard, so decoding needs a second map. And the writer, the search and the cache were all being replaced at the same time.
+
+## Where the codes go
+
+| Option | Bytes a UUID | Verdict |
+|---|---|---|
+| A span of length 1 for each string | 16 + 16, on the heap | No. |
+| Labels beside the strings, and a hidden second dictionary from label to position | about 33 [E] | The plan. Two dictionaries must then commit in one record, and be moved, dropped, witnessed and backed up as one. |
+| The same with a full copy of the strings, by code | about 44 [E] | One hop to decode, but two places to erase. |
+| **Labels that hold both directions** | 24 | Chosen. |
+
+Only the last was built. Without gaps an import's codes are a permutation of its positions. So the entry at position p can hold its own code, and also the position
+of the string whose code is p. With gaps it holds the p-th lowest code, the version's record says where each shard's part of that list ends, and the node interpolates.
+That word takes no byte in a block with no gap.
+
+Labels ride on `Strings` and lie inside packed blocks, and `digestTerm` covers them. So offers, staging, copies, merges, repair, moves and backups carry them with no code of
+their own. A label follows its key, so a hit reads no further page. The label's two halves enter the digest as separate terms: each of the importer's sorts sums its own, and
+the catalog commits only if the replicas' digests add up to that.
+
+## The commit
+
+The pairs are the only contribution to an ordinary load with no rows, so the importer has none of the coordinator's protocol. The plan is in the catalog, under a load id that is a digest of it.
+A first sketch kept the plan on the attempt. But a writer reopens an aborted attempt by itself, and its strings would then have been committed with positions for codes. So no attempt
+of such an id opens without its plan.
+
+Loads are held from the plan, not from the commit: one load after a killed import would make the old codes clash for good.
+
+A load that was paused across an import and a `resume` is rebased over labelled strings. The digest term to take away is the staged string's, which has no label.
+
+## The sort
+
+`Piles` deals rows into 256 ranges, and again where a range is too large, so one class serves for hashes and for skewed codes such as Spark's `monotonically_increasing_id`.
+It is one process. Several would need a second exchange, by code, and a migration happens once.
+
+A wrong guess: that a table of blocks' headers in a slab's contents needed no check of its own. The test that flips every bit of a slab found it at once.

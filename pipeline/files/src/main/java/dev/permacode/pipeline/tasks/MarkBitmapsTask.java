@@ -1,0 +1,63 @@
+package dev.permacode.pipeline.tasks;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Snapshot;
+import dev.permacode.formats.Source;
+import dev.permacode.formats.bitmap.Bitmap;
+import dev.permacode.formats.bitmap.BitmapFormat;
+import dev.permacode.pipeline.columns.Decoding;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.output.Outlet;
+import dev.permacode.pipeline.output.Output;
+import dev.permacode.pipeline.output.Plan;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Copies bitmaps into a folder that has a dictionary's mark, on the user's word that their codes
+ * are its own. All that it can check is that none reaches outside the dictionary.
+ */
+public record MarkBitmapsTask(Selection selection, Target target, Outlet outlet)
+    implements Task<MarkTask.Result> {
+  @Override
+  public MarkTask.Result run(Means means) throws IOException, InterruptedException {
+    Inputs inputs = Inputs.ofCodes(selection).requireFiles();
+    outlet.checkApart(inputs);
+    List<InputFile> bitmaps = inputs.checked();
+    for (InputFile file : bitmaps) {
+      if (BitmapFormat.of(file.name()) == null) {
+        throw file.source()
+            .invalid("it is not a bitmap. Check a table with --column, and no --assume-same.");
+      }
+    }
+    Dictionary dictionary = target.dictionary().get();
+    Snapshot snapshot = dictionary.latest();
+    List<Plan.File> files =
+        bitmaps.stream()
+            .map(file -> new Plan.File(file.name(), List.of(file), Plan.NewColumns.NONE))
+            .toList();
+    LongAdder codes = new LongAdder();
+    try (Output out =
+        outlet.open(new Plan(Job.read("mark", dictionary, "bitmaps"), files), means.cores())) {
+      means.progress().show("Marking");
+      out.write(
+          snapshot.mark(),
+          (file, to) -> {
+            Source source = bitmaps.get(file).source();
+            Bitmap bitmap = BitmapFormat.read(source);
+            Decoding.checkWithin(snapshot, bitmap, source.name());
+            to.out()
+                .write(
+                    Objects.requireNonNull(BitmapFormat.of(files.get(file).name())).write(bitmap));
+            codes.add(bitmap.count());
+            return bitmap.count();
+          });
+    }
+    return new MarkTask.Result(snapshot.mark(), codes.sum());
+  }
+}

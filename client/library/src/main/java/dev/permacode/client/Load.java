@@ -207,7 +207,7 @@ public final class Load implements AutoCloseable {
     try {
       participation.withhold(withheld);
       if (sent == null) {
-        sendLastWave(crew, read);
+        sent = sendLastWave(crew, read);
       }
       Optional<LoadState.Checked> checked =
           awaitLeader(committedBefore ? Crew.NONE : crew, sent, withheld);
@@ -223,11 +223,10 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  private void sendLastWave(Crew crew, RowTally read) {
+  private RowTally sendLastWave(Crew crew, RowTally read) {
     if (committedBefore) {
       waves.sendLastWave(false);
-      sent = read;
-      return;
+      return read;
     }
     List<Receipt.Facts> receipts = receiptsOf(crew);
     enlist(receipts, read);
@@ -235,6 +234,7 @@ public final class Load implements AutoCloseable {
     waves.sendLastWave(true);
     sent = run.withLookups(read);
     enlist(receipts, sent);
+    return sent;
   }
 
   private LoadResult fetchCodes(Crew crew, RowTally tally) {

@@ -240,7 +240,7 @@ final class ArrowSchema {
       for (int i = fields.size() - 1; i >= 0; i--) {
         Field field = parsed.get(i);
         if (path.equals(Collections.singletonList(field.name()))) {
-          fields.remove(i);
+          fields.remove(/* index */ i);
         } else if (path.getFirst().equals(field.name())) {
           OldTable old = schema.tableAt(oldStart - fields.get(i));
           List<Integer> children = listOf(old.elements(CHILDREN, oldStart));

@@ -2,6 +2,7 @@ package dev.permacode.formats.parquet;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -20,7 +21,7 @@ final class ColumnRemoval {
   }
 
   private static void remove(FileMetaData metadata, Footer.Column column) {
-    List<SchemaElement> schema = metadata.schema;
+    List<SchemaElement> schema = Objects.requireNonNull(metadata.schema);
     List<Integer> path = pathTo(column.element(), schema);
     int leaf = path.getLast();
     // No struct may be empty, so one goes with its only field.

@@ -40,17 +40,22 @@ public final class Outputs {
 
   /** The output of decoding the codes of these rows. */
   public static void values(Input output, Traffic traffic) throws IOException {
+    inOrder(output, Share.ALL, Input.CODE_COLUMN + "_value", valueCheck(output.rows(), traffic));
+  }
+
+  /** Like {@link #codesInAnyOrder}. */
+  public static void valuesInAnyOrder(Rows rows, Path folder, Traffic traffic) throws IOException {
+    inAnyOrder(rows, folder, "value", valueCheck(rows, traffic));
+  }
+
+  private static CellCheck valueCheck(Rows rows, Traffic traffic) {
     ThreadLocal<Speller> spellers = ThreadLocal.withInitial(traffic::speller);
-    inOrder(
-        output,
-        Share.ALL,
-        Input.CODE_COLUMN + "_value",
-        (file, row, cell) -> {
-          long id = output.rows().id(file, row);
-          if (!Arrays.equals(cell.string(), spellers.get().spell(id))) {
-            throw new BenchException("The code of id " + id + " gave another string.");
-          }
-        });
+    return (file, row, cell) -> {
+      long id = rows.id(file, row);
+      if (!Arrays.equals(cell.string(), spellers.get().spell(id))) {
+        throw new BenchException("The code of id " + id + " gave another string.");
+      }
+    };
   }
 
   /** A Parquet export must hold every id's string with its code, and nothing else. */
@@ -91,6 +96,12 @@ public final class Outputs {
 
   /** Parquet files of (file, row, code) in any order, as DuckDB writes them. */
   public static void codesInAnyOrder(Rows rows, Path folder, CodeCheck check) throws IOException {
+    inAnyOrder(
+        rows, folder, "code", (file, row, cell) -> check.accept(rows.id(file, row), cell.number()));
+  }
+
+  private static void inAnyOrder(Rows rows, Path folder, String column, CellCheck check)
+      throws IOException {
     List<Path> files = dataFiles(folder);
     AtomicBits seen = new AtomicBits(rows.count());
     Parallel.onAllCores(
@@ -98,14 +109,14 @@ public final class Outputs {
         index -> {
           Path path = files.get(index);
           try (ColumnReader places = ColumnReader.open(path, Format.PARQUET, "place");
-              ColumnReader codes = ColumnReader.open(path, Format.PARQUET, "code")) {
-            while (places.next() && codes.next()) {
+              ColumnReader cells = ColumnReader.open(path, Format.PARQUET, column)) {
+            while (places.next() && cells.next()) {
               int file = (int) (places.number() >>> 32);
               long row = places.number() & 0xffff_ffffL;
               if (row >= rows.count(file) || !seen.add(rows.fileStarts()[file] + row)) {
                 throw new BenchException(path + " has a row too many.");
               }
-              check.accept(rows.id(file, row), codes.number());
+              check.accept(file, row, cells);
             }
           }
         });

@@ -3,6 +3,7 @@ package dev.permacode.bench.data;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongUnaryOperator;
 
 /** Rows as files in a folder. */
 public record Input(Rows rows, Format format, Path folder) {
@@ -16,6 +17,16 @@ public record Input(Rows rows, Format format, Path folder) {
   /** The same file names in another folder, such as a command's output. */
   public Input in(Path otherFolder) {
     return new Input(rows, format, otherFolder);
+  }
+
+  /** Writes the rows' codes in place of their strings. */
+  public void writeCodes(LongUnaryOperator codeOfId) throws IOException {
+    Files.createDirectories(folder);
+    Share.ALL.forEachFile(
+        rows,
+        file ->
+            new ColumnWriter(file(file), format, CODE_COLUMN, rows.count(file))
+                .codes(row -> codeOfId.applyAsLong(rows.id(file, row))));
   }
 
   public void write(Traffic traffic, Share share) throws IOException {

@@ -5,6 +5,8 @@ import dev.permacode.bench.check.Ledger;
 import dev.permacode.bench.check.Outputs;
 import dev.permacode.bench.data.Format;
 import dev.permacode.bench.data.Input;
+import dev.permacode.bench.data.Rows;
+import dev.permacode.bench.data.Traffic;
 import dev.permacode.bench.data.Workload;
 import dev.permacode.bench.lab.Meter.Measured;
 import java.io.Closeable;
@@ -67,6 +69,23 @@ public final class DuckDb implements Closeable {
 
   public Figures load(Input hour) throws IOException {
     return check(hour, run("hour", hour));
+  }
+
+  public Figures decode(Rows rows, Traffic traffic) throws IOException {
+    Input codes = new Input(rows, Format.PARQUET, out.resolveSibling("codes"));
+    codes.writeCodes(ledger::code);
+    Figures figures = run("decode", database.toString(), codes.folder(), out);
+    Outputs.valuesInAnyOrder(rows, out, traffic);
+    FileUtils.deleteDirectory(codes.folder().toFile());
+    FileUtils.deleteDirectory(out.toFile());
+    return figures;
+  }
+
+  public Figures export(Traffic traffic) throws IOException {
+    Figures figures = run("export", database.toString(), out, out);
+    Outputs.export(out, ledger, traffic);
+    FileUtils.deleteDirectory(out.toFile());
+    return figures;
   }
 
   private Figures check(Input input, Figures figures) throws IOException {

@@ -32,6 +32,9 @@ public final class LabOptions {
   @Option(names = "--nodes", description = "Default: 3.")
   private @Nullable Integer nodes;
 
+  @Option(names = "--files", description = "Of each input. Default: ${DEFAULT-VALUE}.")
+  private int files = Traffic.DEFAULT_FILES;
+
   @Option(names = "--format", description = "${COMPLETION-CANDIDATES}. Default: parquet.")
   Format format = Format.PARQUET;
 
@@ -93,7 +96,7 @@ public final class LabOptions {
         state.workload(),
         state.seed(),
         requireNonNullElse(scale, state.scale()),
-        Traffic.DEFAULT_FILES);
+        Math.max(1, files));
   }
 
   private void requireSame(String option, @Nullable Object given, Object kept) {

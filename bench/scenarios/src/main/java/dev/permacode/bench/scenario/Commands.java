@@ -36,15 +36,19 @@ public final class Commands extends Scenario {
       roundTrip(lab, report, small, format, "small " + format);
       roundTrip(lab, report, large, format, "large " + format);
     }
-    Path exported = lab.scratch("export");
-    Figures export =
-        lab.measure(() -> lab.cluster().run("export", DICTIONARY, "--out", exported)).figures();
-    Outputs.export(exported, lab.ledger(), large);
-    report.add("export", export);
+    Figures export = report.add("export", timedExport(lab));
     Figures verify = lab.measure(() -> lab.cluster().run("verify", DICTIONARY)).figures();
     report.add("verify", verify);
     return "%d strings: export %s s, verify %s s"
         .formatted(lab.ledger().size(), show(export.get(WALL)), show(verify.get(WALL)));
+  }
+
+  static Figures timedExport(Lab lab) throws IOException {
+    Path exported = lab.scratch("export");
+    Figures export =
+        lab.measure(() -> lab.cluster().run("export", DICTIONARY, "--out", exported)).figures();
+    Outputs.export(exported, lab.ledger(), lab.traffic());
+    return export;
   }
 
   private static void roundTrip(Lab lab, Report report, Traffic traffic, Format format, String name)

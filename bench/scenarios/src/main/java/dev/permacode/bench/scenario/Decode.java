@@ -4,7 +4,6 @@ import static dev.permacode.bench.lab.Figures.WALL;
 import static dev.permacode.bench.lab.Figures.show;
 
 import dev.permacode.bench.check.Outputs;
-import dev.permacode.bench.data.ColumnWriter;
 import dev.permacode.bench.data.Input;
 import dev.permacode.bench.data.Permutation;
 import dev.permacode.bench.data.Rows;
@@ -12,7 +11,6 @@ import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Report;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -36,9 +34,8 @@ public final class Decode extends Scenario {
     List<Figures> all = new ArrayList<>();
     for (int run = 1; run <= runs; run++) {
       Rows rows = Rows.even(count, 1, size, new Permutation(size, run)::apply);
-      Input codes = new Input(rows, lab.format(), Files.createDirectories(lab.scratch("codes")));
-      new ColumnWriter(codes.file(0), codes.format(), Input.CODE_COLUMN, count)
-          .codes(row -> lab.ledger().code(rows.id(0, row)));
+      Input codes = new Input(rows, lab.format(), lab.scratch("codes"));
+      codes.writeCodes(lab.ledger()::code);
       all.add(report.add("decode " + run, timed(lab, codes, "--assume-same")));
       lab.clearScratch();
     }

@@ -5,6 +5,7 @@ import static dev.permacode.bench.lab.Figures.WALL;
 import static dev.permacode.bench.lab.Figures.show;
 
 import dev.permacode.bench.data.Input;
+import dev.permacode.bench.data.Rows;
 import dev.permacode.bench.lab.DuckDb;
 import dev.permacode.bench.lab.DuckDb.Plan;
 import dev.permacode.bench.lab.Figures;
@@ -33,6 +34,9 @@ public final class Hourly extends Scenario {
 
   @Option(names = "--duckdb", description = "Run DuckDB on the same files, in turns.")
   private boolean withDuckDb;
+
+  @Option(names = "--and-back", description = "After each hour, decode its codes, and export.")
+  private boolean andBack;
 
   @Override
   void prepare(Lab lab, Report report) throws IOException {
@@ -90,6 +94,9 @@ public final class Hourly extends Scenario {
         lab.noteDuckDbIsLevel();
       }
       lab.clearScratch();
+      if (andBack) {
+        decodeAndExport(lab, report, input.rows(), hour);
+      }
     }
     if (ours.isEmpty()) {
       return "built";
@@ -112,6 +119,20 @@ public final class Hourly extends Scenario {
     report.add("share of duckdb", new Figures().with("wall", wall).with("core", core));
     return "%s; %s of DuckDB's time, %s of its core-seconds"
         .formatted(summary, show(wall), show(core));
+  }
+
+  private void decodeAndExport(Lab lab, Report report, Rows rows, int hour) throws IOException {
+    Input codes = new Input(rows, lab.format(), lab.scratch("codes"));
+    codes.writeCodes(lab.ledger()::code);
+    report.add("decode " + hour, Decode.timed(lab, codes, "--assume-same"));
+    report.add("export " + hour, Commands.timedExport(lab));
+    lab.clearScratch();
+    for (Plan plan : withDuckDb ? plans(lab) : List.<Plan>of()) {
+      try (DuckDb duckDb = lab.duckDb(plan)) {
+        report.add(plan + " decode " + hour, duckDb.decode(rows, lab.traffic()));
+        report.add(plan + " export " + hour, duckDb.export(lab.traffic()));
+      }
+    }
   }
 
   private static double bestMedian(Collection<List<Figures>> plans, String figure) {

@@ -1,15 +1,14 @@
 package dev.permacode.client;
 
 import dev.permacode.client.load.Chunk;
-import dev.permacode.client.load.ChunkBuilder;
 import dev.permacode.client.load.Waves;
 import dev.permacode.client.values.Intake;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +24,14 @@ public final class RowStream {
   private final Runnable onBatch;
   private final UnaryOperator<PermacodeException> unreadCodes;
   private final Intake.Source source;
-  private final Queue<Chunk> chunks = new ArrayDeque<>();
+  private final Deque<Chunk> chunks = new ArrayDeque<>();
 
   /** Small batches wait here: shapes are learnt from the first rows, and those must be enough. */
   private Strings gathered = new Strings();
 
-  private @Nullable ChunkBuilder builder;
-  private Chunk.@Nullable Reader reader;
   private long[] lastCodes = new long[0];
-  private int rowsRead;
   private long rows;
   private long nulls;
-  private boolean keepsBuilder;
   private boolean ended;
 
   RowStream(Waves waves, Intake intake, Origin origin) {
@@ -66,62 +61,22 @@ public final class RowStream {
     Strings batch = source.read(cells);
     nulls += batch.nullCount();
     if (gathered.count() == 0 && batch.count() >= Strings.STRIDE) {
-      build(batch);
+      waves.add(batch, chunks);
       return;
     }
     gathered.addAll(batch, 0, batch.count());
     if (gathered.count() >= Strings.STRIDE || gathered.totalBytes() >= MAX_GATHERED_BYTES) {
-      build(gathered);
+      waves.add(gathered, chunks);
       gathered.clear();
-    }
-  }
-
-  private void build(Strings batch) {
-    if (batch.count() == 0) {
-      return;
-    }
-    keepsBuilder = keepsBuilder || waves.reserveBuilder();
-    if (keepsBuilder) {
-      fillChunks(batch);
-    } else {
-      waves.buildInTurn(
-          () -> {
-            fillChunks(batch);
-            returnBuilder();
-          });
-    }
-  }
-
-  private void fillChunks(Strings batch) {
-    for (int row = 0; row < batch.count(); ) {
-      ChunkBuilder building = builder != null ? builder : waves.borrowBuilder(batch);
-      builder = building;
-      row = building.add(batch, row);
-      if (building.isFull()) {
-        chunks.add(waves.add(building.take()));
-      }
-    }
-  }
-
-  private void returnBuilder() {
-    ChunkBuilder building = builder;
-    if (building != null) {
-      if (!building.isEmpty()) {
-        chunks.add(waves.add(building.take()));
-      }
-      waves.returnBuilder(building);
-      builder = null;
     }
   }
 
   /** Says that there are no more rows. */
   public void end() {
-    build(gathered);
+    waves.add(gathered, chunks);
     gathered = new Strings();
-    returnBuilder();
-    if (keepsBuilder) {
-      keepsBuilder = false;
-      waves.releaseBuilder();
+    if (!chunks.isEmpty()) {
+      chunks.getLast().endStream();
     }
     if (!ended) {
       ended = true;
@@ -190,26 +145,17 @@ public final class RowStream {
     if (chunk == null) {
       return null;
     }
-    Chunk.Reader reading = reader != null ? reader : takeCodes(chunk);
-    int count = Math.min(most, chunk.rows() - rowsRead);
+    int count = Math.min(most, chunk.readable());
     long[] codes = lastCodes.length == count ? lastCodes : new long[count];
-    reading.read(rowsRead, codes);
-    rowsRead += count;
-    reader = reading;
-    if (rowsRead == chunk.rows()) {
-      chunks.remove();
-      reader = null;
-      rowsRead = 0;
-    }
-    lastCodes = chunks.isEmpty() ? new long[0] : codes;
-    return new Codes(codes);
-  }
-
-  private Chunk.Reader takeCodes(Chunk chunk) {
     try {
-      return chunk.takeCodes();
+      chunk.read(codes);
     } catch (PermacodeException failure) {
       throw unreadCodes.apply(failure);
     }
+    if (chunk.readable() == 0) {
+      chunks.remove();
+    }
+    lastCodes = chunks.isEmpty() ? new long[0] : codes;
+    return new Codes(codes);
   }
 }

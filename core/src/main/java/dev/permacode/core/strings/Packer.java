@@ -102,11 +102,11 @@ public final class Packer {
         : block;
   }
 
-  private byte[] header(byte layout, Shapes shapes) {
+  private static byte[] header(byte layout, Shapes shapes, int count, int plainBytes) {
     ByteWriter out = new ByteWriter(16 + shapes.encoded.length);
     out.writeByte(layout);
     out.writeInt(0);
-    out.writeCount(to - from);
+    out.writeCount(count);
     out.writeCount(plainBytes);
     out.writeBytes(shapes.encoded, 0, shapes.encoded.length);
     byte[] header = out.toArray();
@@ -114,20 +114,21 @@ public final class Packer {
     return header;
   }
 
+  /** A block for so many strings of one shape, whose keys are yet to be written. */
+  static byte[] emptyUniform(Shapes table, int tag, int count) {
+    Shape shape = table.shapes[tag];
+    Shapes own = table.shapes.length == 1 ? table : new Shapes(shape);
+    byte[] header = header(PackedBlock.UNIFORM, own, count, count * shape.length);
+    return Arrays.copyOf(header, header.length + count * shape.packedLength + PackedBlock.PADDING);
+  }
+
   private byte[] uniform() {
-    Shape shape = table.shapes[firstTag];
-    byte[] header =
-        header(PackedBlock.UNIFORM, table.shapes.length == 1 ? table : new Shapes(shape));
-    int stride = shape.packedLength;
-    byte[] block =
-        Arrays.copyOf(header, header.length + (to - from) * stride + PackedBlock.PADDING);
+    byte[] block = emptyUniform(table, firstTag, to - from);
+    int stride = table.shapes[firstTag].packedLength;
+    int end = block.length - PackedBlock.PADDING;
     for (int first = from; first < to; first += Strings.STRIDE) {
       copyUntagged(
-          first,
-          Math.min(to, first + Strings.STRIDE),
-          block,
-          header.length + (first - from) * stride,
-          stride);
+          first, Math.min(to, first + Strings.STRIDE), block, end - (to - first) * stride, stride);
     }
     return block;
   }
@@ -139,7 +140,7 @@ public final class Packer {
   }
 
   private byte[] varied() {
-    byte[] header = header(PackedBlock.VARIED, table);
+    byte[] header = header(PackedBlock.VARIED, table, to - from, plainBytes);
     int groups = (to - from + PackedBlock.GROUP - 1) / PackedBlock.GROUP;
     int at = header.length + Integer.BYTES * (groups + 1);
     byte[] block = Arrays.copyOf(header, at + keyBytes + PackedBlock.PADDING);

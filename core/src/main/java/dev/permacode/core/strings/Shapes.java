@@ -90,6 +90,11 @@ public final class Shapes {
         : headerLength(tag) + plainLength(keys, at);
   }
 
+  /** For any tag but that of a long string. */
+  int shortKeyLength(int tag) {
+    return 1 + (tag < FIRST_PLAIN_TAG ? shapes[tag].packedLength : tag - FIRST_PLAIN_TAG);
+  }
+
   int plainLength(byte[] keys, int at) {
     int tag = keys[at] & 0xFF;
     if (tag < FIRST_PLAIN_TAG) {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class Strings {
   public static final int MAX_VALUE_BYTES = 65_535;
 
-  /** Spare bytes after the last value, so that any value can be read and written in whole words. */
-  static final int SLACK = 16;
+  /** Spare bytes after the last value, so that any value can be read and written in vectors. */
+  static final int SLACK = 64;
 
   /**
    * Long loops run in pieces of this size: the JIT compiles a method that is called often sooner.
@@ -41,12 +41,6 @@ public final class Strings {
   public Strings(int expectedCount, int expectedBytes) {
     bytes = new byte[expectedBytes + SLACK];
     offsets = new int[expectedCount + 1];
-  }
-
-  private Strings(byte[] bytes, int[] offsets, int count) {
-    this.bytes = bytes;
-    this.offsets = offsets;
-    this.count = count;
   }
 
   public static Strings of(List<? extends @Nullable String> values) {
@@ -249,37 +243,6 @@ public final class Strings {
     count += to - from;
     for (int i = from; source.labels != null && i < to; i++) {
       setLabel(count - to + i, source.label(chosen[i]));
-    }
-  }
-
-  /** Offsets for {@link #chooseEven}, which any number of its lists can share. */
-  public static int[] evenOffsets(int count, int length) {
-    int[] offsets = new int[count + 1];
-    Arrays.setAll(offsets, index -> index * length);
-    return offsets;
-  }
-
-  /** Whether every value from an index on is as long as the first of all. */
-  public boolean isEvenFrom(int from) {
-    int differing = 0;
-    for (int i = from, length = count == 0 ? 0 : length(0); i < count; i++) {
-      differing |= (offsets[i + 1] - offsets[i]) ^ length;
-    }
-    return differing == 0;
-  }
-
-  /** Some values of a list whose values are equally long, as a list that must never be changed. */
-  public Strings chooseEven(int[] chosen, int chosenCount, int[] evenOffsets) {
-    int length = length(0);
-    byte[] target = new byte[chosenCount * length + SLACK];
-    Strides.over(chosenCount, (from, to) -> copyEven(chosen, from, to, length, target));
-    return new Strings(target, evenOffsets, chosenCount);
-  }
-
-  private void copyEven(int[] chosen, int from, int to, int length, byte[] target) {
-    byte[] source = bytes;
-    for (int i = from; i < to; i++) {
-      Bytes.copy(source, chosen[i] * length, target, i * length, length);
     }
   }
 

@@ -10,6 +10,8 @@ import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.SpellingScan;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -22,7 +24,7 @@ public final class Rehearsal {
   private static final int ROWS = 4096;
   private static final int ROUNDS = 12;
   private static final int KINDS = 4;
-  private static final int PARTITIONS = 4;
+  private static final int WAVE_BYTES = 1 << 20;
 
   private Rehearsal() {}
 
@@ -35,23 +37,20 @@ public final class Rehearsal {
   private static void run(Scheduler scheduler, Disk disk, Strings rows) {
     KeyedHash hash = new KeyedHash(0, Long.SIZE);
     Shapes shapes = Shapes.learn(rows, Strings.STRIDE);
-    ChunkBuilder builder = new ChunkBuilder(hash, shapes, 1, PARTITIONS, ROWS, Integer.MAX_VALUE);
+    Geometry geometry = Geometry.of(hash, 1, WAVE_BYTES, 1);
+    Lanes lanes = new Lanes(geometry, 1, Long.MAX_VALUE);
     Spool spool = new Spool(scheduler, disk, new Budget(Long.MAX_VALUE));
     for (int round = 0; round < ROUNDS; round++) {
       new SpellingScan().scan(rows, (spelling, row) -> {});
-      for (int row = 0; row < ROWS; ) {
-        row = builder.add(rows, row);
-      }
-      Chunk.Contents contents = builder.take();
-      WaveCutter cutter =
-          new WaveCutter(scheduler, hash, shapes, List.of(contents), PARTITIONS, new int[1], false);
+      Deque<Chunk> chunks = new ArrayDeque<>();
+      lanes.add(rows, 0, shapes, chunks);
+      Cutter cutter = new Cutter(scheduler, geometry, shapes, lanes.take(), new int[1], false);
       List<Piece> pieces = cutter.cut(cutter.groups());
       pieces.forEach(piece -> answer(piece, spool));
-      Chunk chunk = new Chunk(ROWS);
-      chunk.keepPositions(contents, spool);
-      new Wave(List.of(chunk), pieces, List.of(), cutter.distinct())
-          .handOutCodes(scheduler, spool, List.of(), true);
-      chunk.takeCodes().read(0, new long[ROWS]);
+      new Wave(pieces, List.of(), cutter.keepWayBack(spool)).handOutCodes(scheduler, spool, true);
+      for (Chunk chunk = chunks.remove(); chunk.readable() > 0; ) {
+        chunk.read(new long[chunk.readable()]);
+      }
     }
   }
 

@@ -10,16 +10,13 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Strings;
-import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +24,7 @@ import org.jspecify.annotations.Nullable;
  * memory is full; that wave is then deduplicated and sent, while the streams wait (R12).
  */
 public final class Waves implements AutoCloseable {
-  private static final int MIN_PARTITIONS = 2048;
   private static final int SHAPE_SAMPLES = 1024;
-  private static final int MAX_CHUNK_BYTES = 6 << 20;
   private static final long LARGE_BYTES = 64 << 20;
   private static final long MAX_WAVE_BYTES = 8L << 30;
 
@@ -47,25 +42,18 @@ public final class Waves implements AutoCloseable {
   private final Frames frames;
   private final boolean wantCodes;
   private final Consumer<List<Piece>> send;
-  private final int partitions;
-  private final int chunkBytes;
+  private final Geometry geometry;
   private final long waveBytes;
   private final int[] nextNumbers;
+  private final Lanes lanes;
+
+  /** A stream holds one while it adds rows, and whoever sends a wave holds all. */
   private final Permits filling;
-  private final Permits building;
-  private final Queue<ChunkBuilder> idleBuilders = new ConcurrentLinkedQueue<>();
+
   private final List<Wave> waves = new ArrayList<>();
-  private final List<Chunk> chunks = new ArrayList<>();
-  private final List<Chunk.Contents> contents = new ArrayList<>();
-
-  /** Soft, since no budget counts them (R12). */
-  private final List<SoftReference<byte[]>> spareKeys = new ArrayList<>();
-
   private @Nullable Shapes shapes;
-  private long bytes;
   private long roomForPieces;
   private int openStreams;
-  private int buildersKept;
   private long rows;
   private long nulls;
   private boolean finished;
@@ -87,14 +75,11 @@ public final class Waves implements AutoCloseable {
     this.send = send;
     this.spool = spool;
     this.waveBytes = Math.min(MAX_WAVE_BYTES, memory / 2);
-    this.chunkBytes =
-        (int) Math.max(1, Math.min(MAX_CHUNK_BYTES, memory / 32 / scheduler.parallelism()));
-    int wanted = (int) Math.max(1, Math.min(MIN_PARTITIONS, waveBytes >> 18));
-    this.partitions = (wanted + shards - 1) / shards * shards;
+    this.geometry = Geometry.of(shardMap.hash, shards, waveBytes, scheduler.parallelism());
+    this.lanes = new Lanes(geometry, scheduler.parallelism(), waveBytes);
     this.roomForPieces = memory / 16 / BYTES_PER_PIECE;
     this.nextNumbers = new int[shards];
-    this.filling = new Permits(scheduler, 1);
-    this.building = new Permits(scheduler, scheduler.parallelism());
+    this.filling = new Permits(scheduler, scheduler.parallelism());
   }
 
   public synchronized void streamOpened() {
@@ -128,63 +113,41 @@ public final class Waves implements AutoCloseable {
     return shapes;
   }
 
-  /** Whether a stream may keep a builder between its batches. The budget has one for each core. */
-  public synchronized boolean reserveBuilder() {
-    if (buildersKept >= Math.max(2, scheduler.parallelism())) {
-      return false;
-    }
-    buildersKept++;
-    return true;
-  }
-
-  public synchronized void releaseBuilder() {
-    buildersKept--;
-  }
-
-  /** For the other streams, which take turns with as many builders again. */
-  public void buildInTurn(Runnable work) {
-    building.run(work);
-  }
-
-  public ChunkBuilder borrowBuilder(Strings firstRows) {
-    ChunkBuilder idle = idleBuilders.poll();
-    int maxRows = Math.min(Chunk.MAX_ROWS, 1 + chunkBytes / 32);
-    return idle != null
-        ? idle
-        : new ChunkBuilder(
-            shardMap.hash,
-            shapesLike(firstRows),
-            shardMap.spec.shards(),
-            partitions,
-            maxRows,
-            chunkBytes);
-  }
-
-  public void returnBuilder(ChunkBuilder builder) {
-    idleBuilders.add(builder);
-  }
-
-  public Chunk add(Chunk.Contents added) {
-    Chunk chunk = new Chunk(added.slotOfRow().length);
+  /** Adds rows to the end of a stream's chunks. Waits while memory is full. */
+  public void add(Strings batch, Deque<Chunk> chunks) {
     try {
-      filling.run(
-          () -> {
-            chunks.add(chunk);
-            contents.add(added);
-            bytes += added.bytes();
-            if (bytes >= waveBytes || failure != null) {
-              sendWave(false);
-            }
-          });
+      for (int row = 0; row < batch.count(); ) {
+        int from = row;
+        row = filling.call(() -> addSome(batch, from, chunks));
+        if (lanes.isFull()) {
+          sendWaveOf(waveBytes);
+        }
+      }
     } catch (RuntimeException e) {
       // If the wait was interrupted these rows are gone, so the rest must not commit either.
       failure = e;
       throw e;
     }
-    return chunk;
   }
 
-  /** Makes the streams fail, so that they read no more than a chunk in vain. */
+  private int addSome(Strings batch, int from, Deque<Chunk> chunks) {
+    if (failure != null) {
+      throw failure;
+    }
+    try {
+      return lanes.add(batch, from, shapesLike(batch), chunks);
+    } catch (RuntimeException | Error e) {
+      failure = rowsLost();
+      throw e;
+    }
+  }
+
+  private static PermacodeException rowsLost() {
+    return PermacodeException.unavailable(
+        "Some rows were lost when a stream failed. Start again with all of them.");
+  }
+
+  /** Makes the streams fail, so that they read no more in vain. */
   public void fail(RuntimeException cause) {
     failure = cause;
   }
@@ -198,14 +161,18 @@ public final class Waves implements AutoCloseable {
           finished ? "This is finished already." : "A stream has not been ended.");
     }
     finished = true;
-    idleBuilders.clear();
   }
 
   /** Sends the rows that have gathered, without waiting for more. */
   public void sendEarly() {
+    sendWaveOf(1);
+  }
+
+  private void sendWaveOf(long leastBytes) {
     filling.run(
+        Long.MAX_VALUE,
         () -> {
-          if (!chunks.isEmpty()) {
+          if (lanes.bytes() >= leastBytes) {
             sendWave(false);
           }
         });
@@ -213,78 +180,53 @@ public final class Waves implements AutoCloseable {
 
   public void sendLastWave(boolean markLast) {
     filling.run(
+        Long.MAX_VALUE,
         () -> {
-          if (failure == null && rowsHeld() != rows()) {
-            failure =
-                PermacodeException.unavailable(
-                    "Some rows were lost when a stream failed. Start again with all of them.");
+          // Counted apart, so that no kind of failure in a stream can leave a load short of rows.
+          if (failure == null && lanes.rows() != rows()) {
+            failure = rowsLost();
           }
           sendWave(markLast);
         });
-  }
-
-  /** Counted afresh, so that no kind of failure in a stream can leave a load short of rows. */
-  private long rowsHeld() {
-    return Stream.concat(waves.stream().flatMap(wave -> wave.chunks().stream()), chunks.stream())
-        .mapToLong(Chunk::rows)
-        .sum();
   }
 
   private void sendWave(boolean markLast) {
     if (failure != null) {
       throw failure;
     }
+    long bytes = lanes.bytes();
+    List<Lane> filled = lanes.take();
     try {
       if (waves.isEmpty() && bytes >= Math.min(LARGE_BYTES, waveBytes / 2)) {
         beforeLargeFirstWave.run();
       }
-      // A copy: after an interrupt other threads go on cutting, and must not find the wave empty.
-      WaveCutter cutter =
-          new WaveCutter(
-              scheduler,
-              shardMap.hash,
-              shapesLike(new Strings()),
-              List.copyOf(contents),
-              partitions,
-              nextNumbers,
-              markLast);
+      Cutter cutter =
+          new Cutter(scheduler, geometry, shapesLike(new Strings()), filled, nextNumbers, markLast);
       List<Piece> pieces = Collections.synchronizedList(new ArrayList<>());
       frames.forEach(
           cutter.groups(),
-          WaveCutter.Group::bytes,
+          Cutter.Group::bytes,
           groups -> {
             List<Piece> frame = cutter.cut(groups);
             send.accept(frame);
             pieces.addAll(frame);
           });
-      if (wantCodes) {
-        scheduler.parallel(chunks.size(), i -> chunks.get(i).keepPositions(contents.get(i), spool));
-        keepSpareKeys(cutter.distinct());
+      WayBack wayBack = wantCodes ? cutter.keepWayBack(spool) : null;
+      if (!wantCodes) {
+        cutter.giveBackAll();
       }
       roomForPieces -= pieces.size();
       waves.add(
           roomForPieces >= 0 || isFinished()
-              ? new Wave(List.copyOf(chunks), pieces, List.of(), cutter.distinct())
-              : new Wave(
-                  List.copyOf(chunks), List.of(), Shelf.of(pieces, spool), cutter.distinct()));
+              ? new Wave(pieces, List.of(), wayBack)
+              : new Wave(List.of(), Shelf.of(pieces, spool), wayBack));
     } catch (RuntimeException e) {
       // Half a wave can't be sent again, so nothing more may be.
       failure = e;
       throw e;
-    } finally {
-      chunks.clear();
-      contents.clear();
-      bytes = 0;
-    }
-  }
-
-  /** About as much of the last wave's memory as its codes will take. */
-  private void keepSpareKeys(int distinct) {
-    long wanted = isFinished() ? 12L * distinct : 0;
-    for (int i = 0; i < contents.size() && wanted > 0; i++) {
-      byte[] keys = contents.get(i).keys().bytes();
-      spareKeys.add(new SoftReference<>(keys));
-      wanted -= keys.length;
+    } catch (Error e) {
+      failure = rowsLost();
+      throw e;
     }
   }
 
@@ -329,12 +271,12 @@ public final class Waves implements AutoCloseable {
   }
 
   public void handOutCodes() {
-    List<byte[]> spare = spareKeys.stream().flatMap(keys -> Stream.ofNullable(keys.get())).toList();
-    for (int i = 0; wantCodes && i < waves.size(); i++) {
-      waves.get(i).handOutCodes(scheduler, spool, spare, i == waves.size() - 1);
-    }
-    spareKeys.clear();
+    // A wave gives its pages away as it goes, so none may be asked twice.
+    List<Wave> all = List.copyOf(waves);
     waves.clear();
+    for (int i = 0; i < all.size(); i++) {
+      all.get(i).handOutCodes(scheduler, spool, i == all.size() - 1);
+    }
   }
 
   @Override

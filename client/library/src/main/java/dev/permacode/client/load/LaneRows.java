@@ -1,0 +1,180 @@
+package dev.permacode.client.load;
+
+import dev.permacode.core.env.Spool;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.PackedCodes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Supplier;
+
+/** The slot of each row that went into one lane, in pages, and after the commit the row's code. */
+final class LaneRows {
+  private static final long[][] NO_CODES = {};
+
+  private final Geometry geometry;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private int count;
+
+  // Each of these replaces the one before. The last is only for waves that can't stay in memory.
+  private final List<int[]> filling = new ArrayList<>();
+  private List<Supplier<int[]>> slots = List.of();
+  private List<Supplier<byte[]>> storedCodes = List.of();
+
+  private Supplier<int[]> positionsOfBlocks = () -> new int[0];
+  private long[][] codesOfSlots = NO_CODES;
+  private AtomicIntegerArray unreadRows = new AtomicIntegerArray(0);
+  private final AtomicInteger unreadPages = new AtomicInteger();
+  private Runnable whenRead = () -> {};
+
+  LaneRows(Geometry geometry) {
+    this.geometry = geometry;
+  }
+
+  int count() {
+    return count;
+  }
+
+  void add(int[] slotOfRow, int rows) {
+    for (int done = 0, step; done < rows; done += step, count += step) {
+      int at = count & (geometry.pageLength() - 1);
+      if (at == 0) {
+        filling.add(Pages.INTS.take(geometry.pageLength()));
+      }
+      step = Math.min(rows - done, geometry.pageLength() - at);
+      System.arraycopy(slotOfRow, done, filling.get(filling.size() - 1), at, step);
+    }
+  }
+
+  /** An empty chunk after the last row. */
+  Chunk newChunk() {
+    Chunk chunk = new Chunk(this, count);
+    chunks.add(chunk);
+    return chunk;
+  }
+
+  boolean endsWith(Chunk chunk) {
+    return chunk.equals(lastChunk());
+  }
+
+  Chunk lastChunk() {
+    return chunks.get(chunks.size() - 1);
+  }
+
+  void giveBack() {
+    Pages.INTS.giveBack(filling);
+    filling.clear();
+  }
+
+  void keep(int[] blockPositions, Spool spool) {
+    positionsOfBlocks = spool.keep(blockPositions);
+    slots = filling.stream().map(spool::keep).toList();
+    filling.clear();
+  }
+
+  /** Takes the codes by the slots' positions, and says when it has no more use for them. */
+  void useCodes(long[][] codes, Runnable whenAllRead) {
+    int[] positions = positionsOfBlocks.get();
+    positionsOfBlocks = () -> positions;
+    unreadRows = new AtomicIntegerArray(slots.size());
+    for (int page = 0; page < slots.size(); page++) {
+      unreadRows.set(page, rowsIn(page));
+    }
+    unreadPages.set(slots.size());
+    whenRead = whenAllRead;
+    codesOfSlots = codes;
+  }
+
+  private int rowsIn(int page) {
+    return Math.min(geometry.pageLength(), count - (page << geometry.pageBits()));
+  }
+
+  void findMisses() {
+    long[] codes = new long[rowsIn(0)];
+    for (int page = 0, chunk = 0; page < slots.size(); page++) {
+      int[] slotOfRow = slots.get(page).get();
+      gather(slotOfRow, 0, rowsIn(page), codes);
+      for (int i = 0, rows = rowsIn(page); i < rows; i++) {
+        if (codes[i] == Codes.NONE && slotOfRow[i] != Lane.NO_SLOT) {
+          int row = (page << geometry.pageBits()) + i;
+          while (!chunks.get(chunk).noteMiss(row)) {
+            chunk++;
+          }
+        }
+      }
+    }
+  }
+
+  /** Looks the rows up now, so that the wave's codes need not be kept. */
+  void storeCodes(Spool spool) {
+    Reader reader = new Reader();
+    List<Supplier<byte[]>> stored = new ArrayList<>();
+    long[] codes = new long[0];
+    for (int page = 0, pages = slots.size(); page < pages; page++) {
+      codes = codes.length == rowsIn(page) ? codes : new long[rowsIn(page)];
+      reader.read(page << geometry.pageBits(), codes);
+      stored.add(spool.keep(PackedCodes.pack(codes)));
+    }
+    storedCodes = stored;
+  }
+
+  /** In two loops: the fewer instructions the second has, the more of its misses overlap. */
+  private void gather(int[] slotOfRow, int first, int rows, long[] into) {
+    int[] positions = positionsOfBlocks.get();
+    int blockBits = geometry.blockBits();
+    for (int i = 0; i < rows; i++) {
+      int slot = slotOfRow[first + i];
+      into[i] = positions[slot >>> blockBits] + (slot & ((1L << blockBits) - 1));
+    }
+    long[][] codes = codesOfSlots;
+    int pageBits = geometry.pageBits();
+    for (int i = 0; i < rows; i++) {
+      int position = (int) into[i];
+      into[i] = codes[position >>> pageBits][position & ((1 << pageBits) - 1)];
+    }
+  }
+
+  int rowsLeftInPage(int row) {
+    return geometry.pageLength() - (row & (geometry.pageLength() - 1));
+  }
+
+  /** Reads codes for one thread. No row may be read twice, since a page goes once all of it is. */
+  final class Reader {
+    private int pageInHand = -1;
+    private int[] slotOfRow = new int[0];
+    private byte[] packed = new byte[0];
+
+    /** Fills the array with the codes of rows that are all in one page. */
+    void read(int firstRow, long[] into) {
+      int page = firstRow >>> geometry.pageBits();
+      int first = firstRow & (geometry.pageLength() - 1);
+      if (!storedCodes.isEmpty()) {
+        packed = page == pageInHand ? packed : storedCodes.get(page).get();
+        PackedCodes.unpackRange(packed, first, into, 0, into.length);
+      } else if (codesOfSlots.length > 0 && unreadRows.get(page) >= into.length) {
+        slotOfRow = page == pageInHand ? slotOfRow : slots.get(page).get();
+        gather(slotOfRow, first, into.length, into);
+        if (unreadRows.addAndGet(page, -into.length) == 0) {
+          endPage(slotOfRow);
+        }
+      } else {
+        throw new IllegalStateException(
+            "Codes can be read only after a commit that asked for them.");
+      }
+      pageInHand = page;
+    }
+  }
+
+  private void endPage(int[] slotOfRow) {
+    Pages.INTS.giveBack(List.of(slotOfRow));
+    if (unreadPages.decrementAndGet() == 0) {
+      Runnable last = whenRead;
+      whenRead = () -> {};
+      codesOfSlots = NO_CODES;
+      slots = List.of();
+      positionsOfBlocks = () -> new int[0];
+      last.run();
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.permacode.client.load;
+
+import dev.permacode.core.strings.Shapes;
+import dev.permacode.core.strings.Strings;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The wave that is filling. No more streams add to it at once than it may have lanes. */
+final class Lanes {
+  private final Geometry geometry;
+  private final int most;
+  private final long waveBytes;
+  private final List<Lane> all = new ArrayList<>();
+  private final List<Lane> idle = new ArrayList<>();
+  private final AtomicLong bytes = new AtomicLong();
+  private final AtomicLong rows = new AtomicLong();
+
+  Lanes(Geometry geometry, int most, long waveBytes) {
+    this.geometry = geometry;
+    this.most = most;
+    this.waveBytes = waveBytes;
+  }
+
+  long bytes() {
+    return bytes.get();
+  }
+
+  boolean isFull() {
+    return bytes() >= waveBytes;
+  }
+
+  /** Of all waves so far. */
+  long rows() {
+    return rows.get();
+  }
+
+  /**
+   * Adds rows from {@code from} on to a stream's chunks until the wave is full, and says how far.
+   */
+  int add(Strings batch, int from, Shapes shapes, Deque<Chunk> chunks) {
+    if (isFull()) {
+      return from;
+    }
+    Chunk last = chunks.peekLast();
+    Lane lane = borrow(shapes, last);
+    if (last == null || lane.rows.count() == 0 || !lane.rows.endsWith(last)) {
+      last = lane.rows.newChunk();
+      chunks.add(last);
+    }
+    int row = from;
+    do {
+      long before = lane.rows.count() == 0 ? 0 : lane.bytes();
+      row = lane.add(batch, row);
+      bytes.addAndGet(lane.bytes() - before);
+    } while (row < batch.count() && !isFull());
+    last.grow(row - from);
+    rows.addAndGet(row - from);
+    // Not after a failure, which may have left it half changed.
+    giveBack(lane);
+    return row;
+  }
+
+  /**
+   * A stream keeps to its lane, which is in its core's cache, and takes another's only if it must.
+   */
+  private synchronized Lane borrow(Shapes shapes, @Nullable Chunk last) {
+    int free = -1;
+    for (int i = 0; i < idle.size(); i++) {
+      if (last != null && idle.get(i).rows.endsWith(last)) {
+        return idle.remove(i);
+      }
+      free = idle.get(i).rows.lastChunk().endsStream() ? i : free;
+    }
+    if (free < 0 && all.size() < most) {
+      Lane added = new Lane(geometry, shapes, all.size(), most);
+      all.add(added);
+      return added;
+    }
+    return idle.remove(Math.max(0, free));
+  }
+
+  private synchronized void giveBack(Lane lane) {
+    idle.add(lane);
+  }
+
+  /** Starts the next wave. No stream may be adding. */
+  synchronized List<Lane> take() {
+    List<Lane> taken = List.copyOf(all);
+    all.clear();
+    idle.clear();
+    bytes.set(0);
+    return taken;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.permacode.client.load;
+
+import java.lang.ref.SoftReference;
+import java.lang.reflect.Array;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Arrays that one wave leaves to the next, and one run to the next: new memory is slow to touch,
+ * and the collector would copy it. They are held softly, since no budget counts them (R12).
+ *
+ * <p>A page comes back only when its last user has ended well. After a failure some thread may
+ * still have it, so it is left to the collector.
+ */
+final class Pages<T> {
+  /** Smaller pages are for runs with little memory, and are not kept. */
+  static final int MOST_BITS = 15;
+
+  static final Pages<long[]> LONGS = new Pages<>(1 << MOST_BITS, long[]::new);
+  static final Pages<int[]> INTS = new Pages<>(1 << MOST_BITS, int[]::new);
+  static final Pages<byte[]> BYTES = new Pages<>(Long.BYTES << MOST_BITS, byte[]::new);
+
+  private final Deque<SoftReference<T>> idle = new ArrayDeque<>();
+  private final int keptLength;
+  private final IntFunction<T> maker;
+
+  private Pages(int keptLength, IntFunction<T> maker) {
+    this.keptLength = keptLength;
+    this.maker = maker;
+  }
+
+  /** Its content is unknown. */
+  T take(int length) {
+    T page = length == keptLength ? poll() : null;
+    return page != null ? page : maker.apply(length);
+  }
+
+  private synchronized @Nullable T poll() {
+    T page = null;
+    while (page == null && !idle.isEmpty()) {
+      page = idle.pop().get();
+    }
+    return page;
+  }
+
+  synchronized void giveBack(Iterable<T> pages) {
+    for (T page : pages) {
+      if (Array.getLength(page) == keptLength) {
+        idle.push(new SoftReference<>(page));
+      }
+    }
+  }
+}

@@ -28,6 +28,7 @@ class SchemaTest {
           WitnessEntry.class,
           CheckTimes.class,
           PackDirectory.class,
+          IndexDirectory.class,
           LogPage.class,
           Command.class,
           CatalogSnapshot.class,

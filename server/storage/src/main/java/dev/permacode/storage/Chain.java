@@ -89,7 +89,7 @@ public final class Chain {
     return true;
   }
 
-  /** Whether every index has passed its check, so that it can prove a miss (R4). */
+  /** Whether every slab has passed its check, so that it can prove a miss (R4). */
   public boolean isChecked() {
     return links.stream().allMatch(link -> link.slab().isChecked());
   }

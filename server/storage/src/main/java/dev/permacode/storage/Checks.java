@@ -29,14 +29,14 @@ public final class Checks {
     }
   }
 
-  /** Whether {@link #checkIndexes} or {@link #readReplacements} has anything to do. */
+  /** Whether {@link #checkSlabs} or {@link #readReplacements} has anything to do. */
   public boolean areDue() {
     return !holdings.replacementsToRead().isEmpty()
         || !holdings.shards().stream().allMatch(shard -> shard.chain().isChecked());
   }
 
-  /** Checks the indexes that have yet to be, before a miss has to wait for that (R4). */
-  public void checkIndexes(int threads) {
+  /** Checks the slabs that have yet to be, before a miss has to wait for that (R4). */
+  public void checkSlabs(int threads) {
     List<Link> unchecked =
         holdings.shards().stream()
             .flatMap(shard -> shard.chain().links().stream())
@@ -55,7 +55,7 @@ public final class Checks {
    * Returns how many such strings there are, or throws {@code DAMAGED}.
    */
   public long verify(Chain chain, long size) {
-    return SlabCheck.verify(spec, chain, size);
+    return ChainCheck.verify(holdings, chain, size);
   }
 
   /**

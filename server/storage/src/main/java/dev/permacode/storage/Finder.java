@@ -1,21 +1,49 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.index.Run;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Every search that a request makes, in one dictionary's shards. Reusable; not thread-safe. */
 public final class Finder {
+
+  private static final int LEAST_BATCH = 64;
+
   private final PackHoldings holdings;
-  private final KeyedHash hash;
-  private final ChainReader reader;
+  private final Indexes indexes;
+  private final KeyedHash secondHash;
+  private final Lookup first;
+  private @Nullable Lookup second;
 
-  /** The strings {@code from} to {@code to}, which are all of this chain's shard. */
-  public record Part(Chain chain, int from, int to) {}
+  /** So many keys' pages stay in the cache from their fetching until their use. */
+  private final int batch;
 
-  /** The outcome of a search in one shard. A <em>miss</em> is a string with no code. */
-  public final class Found {
+  /** The strings {@code from} to {@code to}, which are all of this shard. */
+  public record Part(int shard, Chain chain, int from, int to) {}
+
+  /**
+   * What a second search went through: the shard's strings with codes up to {@code size}, of which
+   * it counted {@code count} (R6).
+   */
+  public record Checked(long size, long count) {
+    /** Each by itself, so that a flipped bit leaves two numbers that don't agree. */
+    public Checked least(Checked other) {
+      return new Checked(Math.min(size, other.size), Math.min(count, other.count));
+    }
+  }
+
+  /** Strings that {@code hash} gave these hashes, and the indexes of those that were not found. */
+  record Misses(KeyedHash hash, Strings strings, long[] hashes, int[] keys) {}
+
+  /** The outcome of both searches in one shard. A <em>miss</em> is a string with no code. */
+  public static final class Found {
     /** For each string, or {@link Codes#NONE}. */
     public final long[] codes;
 
@@ -23,60 +51,142 @@ public final class Finder {
     public final int[] misses;
 
     public final int missCount;
-    private final Strings strings;
-    private final long[] hashes;
+    public final Checked checked;
 
-    private Found(Strings strings, long[] hashes, long[] codes) {
-      this.strings = strings;
-      this.hashes = hashes;
+    /** For each string that the second search found absent, its digest term. */
+    private final long[] terms;
+
+    private Found(long[] codes, long[] terms, Checked checked) {
       this.codes = codes;
+      this.terms = terms;
+      this.checked = checked;
       this.misses = new int[codes.length];
       int count = 0;
       for (int i = 0; i < codes.length; i++) {
         misses[count] = i;
-        count += codes[i] == Codes.NONE ? 1 : 0;
+        count += (int) ((codes[i] - 1) >>> 63);
       }
       this.missCount = count;
     }
 
-    /** The segment digest of the misses {@code from} to {@code to}, as they were searched for. */
+    /** The outcome for just these of the strings, in this order. */
+    public Found select(int[] indexes) {
+      return new Found(select(codes, indexes), select(terms, indexes), checked);
+    }
+
+    private static long[] select(long[] all, int[] indexes) {
+      long[] chosen = new long[indexes.length];
+      Arrays.setAll(chosen, i -> all[indexes[i]]);
+      return chosen;
+    }
+
+    /**
+     * The segment digest of the misses {@code from} to {@code to}. It fits only the very strings
+     * that were searched for twice, so it guards their way into a segment (R4).
+     */
     public long digestOfMisses(int from, int to) {
       long digest = 0;
       for (int i = from; i < to; i++) {
-        digest += hash.digestTerm(strings, misses[i], hashes[misses[i]]);
+        digest += terms[misses[i]];
       }
       return digest;
     }
   }
 
-  Finder(PackHoldings holdings, KeyedHash hash) {
+  Finder(PackHoldings holdings, KeyedHash hash, KeyedHash secondHash) {
     this.holdings = holdings;
-    this.hash = hash;
-    this.reader = new ChainReader(holdings.spec().shards());
+    this.indexes = holdings.indexes();
+    this.secondHash = secondHash;
+    this.first = new Lookup(holdings, hash, Run.Copy.FIRST);
+    this.batch = Math.max(LEAST_BATCH, holdings.cache().batchPages());
   }
 
   /**
-   * Looks for strings of one shard among the codes up to {@code size}. A hit is its own proof. A
-   * miss counts only once staging or {@link #confirmMisses} has looked again (R4).
+   * Looks for strings of one shard among the codes up to {@code size}, and again for those that it
+   * doesn't find (R4). They may come in any order, but segment order is the fastest.
    */
-  public Found find(Chain chain, long size, Strings strings, long[] hashes) {
-    long[] codes = find(List.of(new Part(chain, 0, hashes.length)), size, strings, hashes);
-    return new Found(strings, hashes, codes);
+  public Found findNew(int shard, Chain chain, long size, Strings strings, long[] hashes) {
+    long[] codes = find(List.of(new Part(shard, chain, 0, hashes.length)), size, strings, hashes);
+    SecondSearch search = new SecondSearch(holdings.spec(), holdings.shard(shard), chain, size);
+    Found found = new Found(codes, new long[codes.length], new Checked(size, search.count()));
+    Misses misses = new Misses(secondHash, strings, hashes, found.misses);
+    // Summed on both sides of the search, so that the terms are of what it looked for.
+    long before = noteTerms(found, misses);
+    confirm(search, new Part(shard, chain, 0, found.missCount), size, misses);
+    if (noteTerms(found, misses) != before) {
+      throw PermacodeException.damaged(
+          "A load's strings changed in memory. Test this machine's memory.");
+    }
+    return found;
   }
 
-  /** The codes alone, for many shards at once, so that their waits overlap. */
+  private long noteTerms(Found found, Misses misses) {
+    long sum = 0;
+    for (int i = 0; i < found.missCount; i++) {
+      int key = found.misses[i];
+      long term = secondHash.digestTerm(misses.strings, key, misses.hashes[key]);
+      found.terms[key] = term;
+      sum += term;
+    }
+    return sum;
+  }
+
+  /**
+   * The codes alone, for many shards at once, so that their waits overlap. A hit is its own proof.
+   * A miss counts only once {@link #confirmMisses} has looked again.
+   */
   public long[] find(List<Part> parts, long size, Strings strings, long[] hashes) {
-    long[] codes = new long[hashes.length];
-    List<ChainReader.Part> searches =
-        parts.stream().map(it -> new ChainReader.Part(it.chain, size, it.from, it.to)).toList();
-    reader.encode(searches, size, strings, hashes, codes);
-    return codes;
+    return indexes.reading(
+        () -> {
+          FirstSearch search = new FirstSearch(first, size, strings, hashes);
+          List<FirstSearch.Part> together = new ArrayList<>();
+          int room = batch;
+          for (Part part : parts) {
+            ShardIndex.View view = viewOf(part, size);
+            for (int from = part.from, step; from < part.to; from += step) {
+              step = Math.min(room, part.to - from);
+              together.add(new FirstSearch.Part(view, from, from + step));
+              room -= step;
+              if (room == 0) {
+                search.search(together);
+                together.clear();
+                room = batch;
+              }
+            }
+          }
+          search.search(together);
+          return search.codes();
+        });
   }
 
   /** Throws if one of the strings is there after all. They must have been hashed afresh. */
-  public void confirmMisses(int shard, Part misses, long size, Strings strings, long[] hashes) {
-    new SecondSearch(holdings.spec(), holdings.shard(shard), misses.chain, size)
-        .confirmMisses(strings, hashes, misses.from, misses.to);
+  public void confirmMisses(List<Part> parts, long size, Strings strings, long[] hashes) {
+    Misses misses =
+        new Misses(secondHash, strings, hashes, IntStream.range(0, hashes.length).toArray());
+    for (Part part : parts) {
+      ShardHolding holding = holdings.shard(part.shard);
+      confirm(new SecondSearch(holdings.spec(), holding, part.chain, size), part, size, misses);
+    }
+  }
+
+  /** The part is of the misses' keys. */
+  private void confirm(SecondSearch search, Part part, long size, Misses misses) {
+    if (second == null) {
+      second = new Lookup(holdings, secondHash, Run.Copy.SECOND);
+    }
+    Lookup lookup = second;
+    indexes.reading(
+        () -> {
+          ShardIndex.View view = viewOf(part, size);
+          for (int from = part.from, step; from < part.to; from += step) {
+            step = Math.min(batch, part.to - from);
+            search.confirmMisses(misses, from, from + step, view, lookup);
+          }
+        });
+  }
+
+  private ShardIndex.View viewOf(Part part, long size) {
+    return indexes.viewFor(holdings.shard(part.shard), part.chain, size, part.to - part.from);
   }
 
   /**
@@ -84,6 +194,6 @@ public final class Finder {
    * chain given for its row, and returns whether there was none.
    */
   public boolean decode(Chain[] chains, long[] codes, Strings into) {
-    return reader.decode(chains, codes, into);
+    return new ChainReader().decode(chains, codes, into);
   }
 }

@@ -110,6 +110,8 @@ public interface Holdings extends AutoCloseable {
    */
   Optional<Compaction> claimMerge(long maxBytes, boolean needsRoom);
 
+  IndexUpkeep indexUpkeep();
+
   // Checking and deleting.
 
   Checks checks();

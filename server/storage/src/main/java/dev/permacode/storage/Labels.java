@@ -150,8 +150,7 @@ public final class Labels {
       throw notInShard();
     }
     Slab slab = link.slab();
-    readerOf(slab)
-        .locate(ordinal, ordinal + 1, range -> slab.want(wanted, range.offset(), range.length()));
+    readerOf(slab).want(ordinal, ordinal + 1, wanted);
     return slab;
   }
 

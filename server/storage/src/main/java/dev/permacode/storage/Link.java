@@ -75,6 +75,15 @@ record Link(
     return adopted != null ? ordinalOf(codeAt(position)) : position;
   }
 
+  /** How many strings with codes come before the next segment after that string's. */
+  int endOfSegment(int position) {
+    try {
+      return adopted != null ? count() : slab.open().contents().spans().endOfSpan(position);
+    } catch (Numbering.Changed e) {
+      throw slab.markChanged();
+    }
+  }
+
   /** The strings that have a code. */
   int count() {
     if (adopted == null) {

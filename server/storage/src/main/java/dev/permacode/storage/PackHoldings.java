@@ -49,6 +49,9 @@ final class PackHoldings implements Holdings {
   private final Disk disk;
   private final DictionarySpec spec;
   private final KeyedHash hash;
+  private final KeyedHash secondHash;
+  private final Indexes indexes;
+  private final IndexUpkeep indexUpkeep;
   private final List<PackFile> files = new ArrayList<>();
   private final Set<String> unreadable = new TreeSet<>();
   private final List<Retired> retired = new ArrayList<>();
@@ -83,9 +86,13 @@ final class PackHoldings implements Holdings {
     this.disk = cache.disk();
     this.spec = spec;
     this.hash = spec.hash();
+    this.secondHash = spec.hash();
+    this.indexes = new Indexes(scheduler, this);
+    this.indexUpkeep = new IndexUpkeep(scheduler, this);
     place(placed);
     try {
-      for (String name : disk.list()) {
+      List<String> names = disk.list();
+      for (String name : names) {
         if (name.startsWith(spec.identity()) && name.endsWith(PackFile.SUFFIX)) {
           open(name).ifPresentOrElse(files::add, () -> noteUnreadable(name));
         }
@@ -93,6 +100,7 @@ final class PackHoldings implements Holdings {
       List<Slab> found = files.stream().flatMap(file -> file.slabs().stream()).toList();
       checkAlternatives(found);
       takeInSlabs(found);
+      indexes.open(names);
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -203,6 +211,7 @@ final class PackHoldings implements Holdings {
                     shard, shards.getOrDefault(shard, new ShardHolding(shard, spec.emptyHead()))));
     // Hashed, since every lookup asks, and still in order.
     shards = new LinkedHashMap<>(next);
+    indexes.noteChange();
     before.forEach(this::keepIfDeparted);
     keepLeftoversOf(
         next.keySet().stream()
@@ -357,6 +366,7 @@ final class PackHoldings implements Holdings {
     for (String name : retireUnused(progress, lastAttemptFound)) {
       disk.delete(name);
     }
+    indexes.sweep();
   }
 
   private synchronized List<String> retireUnused(Progress progress, long lastAttemptFound) {
@@ -435,7 +445,16 @@ final class PackHoldings implements Holdings {
 
   @Override
   public Finder newFinder() {
-    return new Finder(this, hash);
+    return new Finder(this, hash, secondHash);
+  }
+
+  Indexes indexes() {
+    return indexes;
+  }
+
+  @Override
+  public IndexUpkeep indexUpkeep() {
+    return indexUpkeep;
   }
 
   @Override
@@ -494,11 +513,12 @@ final class PackHoldings implements Holdings {
 
   @Override
   public long bytes() {
-    return files().stream().mapToLong(PackFile::size).sum();
+    return files().stream().mapToLong(PackFile::size).sum() + indexes.bytes();
   }
 
   @Override
   public synchronized void close() {
+    indexes.close();
     files.forEach(PackFile::close);
     retired.forEach(file -> file.file().close());
   }

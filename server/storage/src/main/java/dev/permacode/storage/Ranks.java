@@ -5,12 +5,10 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a chain by <em>rank</em>: the number of the shard's committed strings that have a lower
- * code. A string has the same rank on every replica, whatever was merged, dropped or repaired. Not
- * thread-safe.
+ * code. A string has the same rank on every replica, whatever was merged, dropped or repaired.
  */
 final class Ranks {
   /** Takes the strings {@code from} to {@code to}, whose ranks count up from the one given. */
@@ -24,7 +22,24 @@ final class Ranks {
   /** The rank of each link's first string, and then the chain's count. */
   private final long[] starts;
 
-  private @Nullable SlabReader reader;
+  /** One link, whose strings have the ranks {@code start} to {@code end}. */
+  record Place(Ranks ranks, Link link, long start, long end, boolean hasDrops) {
+    Slab slab() {
+      return link.slab();
+    }
+
+    boolean has(Ranks of, long rank) {
+      return of.equals(ranks) && rank >= start && rank < end;
+    }
+
+    int ordinalOf(long rank) {
+      return hasDrops ? link.ordinalAt((int) (rank - start)) : (int) (rank - start);
+    }
+
+    long endOfSegment(long rank) {
+      return start + link.endOfSegment((int) (rank - start));
+    }
+  }
 
   Ranks(Chain chain) {
     this.chain = chain;
@@ -35,22 +50,45 @@ final class Ranks {
     }
   }
 
+  Chain chain() {
+    return chain;
+  }
+
+  long count() {
+    return starts[links.size()];
+  }
+
   /** How many strings have a code up to {@code size}. */
   long countThrough(long size) {
-    return Link.countThrough(chain.between(0, size), size);
+    int whole = links.size();
+    while (whole > 0 && links.get(whole - 1).last().size() > size) {
+      whole--;
+    }
+    return starts[whole] + (whole < links.size() ? links.get(whole).countThrough(size) : 0);
+  }
+
+  Place placeOf(long rank) {
+    int number = linkOf(rank);
+    Link link = links.get(number);
+    long count = starts[number + 1] - starts[number];
+    return new Place(
+        this, link, starts[number], starts[number + 1], count != link.slab().header().count());
+  }
+
+  /** A bound on the segments that the ranks {@code from} to {@code to} are in, with no read. */
+  long mostSegmentsIn(long from, long to) {
+    long segments = 0;
+    for (int i = linkOf(from); starts[i] < to; i++) {
+      Link link = links.get(i);
+      long before = i == 0 ? 0 : links.get(i - 1).last().version();
+      segments += link.adopted() != null ? 1 : link.last().version() - before;
+    }
+    return Math.min(segments, to - from);
   }
 
   long codeOf(long rank) {
     int link = linkOf(rank);
     return links.get(link).codeAt((int) (rank - starts[link]));
-  }
-
-  /** Whether the string of this rank is the given one. */
-  boolean holds(long rank, Strings strings, int index) {
-    int link = linkOf(rank);
-    Slab slab = links.get(link).slab();
-    reader = reader == null ? new SlabReader(slab) : reader.moveTo(slab);
-    return reader.holds(ordinalOf(link, rank), strings, index);
   }
 
   /** Shows the strings of the ranks {@code from} to {@code to} in order, a block at a time. */

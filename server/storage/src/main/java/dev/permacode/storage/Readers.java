@@ -63,4 +63,9 @@ final class Readers {
   boolean mayRead(PackFile file, long retirement) {
     return reading.stream().anyMatch(reader -> reader.mayRead(file, retirement));
   }
+
+  /** Whether any reader began before that moment. */
+  boolean anyFromBefore(long retirement) {
+    return reading.stream().anyMatch(reader -> reader.retirementsBefore < retirement);
+  }
 }

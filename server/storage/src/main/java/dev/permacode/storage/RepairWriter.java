@@ -3,11 +3,8 @@ package dev.permacode.storage;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.DictionarySpec;
-import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.core.strings.UniformSort;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /** Rebuilds committed segments from their strings, which must match the catalog's digests (R9). */
 public final class RepairWriter {
@@ -16,12 +13,11 @@ public final class RepairWriter {
   private final SlabWriter slab;
   private final SegmentProof proof;
   private final Spans.Builder spans = new Spans.Builder();
-  private final LongStream.Builder unsortedEntries = LongStream.builder();
   private int step;
 
   /** Consecutive segments that a shard lacks. If there are several, they are small. */
   public record Gap(int shard, long parentDigest, List<Step> steps) {
-    static final int MAX_SORTED_IN_MEMORY = 1 << 17;
+    static final int MOST_STRINGS = 1 << 17;
   }
 
   RepairWriter(PackWriter pack, Gap gap) {
@@ -56,12 +52,6 @@ public final class RepairWriter {
   public void add(Strings strings) {
     long[] hashes = spec.hash().ofAll(strings);
     for (int i = 0; i < hashes.length; i++) {
-      long entry = IndexBlock.entry(KeyedHash.placeInRange(hashes[i], spec.shards()), slab.count());
-      if (gap.steps().size() == 1) {
-        slab.addEntry(entry);
-      } else {
-        unsortedEntries.add(entry);
-      }
       slab.add(strings, i);
       proof.add(strings, i, hashes[i]);
       Change.Segment segment = gap.steps().get(step).segment();
@@ -82,11 +72,6 @@ public final class RepairWriter {
   }
 
   public void finish() {
-    long[] entries = unsortedEntries.build().toArray();
-    long[] sorted = new UniformSort().sort(entries, entries.length);
-    for (int i = 0; i < entries.length; i++) {
-      slab.addEntry(sorted[i]);
-    }
     Step last = gap.steps().getLast();
     slab.finish(
         new SlabHeader.Merged(gap.parentDigest(), last.segment().shardDigest(), last.head()),

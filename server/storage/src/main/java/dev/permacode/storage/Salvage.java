@@ -13,15 +13,15 @@ final class Salvage {
   private final Strings strings = new Strings();
   private int lastUsed;
 
-  private Salvage(List<Link> links, int shards) {
+  private Salvage(List<Link> links) {
     this.links = links;
-    this.reader = new ChainReader(shards);
+    this.reader = new ChainReader();
   }
 
   /** See {@link Holdings#salvage}. */
   static Strings read(PackHoldings holdings, int shard, long[] firstCodes, int[] counts) {
     List<Link> links = holdings.find(shard).map(ShardHolding::committed).orElse(List.of());
-    return new Salvage(links, holdings.spec().shards()).read(firstCodes, counts);
+    return new Salvage(links).read(firstCodes, counts);
   }
 
   /**
@@ -30,7 +30,7 @@ final class Salvage {
    */
   static Strings readUnconfirmed(
       PackHoldings holdings, int shard, long[] firstCodes, int[] counts) {
-    return new Salvage(holdings.unconfirmedOf(shard), holdings.spec().shards())
+    return new Salvage(holdings.unconfirmedOf(shard))
         .read(Arrays.copyOf(firstCodes, Math.min(1, counts.length)), counts);
   }
 

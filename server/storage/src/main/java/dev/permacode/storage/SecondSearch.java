@@ -5,91 +5,95 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.index.Outline.Cell;
+import dev.permacode.storage.index.Run;
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Looks again for strings that a {@link ChainReader} missed in one shard, since a bit can flip in a
- * search (R4). It has a loop of its own, and its own copies of pages and of slabs' contents, and it
- * uses only indexes that have passed a {@link SlabCheck}. Callers hash the strings afresh.
+ * Looks again for strings that a {@link FirstSearch} missed in one shard, since a bit can flip in a
+ * search (R4). It has a loop of its own, and its own copies of ranks, pages, outlines and slabs'
+ * contents. It goes only by slabs that have passed a {@link SlabCheck}.
  */
 final class SecondSearch {
+
   private static final System.Logger LOG = System.getLogger(SecondSearch.class.getName());
 
   private final DictionarySpec spec;
   private final ShardHolding holding;
-  private final List<Link> links;
+  private final Ranks ranks;
   private final long size;
+  private final long count;
 
   /** Among the chain's strings with codes up to {@code size}. */
   SecondSearch(DictionarySpec spec, ShardHolding holding, Chain chain, long size) {
+    this.spec = spec;
+    this.holding = holding;
     if (chain.through().size() < size) {
       throw PermacodeException.unavailable("Shard " + holding.shard() + " is still catching up.");
     }
     if (!chain.isIntact()) {
-      throw doubt(spec, holding, "The list of slabs of shard %d of '%s' has changed in memory.");
+      throw doubt("The list of slabs of shard %d of '%s' has changed in memory.");
     }
-    this.spec = spec;
-    this.holding = holding;
-    this.links = chain.between(0, size);
+    chain.between(0, size).forEach(link -> SlabCheck.require(spec, link));
+    this.ranks = new Ranks(chain);
     this.size = size;
-  }
-
-  long size() {
-    return size;
+    this.count = ranks.countThrough(size);
   }
 
   /** How many strings it searches among, which every whole replica can work out too. */
   long count() {
-    return Link.countThrough(links, size);
+    return count;
   }
 
-  /** Throws if one of the strings {@code from} to {@code to} is there, and doubts the shard. */
-  void confirmMisses(Strings strings, long[] hashes, int from, int to) {
-    if (links.isEmpty()) {
-      return;
-    }
-    links.forEach(link -> SlabCheck.require(spec, link));
-    SlabReader reader = new SlabReader(links.getFirst().slab(), Slab::openAgain);
-    for (Link link : links) {
-      boolean found;
-      try {
-        found = holdsAny(link, reader.moveTo(link.slab()), strings, hashes, from, to);
-      } catch (IndexOutOfBoundsException e) {
-        throw link.slab().markChanged();
-      }
-      if (found) {
-        throw doubt(spec, holding, "Two searches of shard %d of '%s' disagree.");
-      }
+  /** Throws if the string of one of the keys {@code from} to {@code to} is there. */
+  void confirmMisses(Finder.Misses misses, int from, int to, ShardIndex.View view, Lookup lookup) {
+    Strings strings = misses.strings();
+    long[] hashes = misses.hashes();
+    long covered = Math.min(view.covered(), count);
+    lookup.clear();
+    lookup.probe(probesOf(view.runs(), covered, from, to), hashes, misses.keys());
+    lookup.compareMatches(strings, hashes, (key, code) -> requireMiss(misses, key, code));
+    Cell rest = Cell.anywhereIn(covered, count);
+    for (int i = from; covered < count && i < to; i++) {
+      int key = misses.keys()[i];
+      requireMiss(misses, key, lookup.codeIn(ranks, rest, strings, hashes, key));
     }
   }
 
-  private static PermacodeException doubt(DictionarySpec spec, ShardHolding holding, String form) {
+  private List<Lookup.Probe> probesOf(List<Run> runs, long covered, int from, int to) {
+    List<Lookup.Probe> probes = new ArrayList<>();
+    for (long reached = 0; reached < covered; ) {
+      if (probes.size() == runs.size() || runs.get(probes.size()).firstRank() != reached) {
+        throw doubt("The index of shard %d of '%s' has a gap.");
+      }
+      Run run = runs.get(probes.size());
+      run.requireIntact();
+      probes.add(new Lookup.Probe(ranks, run, from, to));
+      reached = run.endRank();
+    }
+    return probes;
+  }
+
+  private void requireMiss(Finder.Misses misses, int key, long code) {
+    boolean found = code != Codes.NONE && code <= size;
+    if (found) {
+      throw doubt("Two searches of shard %d of '%s' disagree.");
+    }
+    // Both searches compared these bytes, which may have changed since they were hashed.
+    KeyedHash hash = misses.hash();
+    if (hash.of(misses.strings(), key) != misses.hashes()[key]) {
+      throw PermacodeException.damaged(
+          "A string changed while it was looked for. Test this machine's memory.");
+    }
+  }
+
+  private PermacodeException doubt(String form) {
+    holding.index.dropFrom(0);
     holding.doubt();
     String fault = form.formatted(holding.shard(), spec.name()) + " Test this machine's memory.";
     LOG.log(Level.WARNING, fault);
     return PermacodeException.damaged(fault);
-  }
-
-  private boolean holdsAny(
-      Link link, SlabReader slab, Strings strings, long[] hashes, int from, int to) {
-    int shards = spec.shards();
-    IndexBlock block = slab.contents().index().getFirst();
-    for (int i = from; i < to; i++) {
-      long fingerprint = KeyedHash.placeInRange(hashes[i], shards);
-      // Strings mostly come in order, and one that falls inside a block can be in no other.
-      if (fingerprint <= block.first() || fingerprint >= block.last()) {
-        List<IndexBlock> index = slab.contents().index();
-        block = index.get(Math.min(slab.seek(fingerprint), index.size() - 1));
-      } else if (slab.passFilter(block, fingerprint) == 0) {
-        continue;
-      }
-      int ordinal = slab.find(strings, i, fingerprint);
-      long code = ordinal == SlabReader.ABSENT ? Codes.NONE : link.codeOf(ordinal);
-      if (code != Codes.NONE && code <= size) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -22,7 +22,7 @@ final class SeedCheck {
     for (Slab slab :
         slabs.stream().sorted(Comparator.comparingLong(each -> each.header().length())).toList()) {
       try {
-        SlabCheck.check(spec, linkOf(slab), (_, _, _, _, _) -> {});
+        SlabCheck.check(spec, linkOf(slab));
         return false;
       } catch (PermacodeException e) {
         e.rethrowUnless(PermacodeException.Kind.DAMAGED);

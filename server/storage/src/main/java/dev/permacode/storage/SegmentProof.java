@@ -41,6 +41,10 @@ final class SegmentProof {
     return count;
   }
 
+  long shardDigest() {
+    return shardDigest;
+  }
+
   void endSegment(long firstCode) {
     shardDigest = Digests.extendShard(shardDigest, firstCode, count, segmentDigest);
     segmentDigest = 0;

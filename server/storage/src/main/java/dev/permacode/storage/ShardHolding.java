@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Everything that this node has of one shard. Readers need no lock: the chain is replaced whole.
  */
 public final class ShardHolding {
+  final ShardIndex index;
+
   private final int shard;
   private final Head empty;
   private volatile Chain chain;
@@ -48,6 +50,7 @@ public final class ShardHolding {
   ShardHolding(int shard, Head empty) {
     this.shard = shard;
     this.empty = empty;
+    this.index = new ShardIndex(empty);
     this.chain = new Chain(List.of(), empty);
   }
 
@@ -258,7 +261,7 @@ public final class ShardHolding {
       }
       count += step.segment().count();
       if (!missing.isEmpty()
-          && (count > RepairWriter.Gap.MAX_SORTED_IN_MEMORY || usable(step.staging()) != null)) {
+          && (count > RepairWriter.Gap.MOST_STRINGS || usable(step.staging()) != null)) {
         break;
       }
       missing.add(step);

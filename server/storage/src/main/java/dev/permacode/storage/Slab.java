@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Immutable strings of one shard, in code order, with their index. Once a read has failed its
- * checksum, the slab stays marked as damaged until it is replaced, or reads well again.
+ * Immutable strings of one shard, in code order. Once a read has failed its checksum, the slab
+ * stays marked as damaged until it is replaced, or reads well again.
  */
 final class Slab {
   private static final AtomicLong MARKINGS = new AtomicLong();
@@ -34,7 +34,7 @@ final class Slab {
   /** What a {@link SlabCheck} found under sound checksums. No later read can undo it. */
   private volatile boolean wrongStrings;
 
-  private volatile boolean wrongIndex;
+  private volatile boolean misleading;
 
   /** Whether it has passed a {@link SlabCheck}, here or on the node that it was copied from. */
   private volatile boolean checked;
@@ -261,11 +261,11 @@ final class Slab {
 
   /** Whether it is damaged in a way that reading well again would disprove. */
   boolean mayRecover() {
-    return damaged && !wrongStrings && !wrongIndex;
+    return damaged && !wrongStrings && !misleading;
   }
 
   void recover() {
-    damaged = wrongStrings || wrongIndex;
+    damaged = wrongStrings || misleading;
   }
 
   boolean hasWrongStrings() {
@@ -278,8 +278,8 @@ final class Slab {
     return markDamaged("has strings that do not match their digest");
   }
 
-  PermacodeException markWrongIndex(String fault) {
-    wrongIndex = true;
+  PermacodeException markMisleading(String fault) {
+    misleading = true;
     checked = false;
     return markDamaged(fault);
   }
@@ -287,7 +287,7 @@ final class Slab {
   /** For when what is kept of it in memory makes no sense. */
   PermacodeException markChanged() {
     forgetContents();
-    return markWrongIndex("has changed in memory");
+    return markMisleading("has changed in memory");
   }
 
   PermacodeException markDamaged(String fault) {

@@ -1,6 +1,5 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionarySpec;
@@ -8,39 +7,38 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
-import java.util.List;
-import java.util.function.Supplier;
+import dev.permacode.storage.index.Outline.Boundary;
+import dev.permacode.storage.index.RunBuilder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Rereads a slab whole: its strings against its digest, and its index against them. A checksum says
- * only that a page is as it was sealed, so no index proves a miss until it has passed this (R4).
+ * Rereads a slab's strings against its digest. A checksum says only that a page is as it was
+ * sealed, so no slab is indexed, or proves a miss, until it has passed this (R4).
  */
 final class SlabCheck {
+
   private final DictionarySpec spec;
   private final Link link;
   private final Slab slab;
-
   private final Spans segments;
   private final SegmentProof proof;
-  private final SlabReader index;
+  private final @Nullable RunBuilder index;
+  private final SlabScan scan;
   private int segment;
-  private int stringsRead;
-  private int blocksRead;
-  private long entriesRead;
-  private long lastEntry = -1;
-  private boolean indexIsSound = true;
 
-  /** A term for the entry that each string should have, less one for each entry that there is. */
-  private long balance;
-
-  private SlabCheck(DictionarySpec spec, Link link) {
+  /** From the segment that starts at an ordinal, where the shard has the given digest. */
+  private SlabCheck(
+      DictionarySpec spec, Link link, int ordinal, long digest, @Nullable RunBuilder index) {
     this.spec = spec;
     this.link = link;
     this.slab = link.slab();
-
     this.segments = segmentsOf(link);
-    this.proof = new SegmentProof(spec, slab.header().shard(), link.parentDigest());
-    this.index = new SlabReader(slab);
+    this.proof = new SegmentProof(spec, slab.header().shard(), digest);
+    this.index = index;
+    this.scan = new SlabScan(slab, spec.hash(), ordinal, slab.header().count(), Priority.UPKEEP);
+    this.segment =
+        ordinal == 0 ? 0 : Spans.floor(Arrays.binarySearch(segments.ordinals(), ordinal));
   }
 
   /** Checks a slab unless it has passed already. Whoever else needs it meanwhile waits. */
@@ -53,107 +51,109 @@ final class SlabCheck {
               throw PermacodeException.unavailable(
                   "Shard " + slab.header().shard() + " is being repaired.");
             } else if (!slab.isChecked()) {
-              check(spec, link, (_, _, _, _, _) -> {});
+              check(spec, link);
             }
           });
     }
   }
 
-  /**
-   * Throws {@code DAMAGED}, and marks the slab, if anything is wrong.
-   *
-   * @param visitor is shown the strings on the way
-   */
-  static void check(DictionarySpec spec, Link link, SlabScan.Visitor visitor) {
-    Slab slab = link.slab();
-    SlabCheck check = parsing(slab, () -> new SlabCheck(spec, link));
-    SlabScan scan = new SlabScan(slab, spec.hash(), 0, slab.header().count(), Priority.UPKEEP);
-    while (parsing(slab, () -> check.takeNext(scan))) {
-      scan.show(visitor);
-    }
-    check.finish();
+  /** Throws {@code DAMAGED}, and marks the slab, if anything is wrong. */
+  static void check(DictionarySpec spec, Link link) {
+    check(spec, link, null);
   }
 
-  /** Bytes that are wrong under a sound checksum can trip their reader in any way. */
-  private static <T> T parsing(Slab slab, Supplier<T> reading) {
+  private static void check(DictionarySpec spec, Link link, @Nullable RunBuilder index) {
+    if (!proves(spec, link, 0, link.parentDigest(), index)) {
+      throw blame(spec, link);
+    }
+    link.slab().markChecked();
+  }
+
+  /** The fault may have been in memory, and these strings may be the only copy. */
+  private static PermacodeException blame(DictionarySpec spec, Link link) {
+    link.slab().forgetContents();
+    return proves(spec, link, 0, link.parentDigest(), null)
+        ? link.slab().markChanged()
+        : link.slab().markWrongStrings();
+  }
+
+  /** Checks a link from a boundary on, and gives its strings to a builder on the way. */
+  static void index(DictionarySpec spec, Ranks.Place place, Boundary start, RunBuilder index) {
+    if (start.rank() == place.start()) {
+      check(spec, place.link(), index);
+    } else if (!proves(spec, place.link(), place.ordinalOf(start.rank()), start.digest(), index)) {
+      throw blame(spec, place.link());
+    }
+  }
+
+  /** Whether a chain's shard had this digest at this rank. Inside a slab, the rest of it tells. */
+  static boolean passesThrough(DictionarySpec spec, Ranks ranks, Boundary boundary) {
+    if (boundary.rank() == 0) {
+      return true;
+    }
+    Ranks.Place place = ranks.placeOf(boundary.rank() - 1);
+    if (boundary.rank() == place.end()) {
+      return boundary.digest() == place.link().digest();
+    } else if (proves(
+        spec, place.link(), place.ordinalOf(boundary.rank()), boundary.digest(), null)) {
+      return true;
+    }
+    check(spec, place.link());
+    return false;
+  }
+
+  private static boolean proves(
+      DictionarySpec spec, Link link, int ordinal, long digest, @Nullable RunBuilder index) {
     try {
-      return reading.get();
+      return new SlabCheck(spec, link, ordinal, digest, index).proves();
     } catch (RuntimeException e) {
-      // A file that could not be read says nothing of what it holds.
+      // A file that could not be read or written says nothing of what this one holds.
       if (e instanceof PermacodeException known
-          && (known.kind() == Kind.UNAVAILABLE || slab.isDamaged())) {
+          && (known.kind() == Kind.UNAVAILABLE
+              || known.kind() == Kind.DISK_FULL
+              || link.slab().isDamaged())) {
         throw e;
       }
-      throw slab.markWrongStrings();
+      // Bytes that are wrong under a sound checksum can trip their reader in any way.
+      return false;
     }
   }
 
-  /** Checks every slab of a chain too. See {@link Checks#verify}. */
-  static long verify(DictionarySpec spec, Chain chain, long size) {
-    ChainReader reader = new ChainReader(spec.shards());
-    List<Link> links = chain.between(0, size);
-    links.forEach(link -> require(spec, link));
-    Ranks ranks = new Ranks(chain);
-    for (int number = 0; number < links.size(); number++) {
-      Link link = links.get(number);
-      long[] misencoded = {Codes.NONE};
-      Ranks.Visitor encoding =
-          (strings, hashes, from, to, firstRank) -> {
-            long[] encoded = new long[to];
-            reader.encode(chain, size, strings, hashes, from, to, encoded);
-            for (int i = from; i < to; i++) {
-              long code = ranks.codeOf(firstRank + i - from);
-              // One string of each block is also read back on its own, as a decode would.
-              if ((code <= size && encoded[i] != code)
-                  || (i == from && !ranks.holds(firstRank, strings, i))) {
-                misencoded[0] = code;
-              }
-            }
-          };
-      link.slab().forgetPages();
-      check(spec, link, ranks.ranking(number, encoding));
-      if (misencoded[0] != Codes.NONE) {
-        throw link.slab()
-            .markWrongIndex("has a string that doesn't encode to its code " + misencoded[0]);
-      }
-    }
-    return ranks.countThrough(size);
-  }
-
-  /** Takes a block of strings, and as much of the index, so that a slab is read once, in order. */
-  private boolean takeNext(SlabScan scan) {
-    boolean more = scan.next();
-    if (more) {
+  private boolean proves() {
+    while (scan.next()) {
       scan.show(this::addStrings);
     }
-    List<IndexBlock> blocks = index.contents().index();
-    while (indexIsSound
-        && blocksRead < blocks.size()
-        && (!more || entriesRead + blocks.get(blocksRead).count() <= stringsRead)) {
-      indexIsSound = isSound(blocks.get(blocksRead++));
-    }
-    return more;
+    return segment == segments.count() && proof.proves(link.digest());
   }
 
   private void addStrings(Strings strings, long[] hashes, int from, int to, int firstOrdinal) {
-    for (int i = from; i < to; i++) {
+    boolean hasDrops = link.count() != slab.header().count();
+    for (int i = from; i < to && segment < segments.count(); i++) {
       int ordinal = firstOrdinal + i;
-      long fingerprint = KeyedHash.placeInRange(hashes[i], spec.shards());
-      balance += Digests.mix(IndexBlock.entry(fingerprint, ordinal));
-      if (segment < segments.count() && isNumbered(ordinal)) {
-        proof.add(strings, i, hashes[i]);
+      if (hasDrops ? link.codeOf(ordinal) != Codes.NONE : ordinal >= segments.ordinals()[segment]) {
+        add(strings, i, hashes[i]);
         if (ordinal + 1 == segments.ordinals()[segment] + segments.lengths()[segment]) {
-          proof.endSegment(segments.codes()[segment++]);
+          endSegment();
         }
       }
     }
-    stringsRead += to - from;
   }
 
-  private boolean isNumbered(int ordinal) {
-    return link.adopted() == null
-        ? ordinal >= segments.ordinals()[segment]
-        : link.count() == slab.header().count() || link.codeOf(ordinal) != Codes.NONE;
+  private void add(Strings strings, int i, long hash) {
+    if (index != null) {
+      if (proof.count() == 0) {
+        index.beginSegment(link.adopted() == null ? segments.lengths()[segment] : link.count());
+      }
+      index.add(KeyedHash.placeInRange(hash, spec.shards()));
+    }
+    proof.add(strings, i, hash);
+  }
+
+  private void endSegment() {
+    proof.endSegment(segments.codes()[segment++]);
+    if (index != null) {
+      index.endSegment(proof.shardDigest());
+    }
   }
 
   /** A merged slab has a span for each segment; a staged one is one segment, drops and all. */
@@ -165,36 +165,5 @@ final class SlabCheck {
     Spans.Builder whole = new Spans.Builder();
     whole.add(0, adopted.endThrough(adopted.lastCode()), adopted.firstCode());
     return whole.build();
-  }
-
-  /** Whether the entries rise between the block's bounds, and its filters lead to each. */
-  private boolean isSound(IndexBlock block) {
-    if (!block.fitsBefore(slab.header().contentsOffset())) {
-      return false;
-    }
-    boolean sound = IndexBlock.fingerprintOf(index.entry(block, 0)) == block.first();
-    for (int number = 0; sound && number < block.count(); number++) {
-      long entry = index.entry(block, number);
-      long fingerprint = IndexBlock.fingerprintOf(entry);
-      sound = entry > lastEntry && fingerprint <= block.last();
-      long range = sound ? index.passFilter(block, fingerprint) : 0;
-      long end = range >>> Integer.SIZE;
-      sound = Integer.toUnsignedLong((int) range) <= number && number < end && end <= block.count();
-      lastEntry = entry;
-      balance -= Digests.mix(entry);
-    }
-    entriesRead += block.count();
-    return sound && IndexBlock.fingerprintOf(lastEntry) == block.last();
-  }
-
-  /** The strings first: if they are right, a repair can rebuild the rest from them. */
-  private void finish() {
-    if (segment < segments.count() || !proof.proves(link.digest())) {
-      throw slab.markWrongStrings();
-    }
-    if (!indexIsSound || balance != 0) {
-      throw slab.markWrongIndex("has an index that does not match its strings");
-    }
-    slab.markChecked();
   }
 }

@@ -1,37 +1,39 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.Bytes;
+import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Label;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
+import dev.permacode.storage.cache.Ranges;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Finds and reads strings in one slab at a time. Fastest in rising order. Not thread-safe. */
+/** Reads strings in one slab at a time. Fastest in rising order. Not thread-safe. */
 final class SlabReader {
-  static final int ABSENT = -1;
 
   /** Enough for the headers of nearly all blocks. */
   private static final int HEADER_BYTES = 4 << 10;
 
-  private final PageWindow lines = new PageWindow();
-  private final PageWindow entries = new PageWindow();
+  private static final int MOST_BYTES_TO_SKIP = 16 << 10;
+  private static final int[] NO_OFFSETS = {};
+
   private final PageWindow offsets = new PageWindow();
   private final PageWindow data = new PageWindow();
   private final Strings stored = new Strings(1, 128);
   private final Function<Slab, Slab.Opened> opener;
+  private final boolean fromDisk;
   private Slab slab;
   private Slab.Opened opened;
   private int stringBlock;
 
   SlabReader(Slab slab) {
-    this(slab, Slab::open);
+    this(slab, Slab::open, false);
   }
 
-  SlabReader(Slab slab, Function<Slab, Slab.Opened> opener) {
+  /** {@code fromDisk}: it skips keys to find one, since its block's table would take a read. */
+  SlabReader(Slab slab, Function<Slab, Slab.Opened> opener, boolean fromDisk) {
+    this.fromDisk = fromDisk;
     this.opener = opener;
     this.slab = slab;
     this.opened = opener.apply(slab);
@@ -48,71 +50,47 @@ final class SlabReader {
   }
 
   private void rewind() {
-    lines.moveTo(slab);
-    entries.moveTo(slab);
+
     offsets.moveTo(slab);
     data.moveTo(slab);
     stringBlock = 0;
   }
 
-  /** The lowest ordinal of a string equal to the given one, or {@link #ABSENT}. */
-  int find(Strings strings, int index, long fingerprint) {
-    List<IndexBlock> blocks = opened.contents().index();
-    // Equal fingerprints may run on into the next block.
-    for (int next = seek(fingerprint);
-        next < blocks.size() && blocks.get(next).first() <= fingerprint;
-        next++) {
-      IndexBlock block = blocks.get(next);
-      long range = passFilter(block, fingerprint);
-      for (int number = (int) range; number < (int) (range >>> 32); number++) {
-        long entry = entry(block, number);
-        if (IndexBlock.fingerprintOf(entry) == fingerprint
-            && holds(IndexBlock.ordinalOf(entry), strings, index)) {
-          return IndexBlock.ordinalOf(entry);
-        }
+  boolean holds(int ordinal, Strings strings, int index) {
+    return readOne(ordinal).equal(0, strings, index);
+  }
+
+  long hashAt(int ordinal, KeyedHash hash) {
+    return hash.of(readOne(ordinal), 0);
+  }
+
+  private Strings readOne(int ordinal) {
+    stored.clear();
+    PackedBlock header = enterBlockOf(ordinal);
+    int index = indexInBlock(ordinal);
+    if (fromDisk && header.hasOffsets()) {
+      header.read(offsets, data, keyOffsets(), blockOffset(), index, index + 1, stored);
+    } else {
+      header.read(offsets, data, blockOffset(), index, stored);
+    }
+    return stored;
+  }
+
+  /** Adds the bytes that {@link #holds} and {@link #hashAt} need for these strings. */
+  void want(int from, int to, Ranges ranges) {
+    for (int ordinal = from, end; ordinal < to; ordinal = end) {
+      PackedBlock header = enterBlockOf(ordinal);
+      end = Math.min(to, endOfBlock());
+      PackedBlock.Range keys =
+          header.locate(
+              offsets, keyOffsets(), blockOffset(), indexInBlock(ordinal), indexInBlock(end));
+      slab.want(ranges, keys.offset(), keys.length());
+      if (!fromDisk && header.hasOffsets()) {
+        long first = header.placeOfOffset(indexInBlock(ordinal));
+        long last = header.placeOfOffset(indexInBlock(end - 1));
+        slab.want(ranges, blockOffset() + first, (int) (last - first) + Long.BYTES);
       }
     }
-    return ABSENT;
-  }
-
-  /** The first index block that reaches a fingerprint. They are evenly spread, so it guesses. */
-  int seek(long fingerprint) {
-    List<IndexBlock> blocks = opened.contents().index();
-    int block = (int) ((fingerprint * slab.header().count()) >>> 32) / IndexBlock.MAX_COUNT;
-    while (block > 0 && blocks.get(block - 1).last() >= fingerprint) {
-      block--;
-    }
-    while (block < blocks.size() && blocks.get(block).last() < fingerprint) {
-      block++;
-    }
-    return block;
-  }
-
-  /** The ordinal of the first entry in a range that has the fingerprint, or {@link #ABSENT}. */
-  int firstMatch(IndexBlock block, long range, long fingerprint) {
-    int at = entries.show(block.entryOffset((int) range), block.bytesOf(range));
-    return block.firstMatch(entries.bytes(), at, range, fingerprint);
-  }
-
-  boolean holds(int ordinal, Strings strings, int index) {
-    stored.clear();
-    read(ordinal, stored);
-    return stored.equal(0, strings, index);
-  }
-
-  /** The entries to search, first in the low half and end in the high; 0 if none can match. */
-  long passFilter(IndexBlock block, long fingerprint) {
-    int filter = block.filterOf(fingerprint);
-    int at = lines.show(block.lineOffset(filter), IndexBlock.LINE_BYTES);
-    return IndexBlock.rangeIn(lines.bytes(), at, filter, fingerprint);
-  }
-
-  /** An index entry, in the form of {@link IndexBlock#entry}. */
-  long entry(IndexBlock block, int number) {
-    int at = entries.show(block.entryOffset(number), block.entryBytes());
-    return IndexBlock.entry(
-        Integer.toUnsignedLong(Bytes.getInt(entries.bytes(), at)),
-        block.ordinalAt(entries.bytes(), at, number));
   }
 
   /** Adds the string at an ordinal to a list. */
@@ -144,19 +122,11 @@ final class SlabReader {
     }
   }
 
-  /** Tells which bytes that takes. It reads nothing, unless the slab is from before format 4. */
-  void locate(int from, int to, Consumer<PackedBlock.Range> ranges) {
-    for (int ordinal = from, end; ordinal < to; ordinal = end) {
-      PackedBlock header = enterBlockOf(ordinal);
-      end = Math.min(to, endOfBlock());
-      ranges.accept(
-          header.locate(
-              offsets, keyOffsets(), blockOffset(), indexInBlock(ordinal), indexInBlock(end)));
-    }
-  }
-
+  /** None if the keys are so long that reading the block's own table costs less than skipping. */
   private int[] keyOffsets() {
-    return opened.contents().guide().keyOffsets(stringBlock);
+    int[] known = opened.contents().guide().keyOffsets(stringBlock);
+    int length = opened.contents().blockLengths()[stringBlock];
+    return length <= (known.length - 1) * MOST_BYTES_TO_SKIP ? known : NO_OFFSETS;
   }
 
   private int endOfBlock() {

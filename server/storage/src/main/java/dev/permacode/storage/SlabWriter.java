@@ -4,14 +4,12 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Streams one slab into a pack file: strings in ordinal order, and index entries in theirs. */
+/** Streams one slab into a pack file. */
 final class SlabWriter {
   static final int MAX_COUNT = 2_000_000_000;
 
@@ -22,11 +20,8 @@ final class SlabWriter {
   private final IntStream.Builder blockOrdinals = IntStream.builder();
   private final LongStream.Builder blockOffsets = LongStream.builder();
   private final IntStream.Builder blockLengths = IntStream.builder();
-  private final List<IndexBlock> index = new ArrayList<>();
   private final BlockGuide.Builder guide = new BlockGuide.Builder();
   private final Strings unwritten = new Strings();
-  private long[] entries = new long[16];
-  private int entryCount;
   private int written;
   private byte[] extent = new byte[Pages.STORED_BYTES];
   private long length;
@@ -74,26 +69,6 @@ final class SlabWriter {
     written += count;
   }
 
-  void addEntry(long entry) {
-    if (entryCount == entries.length) {
-      entries = Arrays.copyOf(entries, 4 * entryCount);
-    }
-    entries[entryCount++] = entry;
-    if (entryCount == IndexBlock.MAX_COUNT) {
-      flushEntries();
-    }
-  }
-
-  private void flushEntries() {
-    if (entryCount > 0) {
-      write(new byte[(int) (-length & (IndexBlock.LINE_BYTES - 1))]);
-      IndexBlock block = IndexBlock.of(length, entries, entryCount);
-      index.add(block);
-      write(block.encode(entries));
-      entryCount = 0;
-    }
-  }
-
   Slab finish(SlabHeader.Origin origin, Spans spans) {
     return finish(origin, spans, _ -> {});
   }
@@ -101,14 +76,12 @@ final class SlabWriter {
   /** Enters the slab in the file only if the check, which may read it, doesn't throw. */
   Slab finish(SlabHeader.Origin origin, Spans spans, Consumer<Slab> check) {
     flushStrings();
-    flushEntries();
     long contentsOffset = length;
     write(
         new Contents(
                 blockOrdinals.build().toArray(),
                 blockOffsets.build().toArray(),
                 blockLengths.build().toArray(),
-                index,
                 spans,
                 guide.build())
             .encode());

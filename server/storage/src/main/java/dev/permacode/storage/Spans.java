@@ -85,6 +85,15 @@ public record Spans(int[] ordinals, int[] lengths, long[] codes, long[] sums) im
     return span < 0 ? 0 : ordinals[span] + (int) Math.min(lengths[span], code - codes[span] + 1);
   }
 
+  /** The end of the stretch that an ordinal is in. */
+  int endOfSpan(int ordinal) {
+    int span = sound(floor(Arrays.binarySearch(ordinals, ordinal)));
+    if (span < 0 || ordinal - ordinals[span] >= lengths[span]) {
+      throw new Changed();
+    }
+    return ordinals[span] + lengths[span];
+  }
+
   /** From a binary search's result, the index of the last element that is not above the key. */
   static int floor(int found) {
     return found >= 0 ? found : -found - 2;

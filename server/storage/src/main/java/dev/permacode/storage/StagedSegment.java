@@ -6,12 +6,9 @@ import dev.permacode.core.env.Permits;
 import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Reply.Acknowledgement;
-import dev.permacode.core.strings.Codes;
-import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.StoredSlab;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -147,10 +144,11 @@ public final class StagedSegment {
       checkedSize = isSearchWhole(chain) ? checkedSize : 0;
       searchCounted = true;
     }
-    if (slab != null && size > checkedSize) {
-      dropRivals(slab, chain, size);
+    if (slab == null
+        || size <= checkedSize
+        || new Rivals(spec, slab, chain, checkedSize, size, this::drop).find()) {
+      checkedSize = size;
     }
-    checkedSize = size;
   }
 
   /**
@@ -161,60 +159,6 @@ public final class StagedSegment {
     long size = origin().checkedSize();
     return header.seal() == 0
         || Link.countThrough(chain.between(0, size), size) == origin().checkedCount();
-  }
-
-  /**
-   * Scans the smaller side and probes the larger, so a backfill pays little for a small rival. One
-   * way needs this slab's index and the other its strings, so each stands in for the other.
-   */
-  private void dropRivals(Slab staged, Chain chain, long size) {
-    KeyedHash hash = spec.hash();
-    Ranks ranks = new Ranks(chain);
-    long firstRival = ranks.countThrough(checkedSize);
-    long end = ranks.countThrough(size);
-    Runnable probe = () -> ranks.scan(hash, firstRival, end, droppingFrom(staged, hash));
-    Runnable scan = () -> dropStringsIn(chain.between(checkedSize, size), staged, hash, size);
-    boolean probeFirst = end - firstRival < header.count() && staged.isChecked();
-    try {
-      (probeFirst ? probe : scan).run();
-    } catch (PermacodeException e) {
-      if (!staged.isDamaged()) {
-        throw e;
-      }
-      (probeFirst ? scan : probe).run();
-    }
-  }
-
-  private void dropStringsIn(List<Link> rivals, Slab staged, KeyedHash hash, long size) {
-    ChainReader reader = new ChainReader(spec.shards());
-    SlabScan.all(
-        staged,
-        hash,
-        (strings, hashes, from, to, first) -> {
-          long[] codes = new long[to];
-          reader.encode(rivals, size, strings, hashes, from, to, codes);
-          for (int i = from; i < to; i++) {
-            if (codes[i] != Codes.NONE) {
-              drop(first + i, hash.digestTerm(strings, i, hashes[i]));
-            }
-          }
-        });
-  }
-
-  private Ranks.Visitor droppingFrom(Slab staged, KeyedHash hash) {
-    ChainReader reader = new ChainReader(spec.shards());
-    List<Link> own = List.of(Link.numberedFromOne(staged));
-    return (strings, hashes, from, to, _) -> {
-      // The terms to take away are those of the staged strings, which no label is part of.
-      strings.dropLabels();
-      long[] numbers = new long[to];
-      reader.encode(own, header.count(), strings, hashes, from, to, numbers);
-      for (int i = from; i < to; i++) {
-        if (numbers[i] != Codes.NONE) {
-          drop((int) numbers[i] - 1, hash.digestTerm(strings, i, hashes[i]));
-        }
-      }
-    };
   }
 
   private void drop(int ordinal, long digestTerm) {

@@ -24,15 +24,9 @@ public final class StagingFile implements AutoCloseable {
     return new SegmentWriter(pack, shard);
   }
 
-  /**
-   * Reads the segment back, and looks again for its strings among the codes up to {@code
-   * checkedSize} (R4). Throws {@code DAMAGED} if it is not as it was meant to be, or one is there.
-   */
-  public StagedSegment finish(SegmentWriter segment, long checkedSize) {
-    ShardHolding holding = holdings.shard(segment.shard());
-    return holdings.readingChain(
-        holding::chain,
-        chain -> segment.finish(id, new SecondSearch(pack.spec(), holding, chain, checkedSize)));
+  /** Reads the segment back, and throws {@code DAMAGED} if it is not as it was meant to be (R4). */
+  public StagedSegment finish(SegmentWriter segment, Finder.Checked checked) {
+    return segment.finish(id, checked);
   }
 
   public SegmentCopies newCopies(Collection<Integer> shards) {

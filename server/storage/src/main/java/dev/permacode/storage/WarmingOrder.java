@@ -8,9 +8,13 @@ import java.util.Comparator;
 public final class WarmingOrder {
   private WarmingOrder() {}
 
-  /** All that lookups in these shards can read. Newer strings come first: they return oftenest. */
+  /**
+   * All that lookups in these shards can read. The index comes first, and then the newer strings,
+   * which return oftenest.
+   */
   public static Ranges of(Collection<ShardHolding> shards) {
     Ranges ranges = new Ranges();
+    shards.forEach(shard -> shard.index.runs().forEach(run -> run.wantAll(ranges)));
     shards.stream()
         .flatMap(shard -> shard.chain().links().stream())
         .map(Link::slab)

@@ -37,7 +37,7 @@ class BusyFilesTest {
               replica.tidy();
               assertThat(replica.holdings.files()).hasSize(1);
               assertThat(replica.disk.openFiles).as("two handles for each file").isEqualTo(4);
-              return SlabCheck.verify(reference.spec, chain, 10);
+              return replica.holdings.checks().verify(chain, 10);
             });
 
     replica.sweep();

@@ -67,7 +67,7 @@ class ChangedMemoryTest {
     }
     field(Chain.class, "links").set(shard.chain(), links);
 
-    assertThatThrownBy(() -> replica.secondSearch(0, reference.head()))
+    assertThatThrownBy(() -> replica.confirmMisses(0, List.of("new")))
         .hasMessageContaining("changed in memory");
     replica.restart();
     replica.assertAnswers(reference.head());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Progress;
+import dev.permacode.records.CheckTimes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -67,7 +68,6 @@ class DamageTest {
     replica.assertAnswers(reference.head());
   }
 
-  /** So few strings are first looked for in the index without its checksums. */
   @ParameterizedTest
   @ValueSource(ints = {1, 8})
   void scatteredLookupsInAMangledFileAreRefusedOrRight(int versions) {
@@ -77,15 +77,19 @@ class DamageTest {
           numbered(version * 1600 / versions, (version + 1) * 1600 / versions), replica);
     }
     replica.tidy();
-    String file = replica.disk.list().getFirst();
-    int bits = 8 * replica.disk.bytesOf(file).length;
+    replica.index();
+    List<String> files = replica.disk.list();
+    assertThat(files).as("strings and index").hasSize(2);
+    CheckTimes.Indexed checked = replica.holdings.files().getFirst().checks();
     Random random = new Random(versions);
     int refusals = 0;
-    for (int trial = 0; trial < 2000; trial++) {
-      int start = random.nextInt(bits - 2000);
+    for (int trial = 0; trial < 2 * 2000; trial++) {
+      String file = files.get(trial % 2);
+      int start = random.nextInt(8 * replica.disk.bytesOf(file).length - 2000);
       int[] flips = random.ints(300, start, start + 2000).toArray();
       Arrays.stream(flips).forEach(bit -> replica.disk.flip(file, bit));
       replica.restart();
+      replica.holdings.files().forEach(pack -> pack.recall(checked));
       int first = random.nextInt(1700);
       refusals += refusesOrIsRight(replica, numbered(first, first + 10)) ? 1 : 0;
       Arrays.stream(flips).forEach(bit -> replica.disk.flip(file, bit));
@@ -140,7 +144,7 @@ class DamageTest {
     for (int seed = 0; seed < 400; seed++) {
       Random random = new Random(seed);
       byte[] bytes = sound.disk.bytesOf(file);
-      int page = random.nextInt(20) * Pages.STORED_BYTES;
+      int page = random.nextInt(bytes.length / Pages.STORED_BYTES - 1) * Pages.STORED_BYTES;
       switch (seed % 5) {
         case 0 -> bytes = Arrays.copyOf(bytes, random.nextInt(seed % 2 == 0 ? 20 : bytes.length));
         case 1 -> bytes = Arrays.copyOf(bytes, bytes.length + 1 + random.nextInt(100));
@@ -188,9 +192,8 @@ class DamageTest {
   }
 
   /** As when memory changes a byte before its page gets a checksum. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aSlabThatIsWrongUnderItsChecksumsIsNeverTrustedAgain(boolean inStrings) {
+  @Test
+  void aSlabThatIsWrongUnderItsChecksumsIsNeverTrustedAgain() {
     TestReplica sound = new TestReplica(reference, 1);
     TestReplica replica = new TestReplica(reference, 2);
     TestReplica.load(
@@ -198,19 +201,19 @@ class DamageTest {
     String file = replica.disk.list().getFirst();
     byte[] bytes = replica.disk.bytesOf(file);
     Slab slab = replica.holdings.slabsInUse().getFirst();
-    int at = inStrings ? 300 : (int) slab.open().contents().index().getFirst().entriesOffset();
+    int at = 300;
     int page = at / Pages.DATA_BYTES;
     bytes[page * Pages.STORED_BYTES + at % Pages.DATA_BYTES] ^= 1;
     Pages.seal(bytes, page * Pages.STORED_BYTES, slab.header().salt(), page);
     replica.disk.put(file, bytes);
     Chain chain = replica.holdings.shard(0).chain();
-    assertThatThrownBy(() -> SlabCheck.verify(reference.spec, chain, reference.head().size()))
+    assertThatThrownBy(() -> replica.holdings.checks().verify(chain, reference.head().size()))
         .isInstanceOf(PermacodeException.class);
 
     assertThat(replica.follow()).isFalse();
     PackCheck.reconsider(replica.holdings);
     assertThat(replica.follow()).isFalse();
-    assertThat(replica.repairFrom(replica)).as("from its own strings").isEqualTo(!inStrings);
+    assertThat(replica.repairFrom(replica)).as("from its own strings").isFalse();
     assertThat(replica.repairFrom(replica, sound)).isTrue();
     replica.assertAnswers(reference.head());
   }

@@ -11,8 +11,8 @@ import dev.permacode.core.protocol.Reply.Acknowledgement;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.records.CheckTimes;
 import dev.permacode.testkit.InlineScheduler;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -46,23 +46,17 @@ class FlippedBitTest {
     Pages.seal(extent, page * Pages.STORED_BYTES, salt, page);
   }
 
-  private void confirmMisses(Collection<String> values) {
-    Strings strings = Reference.toStrings(values);
-    replica
-        .secondSearch(0, reference.head())
-        .confirmMisses(strings, spec.hash().ofAll(strings), 0, strings.count());
-  }
-
   private void assertNoneIsConfirmedNew(List<String> known) {
     for (String value : known) {
-      assertThatThrownBy(() -> confirmMisses(List.of(value))).hasMessageContaining("disagree");
+      assertThatThrownBy(() -> replica.confirmMisses(0, List.of(value)))
+          .hasMessageContaining("disagree");
     }
   }
 
   /** Returns whether the slab was refused. Otherwise both searches must find every string. */
   private boolean isRefusedOrRight(List<String> known) {
     try {
-      replica.holdings.checks().checkIndexes(1);
+      replica.holdings.checks().checkSlabs(1);
     } catch (PermacodeException refusal) {
       assertThat(replica.holdings.shard(0).isBehind()).as("marked for repair").isTrue();
       return true;
@@ -95,28 +89,24 @@ class FlippedBitTest {
   }
 
   @Test
-  void aMissWaitsForTheCheckOfAnIndexThatWasFoundOnDisk() {
+  void aMissWaitsForTheCheckOfASlabThatWasFoundOnDisk() {
     TestReplica.load(List.of("apple"), replica);
-    String file = replica.disk.list().getFirst();
-    Slab slab = replica.holdings.slabsInUse().getFirst();
+    replica.index();
+    String file = replica.files(PackFile.SUFFIX).getFirst();
     byte[] bytes = replica.disk.bytesOf(file);
-    flip(
-        bytes,
-        slab.header().salt(),
-        8 * (int) slab.open().contents().index().getFirst().entriesOffset());
+    long salt = replica.holdings.slabsInUse().getFirst().header().salt();
+    flip(bytes, salt, 8 * new String(bytes, StandardCharsets.ISO_8859_1).indexOf("ppl"));
     CheckTimes.Indexed before = replica.holdings.files().getFirst().checks();
     replica.disk.put(file, bytes);
     replica.restart();
     replica.holdings.files().getFirst().recall(before);
-
-    assertThatThrownBy(() -> confirmMisses(List.of("apple"))).hasMessageContaining("an index that");
+    assertThatThrownBy(() -> replica.confirmMisses(0, List.of("apple")))
+        .hasMessageContaining("their digest");
     assertThat(replica.holdings.files().getFirst().checks().except()).containsExactly(0);
-    assertThat(replica.repairFrom(replica)).isTrue();
-    replica.assertAnswers(reference.head());
   }
 
   @Test
-  void aRestartRemembersWhichIndexesHaveBeenChecked() {
+  void aRestartRemembersWhichSlabsHaveBeenChecked() {
     TestReplica.load(ids(0, 48), replica);
     CheckTimes.Indexed checked = replica.holdings.files().getFirst().checks();
     replica.restart();
@@ -133,8 +123,7 @@ class FlippedBitTest {
     SegmentWriter writer = new SegmentWriter(pack, 0);
     int[] all = IntStream.range(0, strings.count()).toArray();
     writer.addChosen(strings, spec.hash().ofAll(strings), all, all.length);
-    return writer.finish(
-        reference.begin(List.of()).id(), replica.secondSearch(0, reference.head()));
+    return writer.finish(reference.begin(List.of()).id(), new Finder.Checked(0, 0));
   }
 
   /** Each draws the same salt. */
@@ -147,7 +136,6 @@ class FlippedBitTest {
     List<String> values = ids(0, 48);
     SlabHeader header = build(newPack(new MemoryDisk()), values).header();
     Strings strings = Reference.toStrings(reference.byShard(values).getFirst());
-    long[] hashes = spec.hash().ofAll(strings);
     int refusals = 0;
 
     for (int bit = 0; bit < 8 * header.length(); bit++) {
@@ -163,36 +151,50 @@ class FlippedBitTest {
         refusals++;
         continue;
       }
-      long[] numbers = new long[hashes.length];
-      new ChainReader(1)
-          .encode(List.of(Link.numberedFromOne(slab)), 48, strings, hashes, 0, 48, numbers);
-      assertThat(numbers)
-          .as("bit %d", bit)
-          .isEqualTo(IntStream.rangeClosed(1, 48).asLongStream().toArray());
+      for (boolean fromDisk : List.of(true, false)) {
+        SlabReader reader = new SlabReader(slab, Slab::open, fromDisk);
+        assertThat(IntStream.range(0, 48))
+            .as("bit %d", bit)
+            .allMatch(i -> reader.holds(i, strings, i));
+      }
     }
     assertThat(refusals).isGreaterThan((int) (6 * header.length()));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 64 << 20})
-  void aKnownStringAmongTheCandidatesStopsTheSegment(int cacheBytes) {
+  @Test
+  void aKnownStringAmongManyMissesIsFoundByTheSecondSearch() {
     TestReplica.load(numbered(0, 1000), replica);
     List<String> candidates = new ArrayList<>(numbered(1000, 100_000));
-    assertThat(build(newPack(new MemoryDisk(cacheBytes)), candidates).header().extents())
-        .isGreaterThan(4);
+    replica.confirmMisses(0, candidates);
     candidates.add(Reference.value(500));
-
-    assertThatThrownBy(() -> build(newPack(new MemoryDisk(cacheBytes)), candidates))
+    assertThatThrownBy(() -> replica.confirmMisses(0, candidates))
         .hasMessageContaining("Two searches");
     assertThat(replica.holdings.shard(0).isDoubted()).isTrue();
   }
 
   @Test
+  void aStringThatChangesAfterItIsHashedIsNoMiss() {
+    TestReplica.load(List.of("apple"), replica);
+    Strings strings = Reference.toStrings(List.of("apple"));
+    long[] hashes = spec.hash().ofAll(strings);
+    strings.bytes()[0] ^= 1;
+    Chain chain = replica.holdings.shard(0).chain();
+    assertThatThrownBy(() -> replica.holdings.newFinder().findNew(0, chain, 1, strings, hashes))
+        .hasMessageContaining("A string changed");
+  }
+
+  @Test
   void theSecondSearchHasContentsOfItsOwn() {
     TestReplica.load(ids(0, 48), replica);
-    replica.holdings.slabsInUse().getFirst().open().contents().blockOrdinals()[0] ^= 1;
-
-    assertNoneIsConfirmedNew(ids(0, 48));
+    int[] firsts = replica.holdings.slabsInUse().getFirst().open().contents().blockOrdinals();
+    for (String known : ids(0, 48)) {
+      replica.index();
+      firsts[0] ^= 1;
+      assertNoneIsConfirmedNew(List.of(known));
+      firsts[0] ^= 1;
+    }
+    replica.index();
+    firsts[0] ^= 1;
     assertThatThrownBy(() -> replica.assertAnswers(reference.head()))
         .hasMessageContaining("changed in memory");
     assertThat(replica.repairFrom(replica)).isTrue();
@@ -207,7 +209,7 @@ class FlippedBitTest {
     byte[] zeros = new byte[Pages.STORED_BYTES];
     Pages.seal(zeros, 0, 0, 0);
     byte[] change = zeros.clone();
-    flip(change, 0, 8 * 128);
+    flip(change, 0, 8 * 18);
     empty.disk.beforeWrite =
         bytes -> {
           for (int i = 0; bytes.length == change.length && i < change.length; i++) {
@@ -215,7 +217,7 @@ class FlippedBitTest {
           }
         };
 
-    assertThatThrownBy(() -> empty.repairFrom(replica)).hasMessageContaining("an index that");
+    assertThatThrownBy(() -> empty.repairFrom(replica)).hasMessageContaining("their digest");
     assertThat(empty.disk.list()).isEmpty();
   }
 

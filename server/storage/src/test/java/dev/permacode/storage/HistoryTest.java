@@ -55,6 +55,9 @@ class HistoryTest {
       }
       assertThat(replica.follow()).isTrue();
       replica.tidy();
+      if (round % 5 == 0) {
+        replica.index();
+      }
       if (round % 16 == 0) {
         replica.assertAnswers(reference.heads.get(random.nextInt(reference.heads.size())));
       }
@@ -63,11 +66,11 @@ class HistoryTest {
     replica.tidy();
     replica.restart();
     replica.assertAnswers(reference.head());
-    assertThat(replica.disk.list()).hasSizeLessThan(16);
+    assertThat(replica.files(PackFile.SUFFIX)).hasSizeLessThan(16);
     assertThat(replica.disk.openFiles).isEqualTo(replica.disk.list().size());
   }
 
-  /** Several blocks, index blocks and extents in each slab; some merged whole, some with drops. */
+  /** Several blocks and extents in each slab; some merged whole, some with drops. */
   @Test
   void largeSegmentsSurviveRebaseMergeAndRepair() {
     Random random = new Random(1);
@@ -88,7 +91,7 @@ class HistoryTest {
     }
     TestReplica.load(numbered(0, 12_000), replica);
     replica.tidy();
-    assertThat(replica.disk.list()).hasSize(1);
+    assertThat(replica.files(PackFile.SUFFIX)).hasSize(1);
     replica.assertAnswers(reference.heads.get(2));
 
     TestReplica empty = new TestReplica(reference, 2);
@@ -97,7 +100,7 @@ class HistoryTest {
   }
 
   @Test
-  void equalFingerprintsMayRunOnIntoTheNextIndexBlock() {
+  void equalFingerprintsMayRunOnIntoTheNextPage() {
     Reference reference = new Reference(1, 13, 1);
     TestReplica replica = new TestReplica(reference, 1);
     TestReplica.load(new Random(1).longs(70_000).mapToObj(Long::toString).toList(), replica);

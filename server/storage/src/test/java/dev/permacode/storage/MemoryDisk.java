@@ -22,7 +22,7 @@ final class MemoryDisk implements Disk {
   }
 
   private final Map<String, Content> files = new TreeMap<>();
-  private final long cacheBytes;
+  long cacheBytes;
   private Memory cached = new HeapMemory(0);
   int openFiles;
   long freeBytes = Long.MAX_VALUE;
@@ -77,6 +77,11 @@ final class MemoryDisk implements Disk {
     content.modified++;
     content.bytes = bytes.clone();
     content.size = bytes.length;
+  }
+
+  /** With its time of last change. */
+  void moveFrom(MemoryDisk other, String name) {
+    files.put(name, other.files.remove(name));
   }
 
   void flip(String name, long bit) {

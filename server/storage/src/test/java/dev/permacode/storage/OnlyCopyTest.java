@@ -7,6 +7,8 @@ import dev.permacode.core.strings.Strings;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,25 +64,38 @@ class OnlyCopyTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aBadIndexLosesNothingOfALoadThatOverlappedASmallerOne(boolean foundBeforeTheRebase) {
-    Reference.Load large = reference.begin(numbered(0, 2000));
+  void aBadPageLosesNoOtherOfALoadThatOverlappedASmallerOne(boolean foundBeforeTheRebase) {
+    Reference reference = new Reference(1, 64, 1);
+    TestReplica replica = new TestReplica(reference, 1);
+    TestReplica other = new TestReplica(reference, 2);
+    Reference.Load large =
+        reference.begin(
+            IntStream.range(0, 2000).mapToObj(i -> Reference.value(8 * i + 3)).toList());
     replica.stage(large);
-    String file = replica.disk.list().getFirst();
-    Slab slab = replica.holdings.slabsInUse().getFirst();
-    IndexBlock index = slab.open().contents().index().getFirst();
-    TestReplica.load(numbered(1500, 2100), replica);
+    other.stage(large);
+    List<Slab> slabs =
+        Stream.of(replica, other).map(each -> each.holdings.slabsInUse().getFirst()).toList();
+    List<String> inOrder = large.candidates().getFirst();
+    // At 32 strings a page, the rival has none of the two bad pages' but those on both sides.
+    TestReplica.load(
+        Stream.concat(inOrder.subList(700, 950).stream(), inOrder.subList(1070, 1300).stream())
+            .toList(),
+        replica,
+        other);
     reference.commit(large);
-    long page = (index.offset() + index.length() / 2) >>> Pages.SHIFT;
-    replica.disk.flip(file, 8 * slab.positionOf(page));
+    replica.disk.flip(slabs.get(0).file().name(), 8 * slabs.get(0).positionOf(30));
+    other.disk.flip(slabs.get(1).file().name(), 8 * slabs.get(1).positionOf(32));
+    slabs.forEach(Slab::forgetPages);
 
-    if (foundBeforeTheRebase) {
-      assertThat(replica.scrub()).hasSize(1);
-    } else {
-      replica.restart();
-      replica.scrub();
+    for (TestReplica each : List.of(replica, other)) {
+      if (!foundBeforeTheRebase) {
+        each.restart();
+      }
+      each.scrub();
+      assertThat(each.repairFrom(each)).as("alone").isFalse();
     }
 
-    assertThat(replica.repairFrom(replica)).isTrue();
+    assertThat(replica.repairFrom(replica, other)).isTrue();
     replica.assertAnswers(reference.head());
   }
 

@@ -64,16 +64,46 @@ final class TestReplica {
           SegmentWriter writer = new SegmentWriter(pack, holding.shard());
           int[] all = IntStream.range(0, hashes.length).toArray();
           writer.addChosen(strings, hashes, all, all.length);
-          segments.add(writer.finish(load.id(), server.secondSearch(holding.shard(), load.base())));
+          Finder.Found found = server.findNew(holding.shard(), load.base(), strings);
+          assertThat(found.missCount).isEqualTo(all.length);
+          segments.add(writer.finish(load.id(), found.checked));
         }
       }
       holdings.addStaged(pack.seal(), segments);
     }
   }
 
-  SecondSearch secondSearch(int shard, Head version) {
-    ShardHolding holding = holdings.shard(shard);
-    return new SecondSearch(spec, holding, holding.chain(), version.size());
+  Finder.Found findNew(int shard, Head version, Strings strings) {
+    Chain chain = holdings.shard(shard).provenThrough(version);
+    return holdings
+        .newFinder()
+        .findNew(shard, chain, version.size(), strings, spec.hash().ofAll(strings));
+  }
+
+  /** The second search alone. */
+  void confirmMisses(int shard, Collection<String> values) {
+    Strings strings = Reference.toStrings(values);
+    Finder.Part all = new Finder.Part(shard, holdings.shard(shard).chain(), 0, strings.count());
+    holdings
+        .newFinder()
+        .confirmMisses(List.of(all), reference.head().size(), strings, spec.hash().ofAll(strings));
+  }
+
+  /** Builds, saves and merges runs until nothing is due. */
+  void index() {
+    for (int passes = 0; ; passes++) {
+      scheduler.sleep(Duration.ofMinutes(1));
+      holdings.indexes().sweep();
+      if (!holdings.indexUpkeep().isDue()) {
+        return;
+      }
+      assertThat(passes).as("passes in a row").isLessThan(100);
+      holdings.indexUpkeep().run(1, _ -> {});
+    }
+  }
+
+  List<String> files(String suffix) {
+    return disk.list().stream().filter(name -> name.endsWith(suffix)).toList();
   }
 
   Acknowledgement rebase(Reference.Load load, int shard) {
@@ -161,8 +191,7 @@ final class TestReplica {
   void assertAnswers(Head version, int shard, List<String> values) {
     Chain chain = holdings.shard(shard).provenThrough(version);
     Strings strings = Reference.toStrings(values);
-    long[] codes =
-        holdings.newFinder().find(chain, version.size(), strings, spec.hash().ofAll(strings)).codes;
+    long[] codes = findNew(shard, version, strings).codes;
     assertThat(codes)
         .isEqualTo(values.stream().mapToLong(value -> reference.codeAt(version, value)).toArray());
 
@@ -193,9 +222,7 @@ final class TestReplica {
             int rank = next[0]++;
             assertThat(expected.equal(rank, strings, i)).isTrue();
             assertThat(ranks.codeOf(rank)).isEqualTo(reference.codeAt(version, byCode.get(rank)));
-            assertThat(ranks.holds(rank, strings, i)).isTrue();
           }
-          assertThat(firstRank > 0 && ranks.holds(firstRank - 1, strings, from)).isFalse();
         });
     assertThat(next[0]).isEqualTo(byCode.size());
   }
@@ -207,7 +234,7 @@ final class TestReplica {
       Chain[] chains = new Chain[rest.length];
       Arrays.fill(chains, chain);
       Strings block = new Strings();
-      assertThat(new ChainReader(1).decode(chains, rest, block)).isTrue();
+      assertThat(new ChainReader().decode(chains, rest, block)).isTrue();
       for (int i = 0; i < block.count(); i++) {
         values.add(new String(block.bytes(), block.start(i), block.length(i), ISO_8859_1));
       }
@@ -225,7 +252,7 @@ final class TestReplica {
       assertAnswers(version, shard, byShard.get(shard));
       assertAnswers(version, shard, byShard.get(shard).reversed());
       assertRanks(version, shard, byShard.get(shard));
-      verified += SlabCheck.verify(spec, holdings.shard(shard).chain(), version.size());
+      verified += holdings.checks().verify(holdings.shard(shard).chain(), version.size());
     }
     assertThat(verified).isEqualTo(version.size() - spec.emptyHead().size());
   }

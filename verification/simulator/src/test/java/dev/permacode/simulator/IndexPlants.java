@@ -10,19 +10,19 @@ final class IndexPlants {
       List.of(
           new Plant(
               "R3 a lookup trusts the hash",
-              new Edit("storage.SlabReader", "stored.equal(0, strings, index)", "true")),
+              new Edit("storage.SlabReader", "readOne(ordinal).equal(0, strings, index)", "true")),
           new Plant(
               "R4 a miss is worked out once",
               new Edit("storage.SecondSearch", "if (found) {", "if (false) {")),
           new Plant(
               "R4 a new index is let out whatever its check says",
-              new Edit(
-                  "storage.SlabCheck",
-                  "if (!indexIsSound || balance != 0) {",
-                  "if ((!indexIsSound || balance != 0) && link.last().version() > 0) {")),
+              new Edit("storage.index.IndexFileWriter", "kept.forEach(RunScan::check);", "")),
           new Plant(
               "R4 an index that was found on disk proves a miss unchecked",
-              new Edit("storage.Slab", "return checked;", "return true;")),
+              new Edit(
+                  "storage.index.IndexFile",
+                  "!name.endsWith(ending(cache.disk().modified(name)))",
+                  "false")),
           new Plant(
               "a restart puts the scrub off",
               new Edit(

@@ -35,8 +35,8 @@ final class LoadPlants {
               "run 1 20 1",
               new Edit(
                   "server.replica.Candidates",
-                  "held.checkedSize).min()",
-                  "held.checkedSize).max()"),
+                  "reduce(Finder.Checked::least)",
+                  "reduce((a, b) -> a.size() > b.size() ? a : b)"),
               // The second search would refuse such a load for ever, which takes minutes to play.
               new Edit("storage.SecondSearch", "if (found) {", "if (false) {")),
           new Plant(

@@ -15,9 +15,8 @@ final class StoragePlants {
               "R7 a replica keeps the result of a rebase that lost",
               new Edit(
                   "storage.StagedSegment",
-                  "dropRivals(slab, chain, size);",
-                  "if (checkedSize == origin().checkedSize())"
-                      + " dropRivals(slab, chain, size);")),
+                  "|| size <= checkedSize",
+                  "|| size <= checkedSize || checkedSize != origin().checkedSize()")),
           new Plant(
               "R8 staged files go before their outcome is recorded",
               new Edit("storage.ShardHolding", "progress.isClosed(id.attempt())", "true")),

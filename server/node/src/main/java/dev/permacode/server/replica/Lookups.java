@@ -48,8 +48,9 @@ final class Lookups {
     this.proof = proof;
   }
 
-  long[] find(Finder finder, Chain chain, Head version, Strings strings) {
-    long[] codes = finder.find(chain, version.size(), strings, hash.ofAll(strings)).codes;
+  long[] find(Finder finder, int shard, Chain chain, Head version, Strings strings) {
+    Finder.Part all = new Finder.Part(shard, chain, 0, strings.count());
+    long[] codes = finder.find(List.of(all), version.size(), strings, hash.ofAll(strings));
     newLabels().toCodes(chain, codes, 0, codes.length);
     return codes;
   }
@@ -73,12 +74,7 @@ final class Lookups {
             "A request has over " + MAX_STRINGS_TO_ENCODE + " strings.");
       }
       long[] hashes = hash.ofAll(strings);
-      List<Finder.Part> parts = new ArrayList<>();
-      for (int from = 0, to; from < hashes.length; from = to) {
-        to = endOfShard(hashes, from);
-        Chain chain = proof.proven(spec.shardOf(hashes[from]), encode.at());
-        parts.add(new Finder.Part(chain, from, to));
-      }
+      List<Finder.Part> parts = byShard(hashes, encode.at());
       long[] codes = finder.find(parts, encode.at().size(), strings, hashes);
       confirmMisses(finder, encode.at(), strings, codes);
       Labels labels = newLabels();
@@ -102,12 +98,17 @@ final class Lookups {
       }
     }
     long[] hashes = secondHash.ofAll(misses);
+    finder.confirmMisses(byShard(hashes, version), version.size(), misses, hashes);
+  }
+
+  private List<Finder.Part> byShard(long[] hashes, Head version) {
+    List<Finder.Part> parts = new ArrayList<>();
     for (int from = 0, to; from < hashes.length; from = to) {
       to = endOfShard(hashes, from);
       int shard = spec.shardOf(hashes[from]);
-      Finder.Part part = new Finder.Part(proof.proven(shard, version), from, to);
-      finder.confirmMisses(shard, part, version.size(), misses, hashes);
+      parts.add(new Finder.Part(shard, proof.proven(shard, version), from, to));
     }
+    return parts;
   }
 
   private int endOfShard(long[] hashes, int from) {

@@ -40,7 +40,7 @@ final class OpenLoad implements AutoCloseable {
 
   OpenLoad(Shards shards) {
     this.shards = shards;
-    this.candidates = new Candidates(shards.machine, shards.spec);
+    this.candidates = new Candidates(shards.machine);
     this.news = new Signal(shards.machine.scheduler());
     this.linger = new Deadline(shards.machine.scheduler(), LINGER);
   }

@@ -6,6 +6,7 @@ import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Reply.Sighting;
 import dev.permacode.storage.Holdings;
+import dev.permacode.storage.PackFile;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +84,9 @@ final class Replicas implements AutoCloseable {
 
   private boolean hasFiles(long dictionary) {
     return machine.disk().list().stream()
-        .anyMatch(name -> name.startsWith("%016x".formatted(dictionary)));
+        .anyMatch(
+            name ->
+                name.startsWith("%016x".formatted(dictionary)) && name.endsWith(PackFile.SUFFIX));
   }
 
   private void close(Replica replica) {

@@ -6,6 +6,7 @@ import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.Finder;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.SegmentWriter;
 import dev.permacode.storage.StagedSegment;
@@ -110,7 +111,7 @@ class CheckLogTest {
       Strings apple = Strings.of(List.of("apple"));
       SegmentWriter writer = staging.newSegment(0);
       writer.addChosen(apple, SPEC.hash().ofAll(apple), new int[] {0}, 1);
-      StagedSegment segment = staging.finish(writer, 0);
+      StagedSegment segment = staging.finish(writer, new Finder.Checked(0, 0));
       staging.seal();
       staging.publish(List.of(segment));
       log.noteIndexes(holdings);

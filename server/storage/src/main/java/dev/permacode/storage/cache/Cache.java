@@ -39,6 +39,10 @@ public final class Cache {
     this.queue = new ReadQueue(scheduler, depth);
   }
 
+  public long capacity() {
+    return (long) pages.capacity() * PAGE_BYTES;
+  }
+
   public Disk disk() {
     return disk;
   }

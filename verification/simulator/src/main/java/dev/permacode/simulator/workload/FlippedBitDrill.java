@@ -5,6 +5,9 @@ import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
+import dev.permacode.storage.index.IndexFile;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -16,7 +19,12 @@ import java.util.TreeMap;
  */
 public final class FlippedBitDrill {
   private static final int PAGE_BYTES = 512;
-  private static final int STORED_PAGE_BYTES = PAGE_BYTES + Integer.BYTES;
+  private static final int CHECKED_BYTES = PAGE_BYTES - Integer.BYTES;
+
+  /** Runs of the simulator's size store at least so many of a fingerprint's bits as they are. */
+  private static final int LEAST_LOW_BITS = 16;
+
+  private static final Duration UNTIL_SAVED = Duration.ofSeconds(12);
 
   private final Workload workload;
   private final Cluster cluster;
@@ -30,7 +38,7 @@ public final class FlippedBitDrill {
     this.cluster = workload.cluster;
     this.value = "flipped-" + cluster.chance.anyLong();
     this.fingerprint = (int) ((cluster.ledger.hash(value) * cluster.settings.shards()) >>> 32);
-    this.bit = cluster.chance.below(Integer.SIZE);
+    this.bit = cluster.chance.below(LEAST_LOW_BITS);
   }
 
   /** The cluster must be whole, and may be left with a node down. */
@@ -54,6 +62,7 @@ public final class FlippedBitDrill {
       flipOnceIn("write");
     }
     load();
+    cluster.world.runFor(UNTIL_SAVED);
     if (when != Case.R4_BIT_FLIPS_IN_A_NEW_INDEX) {
       // Not otherwise: verify would find the bit before the load could.
       workload.checks.recovery().awaitWholeness();
@@ -61,7 +70,6 @@ public final class FlippedBitDrill {
     if (when == Case.R4_BIT_FLIPS_IN_A_SEARCH) {
       flipOnceIn("read");
     } else if (when == Case.R4_WRONG_BIT_IN_EVERY_COPY_OF_AN_INDEX) {
-      // As an earlier release could leave it.
       cluster.hosts().forEach(this::restartWithWrongIndex);
     }
     if (when != Case.R4_WRONG_BIT_IN_EVERY_COPY_OF_AN_INDEX
@@ -86,7 +94,7 @@ public final class FlippedBitDrill {
       host.drive()
           .inMemory(
               (operation, bytes, offset, length) -> {
-                if (!flipped && operation.equals(chosen) && length % STORED_PAGE_BYTES == 0) {
+                if (!flipped && operation.equals(chosen)) {
                   flip(bytes, offset, length);
                 }
               });
@@ -96,10 +104,12 @@ public final class FlippedBitDrill {
   private void restartWithWrongIndex(Host host) {
     cluster.noteHarm(host);
     SortedMap<String, byte[]> files = new TreeMap<>(host.drive().currentImage().files());
-    for (String pack : host.drive().packs()) {
-      byte[] bytes = Objects.requireNonNull(files.get(pack)).clone();
-      flip(bytes, 0, bytes.length);
-      files.put(pack, bytes);
+    for (String name : host.drive().names()) {
+      if (name.endsWith(IndexFile.SUFFIX)) {
+        byte[] bytes = Objects.requireNonNull(files.get(name)).clone();
+        flip(bytes, 0, bytes.length);
+        files.put(name, bytes);
+      }
     }
     host.stopWith(new Drive.Image(files));
     host.startIfDown();
@@ -107,19 +117,41 @@ public final class FlippedBitDrill {
 
   /** Changes the first entry that has the fingerprint, and its page's checksum to match. */
   private void flip(byte[] pages, int offset, int length) {
-    for (int page = offset;
-        page + STORED_PAGE_BYTES <= offset + length;
-        page += STORED_PAGE_BYTES) {
-      for (int at = page; at < page + PAGE_BYTES; at += Integer.BYTES) {
-        if (Bytes.getInt(pages, at) == fingerprint) {
-          int salted =
-              Bytes.getInt(pages, page + PAGE_BYTES) ^ Bytes.checksum(pages, page, PAGE_BYTES);
-          Bytes.setInt(pages, at, fingerprint ^ (1 << bit));
-          Bytes.setInt(pages, page + PAGE_BYTES, salted ^ Bytes.checksum(pages, page, PAGE_BYTES));
-          flipped = true;
-          return;
+    for (int page = offset; page + PAGE_BYTES <= offset + length; page += PAGE_BYTES) {
+      int entry = entryIn(Arrays.copyOfRange(pages, page, page + PAGE_BYTES + Long.BYTES));
+      if (entry >= 0) {
+        int salted =
+            Bytes.getInt(pages, page + CHECKED_BYTES) ^ Bytes.checksum(pages, page, CHECKED_BYTES);
+        pages[page + (entry + bit) / Byte.SIZE] ^= (byte) (1 << ((entry + bit) % Byte.SIZE));
+        Bytes.setInt(
+            pages, page + CHECKED_BYTES, salted ^ Bytes.checksum(pages, page, CHECKED_BYTES));
+        flipped = true;
+        return;
+      }
+    }
+  }
+
+  /** Where the fingerprint's low bits start, if this is a page of a run that has it, or else -1. */
+  private int entryIn(byte[] page) {
+    long wanted = Integer.toUnsignedLong(fingerprint);
+    long lowest = Integer.toUnsignedLong(Bytes.getInt(page, 0));
+    long highest = Integer.toUnsignedLong(Bytes.getInt(page, 4));
+    int count = Bytes.getInt(page, 12) & 0xFFFF;
+    int buckets = Bytes.getInt(page, 12) >>> 16;
+    int lowsAt = 130 + buckets + count;
+    for (int width = LEAST_LOW_BITS;
+        lowest <= wanted
+            && wanted <= highest
+            && width <= Integer.SIZE
+            && lowsAt + count * width <= Byte.SIZE * CHECKED_BYTES;
+        width++) {
+      for (int at = lowsAt; at < lowsAt + count * width; at += width) {
+        long stored = Bytes.getLong(page, at / Byte.SIZE) >>> (at % Byte.SIZE);
+        if (Long.numberOfTrailingZeros(stored ^ wanted) >= width) {
+          return at;
         }
       }
     }
+    return -1;
   }
 }

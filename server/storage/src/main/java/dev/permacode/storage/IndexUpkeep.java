@@ -1,0 +1,215 @@
+package dev.permacode.storage;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.storage.index.IndexFile;
+import dev.permacode.storage.index.MergeRule;
+import dev.permacode.storage.index.Run;
+import dev.permacode.storage.index.RunMerge;
+import dev.permacode.storage.index.RunOutput;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/**
+ * The background work on one dictionary's indexes: it builds runs before a search has to, saves
+ * those on the heap, and merges them. For one thread at a time.
+ */
+public final class IndexUpkeep {
+
+  /** A search with no index looks into each version's segment, and this many take too long. */
+  static final int MANY_VERSIONS = 64;
+
+  /** A stream of small loads makes one file in this time, and not one for each load. */
+  private static final Duration REST = Duration.ofSeconds(10);
+
+  /** So many new strings in a shard are indexed with no rest. */
+  private static final int MANY_STRINGS = 1 << 10;
+
+  /** A file takes runs until it is this large. */
+  private static final long FILE_BYTES = 16 << 20;
+
+  private static final int MOST_SMALL_FILES = 16;
+
+  /** What goes into one file together, and about how many bytes that is. */
+  private record Job(long bytes, Function<RunOutput, List<Run>> writing) {}
+
+  private final Scheduler scheduler;
+  private final PackHoldings holdings;
+  private final DictionarySpec spec;
+  private final Indexes indexes;
+  private volatile Deadline rest;
+  private volatile boolean failed;
+
+  /** Whether the last pass may have left a merge due. */
+  private volatile boolean unfinished = true;
+
+  IndexUpkeep(Scheduler scheduler, PackHoldings holdings) {
+    this.scheduler = scheduler;
+    this.holdings = holdings;
+    this.spec = holdings.spec();
+    this.indexes = holdings.indexes();
+    this.rest = new Deadline(scheduler, Duration.ZERO);
+  }
+
+  public boolean isDue() {
+    if (rest.passed()) {
+      return unfinished
+          || indexes.hasNews
+          || !holdings.shards().stream().allMatch(shard -> shard.index.endsWith(shard.chain()));
+    }
+    return !failed
+        && (unfinished
+            || holdings.shards().stream().anyMatch(shard -> newStrings(shard) >= MANY_STRINGS));
+  }
+
+  /** Whether a search would have a long wait for runs that are on their way. */
+  public boolean isFarBehind(ShardHolding shard) {
+    return !failed
+        && shard.chain().through().version() - shard.index.indexedThrough().version()
+            > MANY_VERSIONS
+        && newStrings(shard) >= MANY_VERSIONS * MANY_STRINGS;
+  }
+
+  /** About how many the shard has gained since it was last indexed whole. */
+  private long newStrings(ShardHolding shard) {
+    Chain chain = shard.chain();
+    return shard.index.endsWith(chain)
+        ? 0
+        : (chain.through().size() - shard.index.indexedThrough().size()) / spec.shards();
+  }
+
+  /**
+   * Builds every missing run, and then does a few files' worth of merging.
+   *
+   * @param pace hears how many bytes a thread is about to go through, and may hold it back
+   */
+  public void run(int threads, LongConsumer pace) {
+    boolean ended = false;
+    try {
+      indexes.hasNews = false;
+      indexes.measure();
+      var _ = inFiles(shard -> building(shard, pace), threads, Integer.MAX_VALUE);
+      Set<IndexFile> wasteful = wastefulFiles();
+      unfinished = inFiles(shard -> merging(shard, wasteful, pace), threads, 2 * threads);
+      ended = true;
+    } catch (PermacodeException e) {
+      // Searches do without, and the node says that it is full.
+      e.rethrowUnless(PermacodeException.Kind.DISK_FULL);
+    } finally {
+      failed = !ended;
+      unfinished |= failed;
+      rest = new Deadline(scheduler, REST);
+      indexes.measure();
+    }
+  }
+
+  /** Returns whether there was more to do than a rest would leave. */
+  private boolean inFiles(Function<ShardHolding, Stream<Job>> jobsOf, int threads, int mostFiles) {
+    return indexes.reading(
+        () -> {
+          List<Job> jobs = holdings.shards().stream().flatMap(jobsOf).toList();
+          List<List<Job>> files = byFile(jobs);
+          scheduler.parallel(Math.min(mostFiles, files.size()), threads, i -> write(files.get(i)));
+          return bytesOf(jobs) >= FILE_BYTES;
+        });
+  }
+
+  /** Runs of about one size are merged away at about one time, so they share a file. */
+  private static List<List<Job>> byFile(List<Job> jobs) {
+    List<List<Job>> files = new ArrayList<>();
+    long room = 0;
+    for (Job job : jobs.stream().sorted(Comparator.comparingLong(Job::bytes)).toList()) {
+      if (job.bytes > room) {
+        files.add(new ArrayList<>());
+        room = FILE_BYTES;
+      }
+      files.getLast().add(job);
+      room -= job.bytes;
+    }
+    return files;
+  }
+
+  private static long bytesOf(List<Job> jobs) {
+    return jobs.stream().mapToLong(Job::bytes).sum();
+  }
+
+  private void write(List<Job> jobs) {
+    indexes.writeFile(
+        bytesOf(jobs),
+        output -> jobs.stream().flatMap(job -> job.writing.apply(output).stream()).toList());
+  }
+
+  private Stream<Job> building(ShardHolding shard, LongConsumer pace) {
+    long missing =
+        holdings.readingChain(
+            shard::chain, chain -> shard.index.view(spec, chain).unindexed(Long.MAX_VALUE));
+    long bytes = missing * Indexes.BYTES_PER_ENTRY;
+    Function<RunOutput, List<Run>> writing =
+        output -> {
+          pace.accept(bytes);
+          return holdings.readingChain(shard::chain, chain -> build(shard, chain, output));
+        };
+    return missing == 0 ? Stream.of() : Stream.of(new Job(bytes, writing));
+  }
+
+  private List<Run> build(ShardHolding shard, Chain chain, RunOutput output) {
+    try {
+      ShardIndex.View view = shard.index.view(spec, chain);
+      return view.unindexed(Long.MAX_VALUE) == 0
+          ? List.of()
+          : ShardIndex.build(spec, view, Long.MAX_VALUE, output);
+    } catch (PermacodeException e) {
+      if (chain.isSound()) {
+        throw e;
+      }
+      // It will be repaired, which the file's other shards need not wait for.
+      return List.of();
+    }
+  }
+
+  private Stream<Job> merging(ShardHolding shard, Set<IndexFile> wasteful, LongConsumer pace) {
+    List<Run> runs = shard.index.claim();
+    List<Run> due = MergeRule.choose(runs);
+    Stream<List<Run>> moved =
+        runs.stream()
+            .filter(run -> !due.contains(run) && run.file().map(wasteful::contains).orElse(true))
+            .map(List::of);
+    boolean compact = indexes.hasOutgrownCache();
+    return Stream.concat(Stream.of(due), moved)
+        .filter(inputs -> !inputs.isEmpty())
+        .map(
+            inputs ->
+                new Job(
+                    inputs.stream().mapToLong(Run::bytes).sum(),
+                    output -> List.of(RunMerge.merge(inputs, compact, output, pace))));
+  }
+
+  /** Those that are mostly unused, and the smallest if there are many. */
+  private Set<IndexFile> wastefulFiles() {
+    Map<IndexFile, Long> usage = indexes.usage();
+    usage.values().removeIf(used -> used == 0);
+    Set<IndexFile> wasteful = new HashSet<>();
+    usage.entrySet().stream()
+        .filter(file -> 3 * file.getValue() < file.getKey().size())
+        .forEach(file -> wasteful.add(file.getKey()));
+    List<IndexFile> small =
+        usage.keySet().stream()
+            .filter(file -> file.size() < FILE_BYTES / 8)
+            .sorted(Comparator.comparingLong(IndexFile::size))
+            .toList();
+    if (small.size() > MOST_SMALL_FILES) {
+      wasteful.addAll(small.subList(0, small.size() - MOST_SMALL_FILES / 2));
+    }
+    return wasteful;
+  }
+}

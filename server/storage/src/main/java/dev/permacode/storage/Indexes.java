@@ -1,0 +1,277 @@
+package dev.permacode.storage;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.storage.ShardIndex.View;
+import dev.permacode.storage.cache.Cache;
+import dev.permacode.storage.index.DamagedRun;
+import dev.permacode.storage.index.IndexFile;
+import dev.permacode.storage.index.IndexFileWriter;
+import dev.permacode.storage.index.Run;
+import dev.permacode.storage.index.RunMerge;
+import dev.permacode.storage.index.RunOutput;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The indexes of one dictionary's shards on this node, and their files. Nothing rests on those: a
+ * search builds what it lacks from the strings, or does without.
+ */
+final class Indexes {
+
+  private static final System.Logger LOG = System.getLogger(Indexes.class.getName());
+
+  /** Indexing so many strings takes no longer than a small search does. */
+  private static final int FEW_STRINGS = 1 << 11;
+
+  /** So many strings are indexed in the time of two searches for one key in a bare segment. */
+  private static final int STRINGS_PER_BARE_SEARCH = 16;
+
+  private static final int MOST_STRINGS_ONTO_HEAP = 1 << 14;
+
+  /** Reached only while the disk takes no files (R12). */
+  private static final long MOST_STRINGS_ON_HEAP = 1 << 21;
+
+  private static final int MOST_TRIES = 8;
+
+  /** More than an entry ever takes. */
+  static final int BYTES_PER_ENTRY = 5;
+
+  private final Scheduler scheduler;
+  private final Cache cache;
+  private final PackHoldings holdings;
+  private final DictionarySpec spec;
+  private final Readers readers = new Readers();
+  private final AtomicLong stringsOnHeap = new AtomicLong();
+  private final Set<IndexFile> files = new LinkedHashSet<>();
+
+  /** Deleted files, each with the moment from which no new search could come upon it. */
+  private final Map<IndexFile, Long> retired = new LinkedHashMap<>();
+
+  private final Set<String> toDelete = new LinkedHashSet<>();
+  private boolean mayHaveUnusedFiles;
+  private boolean closed;
+  private volatile boolean outgrownCache;
+
+  /** Set when runs have been built or dropped, until the upkeep looks at them. */
+  volatile boolean hasNews;
+
+  Indexes(Scheduler scheduler, PackHoldings holdings) {
+    this.scheduler = scheduler;
+    this.cache = holdings.cache();
+    this.holdings = holdings;
+    this.spec = holdings.spec();
+  }
+
+  /** Gives each shard the longest runs that its files have. */
+  void open(List<String> names) {
+    List<Run> found = new ArrayList<>();
+    for (String name : names) {
+      if (name.startsWith(spec.identity()) && name.endsWith(IndexFile.SUFFIX)) {
+        try {
+          found.addAll(IndexFile.open(cache, name, spec));
+        } catch (PermacodeException e) {
+          LOG.log(Level.WARNING, "{0} It will be built again.", e.getMessage());
+          noteToDelete(name);
+        }
+      }
+    }
+    found.sort(Comparator.comparingLong(Run::firstRank).thenComparingLong(run -> -run.count()));
+    publish(found);
+    measure();
+  }
+
+  private synchronized void noteToDelete(String name) {
+    toDelete.add(name);
+  }
+
+  /** Whether the strings that this node serves are too many for its cache. */
+  boolean hasOutgrownCache() {
+    return outgrownCache;
+  }
+
+  void measure() {
+    outgrownCache = holdings.bytes() / spec.replicas() > cache.capacity();
+    stringsOnHeap.set(runs().filter(run -> run.file().isEmpty()).mapToLong(Run::count).sum());
+  }
+
+  /** Keeps the files open for the work, and does it again without any that it finds damaged. */
+  <T> T reading(Supplier<T> work) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return readers.during(work);
+      } catch (DamagedRun e) {
+        drop(e);
+        if (tries == MOST_TRIES) {
+          throw PermacodeException.damaged(String.valueOf(e.getMessage()));
+        }
+      }
+    }
+  }
+
+  void reading(Runnable work) {
+    var _ =
+        reading(
+            () -> {
+              work.run();
+              return true;
+            });
+  }
+
+  /** Gives up a run, with all the others in its file. */
+  void drop(DamagedRun damage) {
+    LOG.log(Level.WARNING, "{0} It will be built again.", damage.getMessage());
+    Run bad = damage.run();
+    for (ShardHolding shard : holdings.shards()) {
+      shard.index.dropFrom(
+          run -> run.equals(bad) || (bad.file().isPresent() && run.file().equals(bad.file())));
+    }
+    noteChange();
+  }
+
+  /** For a search of so many keys. It first builds any missing runs that are worth their time. */
+  View viewFor(ShardHolding shard, Chain chain, long size, int keys) {
+    View view = shard.index.view(spec, chain);
+    long missing = view.covered() == view.ranks().count() ? 0 : view.unindexed(size);
+    if (missing == 0 || !isWorthIndexing(view, missing, keys)) {
+      return view;
+    }
+    shard.index.building(scheduler).run(() -> extend(shard.index, chain, size));
+    return shard.index.view(spec, chain);
+  }
+
+  private static boolean isWorthIndexing(View view, long missing, int keys) {
+    long segments = view.ranks().mostSegmentsIn(view.end().rank(), view.end().rank() + missing);
+    return missing <= FEW_STRINGS
+        || segments > IndexUpkeep.MANY_VERSIONS
+        || missing <= keys * segments * STRINGS_PER_BARE_SEARCH;
+  }
+
+  private void extend(ShardIndex index, Chain chain, long size) {
+    View view = index.view(spec, chain);
+    long missing = view.unindexed(size);
+    Function<RunOutput, List<Run>> building = output -> ShardIndex.build(spec, view, size, output);
+    if (missing == 0) {
+      return;
+    }
+    hasNews = true;
+    // The last slab is indexed to its end.
+    long toIndex = view.ranks().placeOf(view.end().rank() + missing - 1).end() - view.end().rank();
+    if (toIndex <= MOST_STRINGS_ONTO_HEAP && stringsOnHeap.get() < MOST_STRINGS_ON_HEAP) {
+      write(RunOutput.onHeap(scheduler), building);
+      stringsOnHeap.addAndGet(toIndex);
+      List<Run> due = index.dueOnHeap();
+      if (!due.isEmpty()) {
+        write(
+            RunOutput.onHeap(scheduler), out -> List.of(RunMerge.merge(due, false, out, _ -> {})));
+      }
+      return;
+    }
+    try {
+      writeFile(toIndex * BYTES_PER_ENTRY, building);
+    } catch (PermacodeException e) {
+      if (e.kind() == Kind.DAMAGED) {
+        throw e;
+      }
+      LOG.log(Level.DEBUG, "Searching with no index. {0}", e.getMessage());
+    }
+  }
+
+  /**
+   * Writes runs of up to so many bytes, and gives them to their shards. Strings have first call.
+   */
+  void writeFile(long bytes, Function<RunOutput, List<Run>> writing) {
+    if (cache.disk().freeBytes() < 2 * bytes) {
+      throw new PermacodeException(Kind.DISK_FULL, "There is no room for an index.");
+    }
+    write(new IndexFileWriter(scheduler, cache, spec), writing);
+  }
+
+  private void write(RunOutput output, Function<RunOutput, List<Run>> writing) {
+    try (output) {
+      List<Run> written = writing.apply(output);
+      output.finish(written);
+      publish(written);
+    }
+  }
+
+  private synchronized void publish(List<Run> runs) {
+    for (Run run : runs) {
+      holdings.find(run.shard()).ifPresent(shard -> shard.index.add(run));
+      mayHaveUnusedFiles |= run.file().map(files::add).orElse(false);
+    }
+    if (closed) {
+      close();
+    }
+  }
+
+  private Stream<Run> runs() {
+    return holdings.shards().stream().flatMap(shard -> shard.index.runs().stream());
+  }
+
+  /** Each file, with the bytes of its runs that are in use. */
+  synchronized Map<IndexFile, Long> usage() {
+    Map<IndexFile, Long> usage = new LinkedHashMap<>();
+    files.forEach(file -> usage.put(file, 0L));
+    runs().forEach(run -> run.file().ifPresent(file -> usage.merge(file, run.bytes(), Long::sum)));
+    return usage;
+  }
+
+  synchronized long bytes() {
+    return files.stream().mapToLong(IndexFile::size).sum();
+  }
+
+  synchronized void noteChange() {
+    mayHaveUnusedFiles = true;
+  }
+
+  /** Deletes the files that no shard uses. */
+  void sweep() {
+    for (String name : retireUnused()) {
+      cache.disk().delete(name);
+      synchronized (this) {
+        toDelete.remove(name);
+      }
+    }
+  }
+
+  private synchronized List<String> retireUnused() {
+    if (mayHaveUnusedFiles) {
+      mayHaveUnusedFiles = false;
+      usage().forEach((file, used) -> retireIf(used == 0, file));
+    }
+    for (IndexFile file : List.copyOf(retired.keySet())) {
+      if (!readers.anyFromBefore(retired.getOrDefault(file, 0L))) {
+        retired.remove(file);
+        file.close();
+      }
+    }
+    return List.copyOf(toDelete);
+  }
+
+  private void retireIf(boolean unused, IndexFile file) {
+    if (unused) {
+      files.remove(file);
+      retired.put(file, readers.retire());
+      toDelete.add(file.name());
+    }
+  }
+
+  synchronized void close() {
+    closed = true;
+    files.forEach(IndexFile::close);
+    retired.keySet().forEach(IndexFile::close);
+  }
+}

@@ -1,0 +1,18 @@
+package dev.permacode.storage.index;
+
+/** A run can't be used. No string is lost by that: its user drops it, and builds another. */
+public final class DamagedRun extends RuntimeException {
+
+  private static final long serialVersionUID = 1;
+
+  private final transient Run run;
+
+  DamagedRun(Run run, String message) {
+    super(message);
+    this.run = run;
+  }
+
+  public Run run() {
+    return run;
+  }
+}

@@ -1,0 +1,96 @@
+package dev.permacode.storage.index;
+
+import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.records.Frame;
+import dev.permacode.records.IndexDirectory;
+import dev.permacode.records.StoredRun;
+import dev.permacode.storage.PackFile;
+import dev.permacode.storage.cache.Cache;
+import java.util.List;
+
+/** Writes one {@link IndexFile}. Not thread-safe. */
+public final class IndexFileWriter implements RunOutput {
+
+  private final Scheduler scheduler;
+  private final Disk disk;
+  private final DictionarySpec spec;
+  private final String stem;
+  private final IndexFile file;
+  private final byte[] buffer = new byte[64 << 10];
+  private int buffered;
+  private long flushed;
+  private boolean finished;
+
+  public IndexFileWriter(Scheduler scheduler, Cache cache, DictionarySpec spec) {
+    this.scheduler = scheduler;
+    this.disk = cache.disk();
+    this.spec = spec;
+    this.stem = "%s-%016x".formatted(spec.identity(), scheduler.randomLong());
+    String name = stem + IndexFile.SUFFIX + PackFile.UNFINISHED;
+    try {
+      this.file = new IndexFile(name, cache.createBulk(name));
+    } catch (RuntimeException e) {
+      disk.delete(name);
+      throw e;
+    }
+    file.bytes.markAsIndex();
+  }
+
+  @Override
+  public long newSalt() {
+    return scheduler.randomLong();
+  }
+
+  @Override
+  public void write(byte[] bytes, int length) {
+    for (int done = 0, step; done < length; done += step) {
+      step = Math.min(length - done, buffer.length - buffered);
+      System.arraycopy(bytes, done, buffer, buffered, step);
+      buffered += step;
+      if (buffered == buffer.length) {
+        flush();
+      }
+    }
+  }
+
+  private void flush() {
+    file.bytes.write(flushed, buffer, 0, buffered);
+    flushed += buffered;
+    buffered = 0;
+  }
+
+  @Override
+  public Run endRun(StoredRun header) {
+    return new Run(header, file, flushed + buffered - Run.bytesOf(header));
+  }
+
+  @Override
+  public void finish(List<Run> kept) {
+    if (kept.isEmpty()) {
+      return;
+    }
+    List<IndexDirectory.Entry> entries =
+        kept.stream().map(run -> new IndexDirectory.Entry(run.header, run.position())).toList();
+    byte[] directory =
+        Frame.encode(IndexDirectory.class, new IndexDirectory(spec.id(), spec.shards(), entries));
+    write(directory, directory.length);
+    flush();
+    file.bytes.sync();
+    String name = stem + IndexFile.ending(disk.modified(file.name()));
+    kept.forEach(RunScan::check);
+    disk.rename(file.name(), name);
+    file.noteRenamed(name);
+    disk.syncDirectory();
+    finished = true;
+  }
+
+  @Override
+  public void close() {
+    if (!finished) {
+      file.close();
+      disk.delete(file.name());
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package dev.permacode.storage.index;
+
+import dev.permacode.core.Digests;
+import dev.permacode.records.StoredRun;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * A run's small tables. A <em>stretch</em> is one segment, or several in a row that have at most
+ * {@link #FENCE_GAP} strings together. A <em>fence</em> is the fingerprint of a string whose rank
+ * is a multiple of that. A segment is in hash order, so its fences say where a string must be.
+ */
+public final class Outline {
+
+  public static final int FENCE_GAP = 256;
+
+  private static final int BYTES_PER_STRETCH = Integer.BYTES + Long.BYTES;
+
+  /** The ranks {@code from} to {@code to}, whose fingerprints are within these bounds. */
+  public record Cell(long from, long to, long lowest, long highest) {
+    public static Cell anywhereIn(long from, long to) {
+      return new Cell(from, to, 0, RunPage.MAX_FINGERPRINT);
+    }
+  }
+
+  /** A place between two of a shard's segments, and the shard's digest there. */
+  public record Boundary(long rank, long digest) {
+    public static final Boundary START = new Boundary(0, 0);
+  }
+
+  private final long firstRank;
+
+  /** The lowest fingerprint of each page. Only a hint, since the page says so too. */
+  final int[] pageStarts;
+
+  /** Where in the run each stretch ends, and the shard's digest there. */
+  final int[] ends;
+
+  final long[] digests;
+  final int[] fences;
+
+  private Outline(long firstRank, int[] pageStarts, int[] ends, long[] digests, int[] fences) {
+    this.firstRank = firstRank;
+    this.pageStarts = pageStarts;
+    this.ends = ends;
+    this.digests = digests;
+    this.fences = fences;
+  }
+
+  static Outline read(Run run) {
+    StoredRun header = run.header;
+    byte[] bytes = new byte[header.outlineBytes()];
+    int length = bytes.length - Integer.BYTES;
+    long offset = (long) header.pages() * RunPage.BYTES;
+    run.read(offset, bytes, 0, bytes.length);
+    if (!RunPage.isSound(bytes, length, header.salt(), header.pages())) {
+      run.readAgain(offset, bytes, bytes.length);
+      if (!RunPage.isSound(bytes, length, header.salt(), header.pages())) {
+        throw run.damaged("has a bad outline");
+      }
+    }
+    int[] pageStarts = new int[header.pages()];
+    int[] fences = new int[(int) (fencesBefore(run.endRank()) - fencesBefore(run.firstRank()))];
+    int stretches =
+        (length - Integer.BYTES * (pageStarts.length + fences.length)) / BYTES_PER_STRETCH;
+    int[] ends = new int[stretches];
+    long[] digests = new long[stretches];
+    ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    in.asLongBuffer().get(digests);
+    in.position(Long.BYTES * stretches).asIntBuffer().get(ends).get(fences).get(pageStarts);
+    return new Outline(run.firstRank(), pageStarts, ends, digests, fences);
+  }
+
+  byte[] encode(long salt) {
+    int length =
+        BYTES_PER_STRETCH * ends.length + Integer.BYTES * (fences.length + pageStarts.length);
+    ByteBuffer out = ByteBuffer.allocate(length + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    out.asLongBuffer().put(digests);
+    out.position(Long.BYTES * digests.length).asIntBuffer().put(ends).put(fences).put(pageStarts);
+    RunPage.seal(out.array(), length, salt, pageStarts.length);
+    return out.array();
+  }
+
+  private static long fencesBefore(long rank) {
+    return Math.ceilDiv(rank, FENCE_GAP);
+  }
+
+  /** The first page that may have the fingerprint. They are evenly spread, so it guesses twice. */
+  int pageOf(long fingerprint) {
+    int pages = pageStarts.length;
+    int guess = (int) ((fingerprint * pages) >>> Integer.SIZE);
+    long error = ((fingerprint - startOfPage(guess)) * pages) >> Integer.SIZE;
+    int page = Math.clamp(guess + error, 0, pages - 1);
+    while (page > 0 && startOfPage(page) >= fingerprint) {
+      page--;
+    }
+    while (page + 1 < pages && startOfPage(page + 1) < fingerprint) {
+      page++;
+    }
+    return page;
+  }
+
+  long startOfPage(int page) {
+    return Integer.toUnsignedLong(pageStarts[page]);
+  }
+
+  int startOf(int stretch) {
+    return stretch == 0 ? 0 : ends[stretch - 1];
+  }
+
+  /** The stretch of the string that so many of the run's come before. */
+  int stretchOf(int place) {
+    return Math.abs(Arrays.binarySearch(ends, place) + 1);
+  }
+
+  /** The last end of a stretch at or before a rank of the run, or else the run's start. */
+  public Boundary boundaryUpTo(Run run, long rank) {
+    int passed = stretchOf((int) (rank - firstRank));
+    return new Boundary(
+        firstRank + startOf(passed), passed == 0 ? run.parentDigest() : digests[passed - 1]);
+  }
+
+  /** Where in a stretch any string with the fingerprint is. */
+  public Cell cellOf(int stretch, long fingerprint) {
+    long from = firstRank + startOf(stretch);
+    long to = firstRank + ends[stretch];
+    if (to - from <= FENCE_GAP) {
+      return Cell.anywhereIn(from, to);
+    }
+    long skipped = fencesBefore(firstRank);
+    int first = (int) (fencesBefore(from) - skipped);
+    int end = (int) (fencesBefore(to) - skipped);
+    int below = firstFenceFrom(fingerprint, first, end) - 1;
+    int above = below + 1;
+    while (above < end && fence(above) == fingerprint) {
+      above++;
+    }
+    return new Cell(
+        below < first ? from : (skipped + below) * FENCE_GAP + 1,
+        above == end ? to : (skipped + above) * FENCE_GAP,
+        below < first ? 0 : fence(below),
+        above == end ? RunPage.MAX_FINGERPRINT : fence(above));
+  }
+
+  private int firstFenceFrom(long fingerprint, int from, int to) {
+    int low = from;
+    for (int high = to; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (fence(middle) < fingerprint) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private long fence(int number) {
+    return Integer.toUnsignedLong(fences[number]);
+  }
+
+  /** Its share of the run's sum. */
+  long sum() {
+    return IntStream.range(0, ends.length).mapToLong(i -> termOf(ends[i], digests[i])).sum()
+        + IntStream.range(0, fences.length).mapToLong(i -> termOf(i, fences[i])).sum();
+  }
+
+  private static long termOf(int place, long content) {
+    return Digests.fold(place, content);
+  }
+
+  /** Sums each part as it comes, so that a bit which flips while it waits here shows. */
+  static final class Builder {
+    private final IntStream.Builder ends = IntStream.builder();
+    private final LongStream.Builder digests = LongStream.builder();
+    private final IntStream.Builder fences = IntStream.builder();
+    private int closedStretches;
+    private int fenceCount;
+    private int start;
+    private int end;
+    private long digest;
+    private long sum;
+
+    /** Adds a segment, or a stretch of another run, and returns the stretch that it is now in. */
+    int add(int length, long digestAtEnd) {
+      if (end > start && end - start + (long) length > FENCE_GAP) {
+        closeStretch();
+      }
+      end += length;
+      digest = digestAtEnd;
+      return closedStretches;
+    }
+
+    private void closeStretch() {
+      sum += termOf(end, digest);
+      ends.add(end);
+      digests.add(digest);
+      closedStretches++;
+      start = end;
+    }
+
+    void addFence(int fingerprint) {
+      sum += termOf(fenceCount++, fingerprint);
+      fences.add(fingerprint);
+    }
+
+    Outline build(long firstRank, int[] pageStarts) {
+      closeStretch();
+      return new Outline(
+          firstRank,
+          pageStarts,
+          ends.build().toArray(),
+          digests.build().toArray(),
+          fences.build().toArray());
+    }
+
+    long sum() {
+      return sum;
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.permacode.storage.index;
+
+import dev.permacode.core.strings.UniformSort;
+import java.util.Arrays;
+
+/** A list of pairs of numbers, each in one long that sorts by the first. Not thread-safe. */
+public final class Pairs {
+
+  private static final int SECOND_BITS = 31;
+
+  private final UniformSort sorter = new UniformSort();
+  private long[] pairs = new long[64];
+  private long[] unsorted = new long[0];
+  private int count;
+
+  /** The first has up to 32 bits. */
+  static long of(long first, int second) {
+    return first << SECOND_BITS | second;
+  }
+
+  public static long first(long pair) {
+    return pair >>> SECOND_BITS;
+  }
+
+  public static int second(long pair) {
+    return (int) pair & Integer.MAX_VALUE;
+  }
+
+  void add(long pair) {
+    if (count == pairs.length) {
+      pairs = Arrays.copyOf(pairs, 4 * count);
+    }
+    pairs[count++] = pair;
+  }
+
+  public long get(int index) {
+    return pairs[index];
+  }
+
+  public int count() {
+    return count;
+  }
+
+  public void clear() {
+    count = 0;
+  }
+
+  /** Sorts those from an index on. */
+  public void sortFrom(int from) {
+    int rising = from + 1;
+    while (rising < count && pairs[rising - 1] <= pairs[rising]) {
+      rising++;
+    }
+    if (rising < count) {
+      unsorted = unsorted.length < count - from ? new long[pairs.length] : unsorted;
+      System.arraycopy(pairs, from, unsorted, 0, count - from);
+      System.arraycopy(sorter.sort(unsorted, count - from), 0, pairs, from, count - from);
+    }
+  }
+}

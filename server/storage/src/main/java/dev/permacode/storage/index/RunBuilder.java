@@ -1,0 +1,87 @@
+package dev.permacode.storage.index;
+
+import dev.permacode.core.Digests;
+import dev.permacode.records.StoredRun.Target;
+import dev.permacode.storage.index.Outline.Boundary;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes runs from the fingerprints of a shard's segments, in the order of their ranks. A large
+ * segment is sorted already, and streams into a run of its own. Small ones are sorted together.
+ */
+public final class RunBuilder {
+
+  private static final int MOST_TO_SORT = 1 << 16;
+  private static final int STREAMED_AT_ONCE = 1 << 10;
+
+  private final RunOutput output;
+  private final int shard;
+  private final List<Run> built = new ArrayList<>();
+  private final Pairs entries = new Pairs();
+  private Outline.Builder outline = new Outline.Builder();
+  private @Nullable RunWriter streaming;
+  private Boundary start;
+  private int segments;
+  private int segmentStart;
+  private int count;
+  private long sum;
+
+  public RunBuilder(RunOutput output, int shard, Boundary start) {
+    this.output = output;
+    this.shard = shard;
+    this.start = start;
+  }
+
+  public void beginSegment(int length) {
+    if (count + (long) length > MOST_TO_SORT) {
+      endRun();
+    }
+    if (length > MOST_TO_SORT) {
+      streaming = new RunWriter(output, Target.SAME_PLACE, length, length);
+    }
+    segmentStart = count;
+    segments++;
+  }
+
+  public void add(long fingerprint) {
+    if (((start.rank() + count) & (Outline.FENCE_GAP - 1)) == 0) {
+      outline.addFence((int) fingerprint);
+      if (streaming != null && entries.count() >= STREAMED_AT_ONCE) {
+        streaming.drain(entries);
+      }
+    }
+    long entry = Pairs.of(fingerprint, count++);
+    sum += Digests.mix(entry);
+    entries.add(entry);
+  }
+
+  public void endSegment(long shardDigest) {
+    outline.add(count - segmentStart, shardDigest);
+  }
+
+  private void endRun() {
+    if (count == 0) {
+      return;
+    }
+    RunWriter writer =
+        streaming != null
+            ? streaming
+            : new RunWriter(output, segments == 1 ? Target.SAME_PLACE : Target.RANK, count, count);
+    writer.drain(entries);
+    Run run = writer.finish(shard, start, outline, sum);
+    built.add(run);
+    start = new Boundary(run.endRank(), run.digest());
+    outline = new Outline.Builder();
+    streaming = null;
+    segments = 0;
+    count = 0;
+    sum = 0;
+  }
+
+  public List<Run> finish() {
+    endRun();
+    return built;
+  }
+}

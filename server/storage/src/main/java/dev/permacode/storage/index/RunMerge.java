@@ -1,0 +1,91 @@
+package dev.permacode.storage.index;
+
+import dev.permacode.core.Digests;
+import dev.permacode.records.StoredRun.Target;
+import dev.permacode.storage.index.Outline.Boundary;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** Merges a shard's neighbouring runs into one, and reads no string for that. */
+public final class RunMerge {
+
+  private static final int ENTRIES_PER_SLICE = 1 << 12;
+
+  private record Input(Run run, RunScan scan, int firstPlace, int[] stretches) {}
+
+  private final Outline.Builder outline = new Outline.Builder();
+  private final Pairs slice = new Pairs();
+  private final boolean exact;
+  private int count;
+  private long sum;
+
+  private RunMerge(boolean exact) {
+    this.exact = exact;
+  }
+
+  /**
+   * Returns the run, which the output has yet to finish.
+   *
+   * @param compact whether entries are to name stretches, which takes a third less room than ranks
+   *     and more time for each hit
+   * @param pace hears how many bytes it is about to go through, and may hold it back
+   */
+  public static Run merge(List<Run> runs, boolean compact, RunOutput output, LongConsumer pace) {
+    return runs.size() == 1
+        ? RunScan.copy(runs.getFirst(), output, pace)
+        : new RunMerge(!compact && runs.stream().allMatch(Run::isExact)).write(runs, output, pace);
+  }
+
+  private Run write(List<Run> runs, RunOutput output, LongConsumer pace) {
+    List<Input> inputs = runs.stream().map(this::open).toList();
+    int stretches = Arrays.stream(inputs.getLast().stretches).max().orElseThrow() + 1;
+    RunWriter writer =
+        exact
+            ? new RunWriter(output, Target.RANK, count, count)
+            : new RunWriter(output, Target.STRETCH, count, stretches);
+    // Fingerprints are evenly spread, so equal slices of their range are small enough to sort.
+    int slices = count / ENTRIES_PER_SLICE + 1;
+    long sliceBytes = runs.stream().mapToLong(Run::bytes).sum() / slices;
+    for (long done = 1; done <= slices; done++) {
+      pace.accept(sliceBytes);
+      long limit = done == slices ? RunScan.END : Pairs.of((done << Integer.SIZE) / slices, 0);
+      inputs.forEach(input -> takeBelow(limit, input));
+      writer.drain(slice);
+    }
+    inputs.forEach(input -> input.scan.requireSound());
+    Run first = runs.getFirst();
+    Boundary start = new Boundary(first.firstRank(), first.parentDigest());
+    return writer.finish(first.shard(), start, outline, sum);
+  }
+
+  private Input open(Run run) {
+    RunScan scan = new RunScan(run);
+    Outline own = scan.outline;
+    int[] stretches = new int[own.ends.length];
+    for (int i = 0; i < stretches.length; i++) {
+      stretches[i] = outline.add(own.ends[i] - own.startOf(i), own.digests[i]);
+    }
+    Arrays.stream(own.fences).forEach(outline::addFence);
+    Input input = new Input(run, scan, count, stretches);
+    count += run.count();
+    return input;
+  }
+
+  private void takeBelow(long limit, Input input) {
+    for (long taken; (taken = input.scan.takeBelow(limit)) != RunScan.END; ) {
+      long entry = exact ? taken + input.firstPlace : inStretch(taken, input);
+      sum += Digests.mix(entry);
+      slice.add(entry);
+    }
+  }
+
+  private static long inStretch(long entry, Input input) {
+    int value = Pairs.second(entry);
+    int stretch = input.run.isExact() ? input.scan.outline.stretchOf(value) : value;
+    if (stretch >= input.stretches.length) {
+      throw input.run.damaged("does not match its strings");
+    }
+    return Pairs.of(Pairs.first(entry), input.stretches[stretch]);
+  }
+}

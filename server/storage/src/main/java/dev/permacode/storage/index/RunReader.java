@@ -1,0 +1,135 @@
+package dev.permacode.storage.index;
+
+import dev.permacode.core.Bytes;
+import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.storage.cache.Ranges;
+
+/**
+ * Probes runs for the fingerprints of <em>keys</em>, which are indexes into a list of hashes. It is
+ * fastest when those rise, since each page is then checked once. Not thread-safe.
+ */
+public final class RunReader {
+
+  /** With a key for every so many pages, nearly each block of the disk is wanted. */
+  private static final int DENSE_PAGES = 4;
+
+  private final int shards;
+  private final Run.Copy copy;
+  private final RunPage page = new RunPage();
+
+  /** The lowest bit of each of the lows that one word can test at once. */
+  private long laneEnds;
+
+  private int lowBits;
+  private int lanes;
+
+  public RunReader(int shards, Run.Copy copy) {
+    this.shards = shards;
+    this.copy = copy;
+  }
+
+  /** Adds the pages that {@link #probe} will read. */
+  public void want(Run run, long[] hashes, int[] keys, int from, int to, Ranges ranges) {
+    if (run.header.pages() <= (long) DENSE_PAGES * (to - from)) {
+      run.want(ranges, 0, run.header.pages());
+      return;
+    }
+    Outline outline = run.outline(copy);
+    for (int i = from; i < to; i++) {
+      run.want(ranges, outline.pageOf(KeyedHash.placeInRange(hashes[keys[i]], shards)), 1);
+    }
+  }
+
+  /** Adds a pair of value and key for each entry that has the fingerprint of one of the keys. */
+  public void probe(Run run, long[] hashes, int[] keys, int from, int to, Pairs matches) {
+    Outline outline = run.outline(copy);
+    setLanes(run.header.lowBits());
+    try {
+      for (int next = from; next < to; ) {
+        long fingerprint = KeyedHash.placeInRange(hashes[keys[next]], shards);
+        int number = outline.pageOf(fingerprint);
+        page.read(run, number);
+        if (fingerprint > page.highest || (number > 0 && fingerprint <= page.lowest)) {
+          throw run.damaged("has changed in memory");
+        }
+        // Equal fingerprints may run on into the next pages.
+        for (; fingerprint == page.highest && number + 1 < run.header.pages(); ) {
+          probePage(hashes, keys, next, next + 1, matches);
+          page.read(run, ++number);
+        }
+        next = probePage(hashes, keys, next, to, matches);
+      }
+    } catch (IndexOutOfBoundsException e) {
+      throw run.damaged("has changed in memory");
+    }
+  }
+
+  private void setLanes(int bits) {
+    lowBits = bits;
+    lanes = RunPage.SURE_BITS / bits;
+    laneEnds = 0;
+    for (int lane = 0; lane < lanes; lane++) {
+      laneEnds |= 1L << (lane * bits);
+    }
+  }
+
+  /** Takes the first key, and those after it that can be on no other page. Returns their end. */
+  private int probePage(long[] hashes, int[] keys, int from, int to, Pairs matches) {
+    byte[] bytes = page.bytes;
+    long firstBucket = page.lowest >>> lowBits;
+    int word = RunPage.HEADER_BYTES;
+    long starts = ~Bytes.getLong(bytes, word);
+    int bucketsBefore = 0;
+    int next = from;
+    long fingerprint = KeyedHash.placeInRange(hashes[keys[next]], shards);
+    long previous;
+    do {
+      // Those past the last bucket go to the empty one that closes the list.
+      int bucket = (int) Math.min((fingerprint >>> lowBits) - firstBucket, page.buckets);
+      while (bucket - bucketsBefore >= Long.bitCount(starts)) {
+        bucketsBefore += Long.bitCount(starts);
+        word += Long.BYTES;
+        starts = ~Bytes.getLong(bytes, word);
+      }
+      int start =
+          word * Byte.SIZE
+              + Long.numberOfTrailingZeros(Long.expand(1L << (bucket - bucketsBefore), starts));
+      int entry = start - RunPage.BUCKETS_AT - bucket;
+      int size = Long.numberOfTrailingZeros(~page.bitsAt(start + 1));
+      if (size > lanes) {
+        probeCrowded(fingerprint, start + 1, entry, keys[next], matches);
+      } else {
+        probeLanes(fingerprint, entry, size, keys[next], matches);
+      }
+      if (++next == to) {
+        break;
+      }
+      previous = fingerprint;
+      fingerprint = KeyedHash.placeInRange(hashes[keys[next]], shards);
+    } while (fingerprint >= previous && fingerprint > page.lowest && fingerprint < page.highest);
+    return next;
+  }
+
+  private void probeCrowded(long fingerprint, int firstBit, int entry, int key, Pairs matches) {
+    for (int done = 0, size; ; done += size) {
+      size = Math.min(lanes, Long.numberOfTrailingZeros(~page.bitsAt(firstBit + done)));
+      if (size == 0) {
+        return;
+      }
+      probeLanes(fingerprint, entry + done, size, key, matches);
+    }
+  }
+
+  /** Compares the lows of a few entries in one word, since a loop's end can't be predicted. */
+  private void probeLanes(long fingerprint, int entry, int size, int key, Pairs matches) {
+    long tops = laneEnds << (lowBits - 1);
+    long rests = tops - laneEnds;
+    long wanted = (fingerprint & ((1L << lowBits) - 1)) * laneEnds;
+    long differing = page.bitsAt(page.lowsAt + entry * lowBits) ^ wanted;
+    long equal = ~(((differing & rests) + rests) | differing) & tops;
+    for (equal &= (1L << (size * lowBits)) - 1; equal != 0; equal &= equal - 1) {
+      int lane = Long.bitCount(tops & (Long.lowestOneBit(equal) - 1));
+      matches.add(Pairs.of(page.valueOf(entry + lane), key));
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.permacode.storage.index;
+
+import dev.permacode.core.Digests;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Reads a run's entries in order. A checksum says only that a page is as it was sealed, so this
+ * also checks that a probe would find each entry, and that they all add up to the run's sum (R4).
+ */
+public final class RunScan {
+
+  /** Follows the last entry, and sorts after all. */
+  static final long END = Long.MAX_VALUE;
+
+  private static final int PAGES_PER_READ = 512;
+
+  final Outline outline;
+
+  private final Run run;
+  private final RunPage page = new RunPage();
+  private final byte[] ahead;
+  private final long[] entries;
+  private int nextPage;
+  private int next;
+  private long last;
+  private long sum;
+  private long valueSum;
+  private boolean sound = true;
+
+  RunScan(Run run) {
+    this.run = run;
+    this.outline = Outline.read(run);
+    this.ahead = new byte[Math.min(PAGES_PER_READ, run.header.pages()) * RunPage.BYTES];
+    this.entries = new long[RunPage.ROOM_BITS / (1 + run.header.lowBits())];
+  }
+
+  public static void check(Run run) {
+    RunScan scan = new RunScan(run);
+    while (scan.takeBelow(END) != END) {
+      // The taking checks them.
+    }
+    scan.requireSound();
+  }
+
+  public static void checkOnDisk(Run run) {
+    run.forget(0, run.bytes());
+    check(run);
+  }
+
+  /** Writes the run as it is. */
+  static Run copy(Run run, RunOutput output, LongConsumer pace) {
+    RunScan scan = new RunScan(run);
+    for (int number = 0; number < run.header.pages(); number++) {
+      pace.accept(RunPage.BYTES);
+      scan.readPage(number);
+      output.write(scan.page.bytes, RunPage.BYTES);
+    }
+    output.writePadded(scan.outline.encode(run.header.salt()));
+    return output.endRun(run.header);
+  }
+
+  /** The next entry if it is below the limit, and otherwise {@link #END}. */
+  long takeBelow(long limit) {
+    if (next == page.count && !turnPage()) {
+      return END;
+    }
+    long entry = entries[next];
+    if (entry >= limit) {
+      return END;
+    }
+    next++;
+    sum += Digests.mix(entry);
+    valueSum += Pairs.second(entry);
+    return entry;
+  }
+
+  private boolean turnPage() {
+    while (next == page.count && nextPage < run.header.pages()) {
+      long lowest = page.highest;
+      int firstEntry = page.firstEntry + page.count;
+      readPage(nextPage);
+      sound &=
+          page.lowest == lowest
+              && page.firstEntry == firstEntry
+              && outline.startOfPage(nextPage) == lowest;
+      try {
+        decodePage();
+      } catch (IndexOutOfBoundsException e) {
+        throw run.damaged("does not match its strings");
+      }
+      nextPage++;
+      next = 0;
+    }
+    return next < page.count;
+  }
+
+  private void readPage(int number) {
+    if (number % PAGES_PER_READ == 0) {
+      int pages = Math.min(PAGES_PER_READ, run.header.pages() - number);
+      run.read((long) number * RunPage.BYTES, ahead, 0, pages * RunPage.BYTES);
+    }
+    System.arraycopy(ahead, number % PAGES_PER_READ * RunPage.BYTES, page.bytes, 0, RunPage.BYTES);
+    page.open(run, number);
+  }
+
+  private void decodePage() {
+    int count = 0;
+    for (int at = RunPage.BUCKETS_AT; at < page.lowsAt; at += Long.SIZE) {
+      long ones = page.bitsAt(at) & (-1L >>> Math.max(0, at + Long.SIZE - page.lowsAt));
+      for (; ones != 0; ones &= ones - 1, count++) {
+        entries[count] = at - RunPage.BUCKETS_AT + Long.numberOfTrailingZeros(ones) - 1L - count;
+      }
+    }
+    sound &= count == page.count && page.buckets == (count == 0 ? 0 : entries[count - 1] + 1);
+    int lowBits = run.header.lowBits();
+    long firstBucket = page.lowest >>> lowBits;
+    long previous = Math.max(last, Pairs.of(page.lowest, 0));
+    long falls = 0;
+    for (int i = 0; i < count; i++) {
+      long low = page.bitsAt(page.lowsAt + i * lowBits) & ((1L << lowBits) - 1);
+      long entry = Pairs.of((firstBucket + entries[i]) << lowBits | low, page.valueOf(i));
+      falls |= entry - previous;
+      entries[i] = entry;
+      previous = entry;
+    }
+    sound &= falls >= 0 && Pairs.first(previous) <= page.highest;
+    last = previous;
+  }
+
+  /** For when every entry has been taken, and the outline has been used. */
+  void requireSound() {
+    if (!sound
+        || page.highest != RunPage.MAX_FINGERPRINT
+        || page.firstEntry + page.count != run.count()
+        || outline.ends[outline.ends.length - 1] != run.count()
+        || valueSum != expectedValueSum()
+        || sum + outline.sum() != run.header.sum()) {
+      throw run.damaged("does not match its strings");
+    }
+  }
+
+  /** The run's sum is made from its values, so it can't show that they were worked out wrongly. */
+  private long expectedValueSum() {
+    return run.isExact()
+        ? (long) run.count() * (run.count() - 1) / 2
+        : IntStream.range(0, outline.ends.length)
+            .mapToLong(i -> (long) i * (outline.ends[i] - outline.startOf(i)))
+            .sum();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.permacode.storage.index;
+
+import dev.permacode.core.Bytes;
+import dev.permacode.records.StoredRun;
+import dev.permacode.records.StoredRun.Target;
+import dev.permacode.storage.index.Outline.Boundary;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Packs one run's entries, which are pairs of fingerprint and value, into {@link RunPage}s. */
+final class RunWriter {
+
+  /** The square root of two times all fingerprints. Buckets of 0.7 to 1.4 take the fewest bits. */
+  private static final long WIDEST_BUCKETS = 6_074_000_999L;
+
+  private final RunOutput output;
+  private final Target target;
+  private final int lowBits;
+  private final int valueBits;
+  private final long salt;
+  private final IntStream.Builder pageStarts = IntStream.builder();
+  private final long[] waiting;
+  private final long[] words = new long[RunPage.BYTES / Long.BYTES + 1];
+  private final byte[] page = new byte[RunPage.BYTES];
+  private int waitingCount;
+  private int written;
+  private int pages;
+  private long lowest;
+
+  /** For about {@code count} entries, whose values are less than {@code values}. */
+  RunWriter(RunOutput output, Target target, int count, int values) {
+    this.output = output;
+    this.target = target;
+    this.lowBits = Long.numberOfTrailingZeros(Long.highestOneBit(WIDEST_BUCKETS / count));
+    this.valueBits =
+        target == Target.SAME_PLACE ? 0 : Integer.SIZE - Integer.numberOfLeadingZeros(values - 1);
+    this.salt = output.newSalt();
+    this.waiting = new long[RunPage.ROOM_BITS / (1 + lowBits + valueBits)];
+  }
+
+  /** Takes entries, in any order, that all come after the earlier ones. */
+  void drain(Pairs entries) {
+    entries.sortFrom(0);
+    int entryBits = 1 + lowBits + valueBits;
+    for (int i = 0; i < entries.count(); i++) {
+      long entry = entries.get(i);
+      long buckets = bucketOf(entry) + 1;
+      // Only damaged strings are out of order, and their check is about to fail.
+      if (buckets <= 0 || buckets + (waitingCount + 1L) * entryBits > RunPage.ROOM_BITS) {
+        writePage(Pairs.first(entry));
+      }
+      waiting[waitingCount++] = entry;
+    }
+    entries.clear();
+  }
+
+  private long bucketOf(long entry) {
+    return (Pairs.first(entry) >>> lowBits) - (lowest >>> lowBits);
+  }
+
+  private void writePage(long highest) {
+    int count = waitingCount;
+    int buckets = count == 0 ? 0 : (int) bucketOf(waiting[count - 1]) + 1;
+    int lowsAt = RunPage.lowsAt(buckets, count);
+    Arrays.fill(words, 0);
+    RunPage.putHeader(words, lowest, highest, written, count, buckets);
+    for (int i = 0; i < count; i++) {
+      int bit = RunPage.BUCKETS_AT + (int) bucketOf(waiting[i]) + 1 + i;
+      words[bit >>> 6] |= 1L << bit;
+      put(lowsAt + i * lowBits, Pairs.first(waiting[i]) & ((1L << lowBits) - 1));
+    }
+    for (int i = 0, at = lowsAt + count * lowBits; valueBits > 0 && i < count; i++) {
+      put(at + i * valueBits, Pairs.second(waiting[i]));
+    }
+    for (int word = 0; word < words.length - 1; word++) {
+      Bytes.setLong(page, word * Long.BYTES, words[word]);
+    }
+    RunPage.seal(page, RunPage.CHECKSUM_AT, salt, pages++);
+    output.write(page, page.length);
+    pageStarts.add((int) lowest);
+    lowest = highest;
+    written += count;
+    waitingCount = 0;
+  }
+
+  private void put(int bit, long bits) {
+    words[bit >>> 6] |= bits << bit;
+    words[(bit >>> 6) + 1] |= bits >>> 1 >>> ~bit;
+  }
+
+  /** {@code entrySum} is the sum of the entries, each mixed as it was made. */
+  Run finish(int shard, Boundary start, Outline.Builder tables, long entrySum) {
+    writePage(RunPage.MAX_FINGERPRINT);
+    Outline outline = tables.build(start.rank(), pageStarts.build().toArray());
+    byte[] bytes = outline.encode(salt);
+    output.writePadded(bytes);
+    return output.endRun(
+        new StoredRun(
+            shard,
+            start.rank(),
+            written,
+            start.digest(),
+            outline.digests[outline.digests.length - 1],
+            target,
+            lowBits,
+            valueBits,
+            pages,
+            bytes.length,
+            salt,
+            entrySum + tables.sum()));
+  }
+}

@@ -1,0 +1,234 @@
+package dev.permacode.storage;
+
+import static dev.permacode.storage.Reference.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.Bytes;
+import dev.permacode.storage.index.IndexFile;
+import dev.permacode.storage.index.Run;
+import java.util.List;
+import java.util.Random;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An index may be missing, stale, foreign or damaged, and no answer depends on that (R4). */
+class IndexTest {
+  private static final Logger LOG = Logger.getLogger(Indexes.class.getName());
+  private static final int PAGE_BYTES = 512;
+  private static final int CHECKED_BYTES = PAGE_BYTES - Integer.BYTES;
+
+  private Reference reference = new Reference(1, 64, 1);
+  private TestReplica replica = new TestReplica(reference, 1);
+  private int loaded;
+
+  @BeforeAll
+  static void expectWarnings() {
+    LOG.setLevel(Level.OFF);
+  }
+
+  private static List<String> ids(int from, int to) {
+    return IntStream.range(from, to).mapToObj(i -> "id-" + i).toList();
+  }
+
+  private void load(int... counts) {
+    for (int count : counts) {
+      TestReplica.load(ids(loaded, loaded + count), replica);
+      loaded += count;
+    }
+  }
+
+  private void useCache(boolean roomy) {
+    replica.disk.cacheBytes = roomy ? 1 << 20 : 0;
+    replica.restart();
+  }
+
+  private List<Run> runs() {
+    return replica.holdings.shard(0).index.runs();
+  }
+
+  private List<String> indexFiles() {
+    return replica.files(IndexFile.SUFFIX);
+  }
+
+  private void assertFindsAll() {
+    replica.assertAnswers(reference.head(), 0, ids(0, loaded + 20));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 64, true", "2, 64, false", "3, 9, true", "4, 9, false", "5, 17, false"})
+  void runsOfEveryKindFindEveryVersionsStrings(int seed, int hashBits, boolean roomy) {
+    reference = new Reference(1 + seed % 2, hashBits, 1);
+    replica = new TestReplica(reference, seed);
+    useCache(roomy);
+    Random random = new Random(seed);
+    for (int version = 0; version < 60; version++) {
+      int count = 1 + random.nextInt(1 << random.nextInt(12));
+      TestReplica.load(numbered(loaded, loaded + count), replica);
+      loaded += count;
+      switch (random.nextInt(6)) {
+        case 0 -> replica.restart();
+        case 1 -> replica.tidy();
+        case 2, 3 -> replica.index();
+        default -> {}
+      }
+    }
+    replica.index();
+    assertThat(runs().getFirst().isExact()).isEqualTo(roomy);
+    assertThat(runs()).hasSizeLessThan(8).allMatch(run -> run.file().isPresent());
+    replica.assertAnswers(reference.head());
+    replica.assertAnswers(reference.heads.get(23));
+  }
+
+  @Test
+  void aRestartKeepsTheRunsThoughTheyEndInsideAMergedSlab() {
+    load(3000, 3000, 3000);
+    replica.index();
+    List<String> saved = indexFiles();
+    load(9, 9, 9, 9, 9);
+    replica.tidy();
+    replica.restart();
+    assertThat(replica.holdings.shard(0).chain().links()).hasSize(1);
+    assertFindsAll();
+    assertThat(runs().getFirst().file().orElseThrow().name()).isIn(saved);
+    assertThat(runs().getLast().count()).isEqualTo(45);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 300})
+  void runsThatAreAheadOfTheChainServeItAndStay(int count) {
+    load(count, count);
+    Chain earlier = replica.holdings.shard(0).chain();
+    load(count, count);
+    replica.index();
+    List<Run> whole = runs();
+    assertThat(replica.holdings.checks().verify(earlier, 2L * count)).isEqualTo(2L * count);
+    assertThat(runs()).isEqualTo(whole);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 450, 2400, 5000})
+  void theIndexOfALostHistoryIsNotUsed(int count) {
+    TestReplica lost = new TestReplica(new Reference(1, 64, 1), 2);
+    TestReplica.load(numbered(0, count), lost);
+    lost.index();
+    load(300, 300, 300, 300, 300, 300, 300, 300);
+    replica.tidy();
+    String foreign = lost.files(IndexFile.SUFFIX).getFirst();
+    replica.disk.moveFrom(lost.disk, foreign);
+    replica.restart();
+    assertThat(runs()).hasSize(1);
+    assertFindsAll();
+    load(3000);
+    replica.index();
+    assertThat(indexFiles()).doesNotContain(foreign);
+    assertFindsAll();
+  }
+
+  @Test
+  void everyFlippedBitInAnIndexFileCostsOnlyItsRebuilding() {
+    load(20, 280);
+    replica.index();
+    String file = indexFiles().getFirst();
+    long bits = 8L * replica.disk.bytesOf(file).length;
+    int rebuilt = 0;
+    for (long bit = 0; bit < bits; bit += 7) {
+      replica.disk.flip(file, bit);
+      replica.restart();
+      assertFindsAll();
+      rebuilt += runs().getFirst().file().isEmpty() ? 7 : 0;
+      replica.disk.flip(file, bit);
+    }
+    assertThat(rebuilt).isGreaterThan((int) (bits - 8 * PAGE_BYTES));
+  }
+
+  /** A checksum is linear, so a bit can be flipped under it without knowing the salt. */
+  private static void flipInFirstPage(byte[] bytes, int bit) {
+    int salt = Bytes.getInt(bytes, CHECKED_BYTES) ^ Bytes.checksum(bytes, 0, CHECKED_BYTES);
+    bytes[bit / 8] ^= (byte) (1 << (bit % 8));
+    Bytes.setInt(bytes, CHECKED_BYTES, salt ^ Bytes.checksum(bytes, 0, CHECKED_BYTES));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRunThatIsWrittenWithAWrongBitIsNeverUsedUnlessThatIsHarmless(boolean roomy) {
+    useCache(roomy);
+    load(260);
+    replica.index();
+    List<String> first = indexFiles();
+    load(260);
+    int refusals = 0;
+    for (int bit = 0; bit < 8 * CHECKED_BYTES; bit += 3) {
+      int chosen = bit;
+      int[] writes = {0};
+      // The first file has the second segment's run, and the next one its merge with the first's.
+      replica.disk.beforeWrite =
+          bytes -> {
+            if (writes[0]++ == chosen % 2) {
+              flipInFirstPage(bytes, chosen);
+            }
+          };
+      replica.holdings.indexUpkeep().run(1, _ -> {});
+      refusals += writes[0] - 2;
+      assertFindsAll();
+      indexFiles().stream().filter(name -> !first.contains(name)).forEach(replica.disk::delete);
+      replica.restart();
+    }
+    assertThat(refusals).isGreaterThan((8 * CHECKED_BYTES - 64) / 3);
+  }
+
+  @Test
+  void aFileThatHasBeenWrittenToSinceItsCheckIsNotUsed() {
+    load(100);
+    replica.index();
+    String file = indexFiles().getFirst();
+    byte[] bytes = replica.disk.bytesOf(file);
+    flipInFirstPage(bytes, 1000);
+    replica.disk.put(file, bytes);
+    replica.restart();
+    assertFindsAll();
+    replica.index();
+    assertThat(indexFiles()).hasSize(1).doesNotContain(file);
+  }
+
+  @Test
+  void aFullDiskIsSearchedWithNoIndex() {
+    load(30_000);
+    replica.disk.freeBytes = 0;
+    replica.holdings.indexUpkeep().run(1, _ -> {});
+    assertFindsAll();
+    assertThat(runs()).isEmpty();
+    replica.disk.freeBytes = Long.MAX_VALUE;
+    replica.index();
+    assertThat(runs()).hasSize(1);
+  }
+
+  @Test
+  void aFewKeysDoNotWaitForALargeSegmentsRunButManyDo() {
+    load(70_000);
+    replica.assertAnswers(reference.head(), 0, ids(69_990, 70_010));
+    assertThat(runs()).isEmpty();
+    assertFindsAll();
+    assertThat(runs()).hasSize(1);
+  }
+
+  @Test
+  void aStreamOfTinyLoadsLeavesFewRunsAndFiles() {
+    reference = new Reference(64, 64, 1);
+    replica = new TestReplica(reference, 1);
+    for (int version = 0; version < 300; version++) {
+      load(1);
+      replica.index();
+      replica.tidy();
+      assertThat(indexFiles()).hasSizeLessThan(20);
+    }
+    assertThat(runs()).hasSize(1);
+    assertThat(replica.disk.openFiles).isLessThanOrEqualTo(2 * replica.disk.list().size());
+    replica.assertAnswers(reference.head());
+  }
+}

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
@@ -57,12 +57,13 @@ class LoadResult:
 
 
 class Loaded(LoadResult):
-    """A committed load whose `frame` is the input with one more column for the codes."""
+    """A committed load whose `frame` is the input with its columns of codes."""
 
     def __init__(self, java: Any, spark: SparkSession) -> None:
         super().__init__(java.result())
         self._java = java
         self.frame = DataFrame(java.frame(), spark)
+        self.also = [LoadResult(each) for each in java.results().toArray()][1:]
 
     def unpersist(self) -> None:
         """Frees the cached rows. Using the frame after that reads the input again."""
@@ -128,13 +129,17 @@ class Dictionary:
         *,
         as_: str | None = None,
         exact: bool = False,
+        also: Mapping[str, Dictionary] | None = None,
+        max_new: int | None = None,
     ) -> Loaded:
         """Commits the column's values as one version. The same id again gives the same codes.
 
         `as_="uuid"` or `"integer"` loads the canonical text of any lossless spelling. Any other
         value is invalid. `exact=True` lets the load add another spelling, or a marker of nulls.
+        `also` gives further columns, each with its dictionary. `max_new` insists on up to so many
+        new strings in each dictionary, and refuses more.
         """
-        java = _reading(self._java, as_, exact)
+        java = self._loading(as_, exact, also or {}, max_new)
         ids = [] if load_id is None else [load_id]
         with _translated_errors():
             return Loaded(java.load(frame._jdf, _name(column), *ids), frame.sparkSession)
@@ -147,11 +152,21 @@ class Dictionary:
         *,
         as_: str | None = None,
         exact: bool = False,
+        also: Mapping[str, Dictionary] | None = None,
+        max_new: int | None = None,
     ) -> LoadResult:
         """For a backfill: reads no other column, caches nothing and gives no codes."""
-        java = _reading(self._java, as_, exact)
+        java = self._loading(as_, exact, also or {}, max_new)
         with _translated_errors():
             return LoadResult(java.loadValues(frame._jdf, _name(column), load_id))
+
+    def _loading(
+        self, kind: str | None, exact: bool, also: Mapping[str, Dictionary], max_new: int | None
+    ) -> Any:
+        java = _reading(self._java, kind, exact)
+        for column, other in also.items():
+            java = java.also(other._loading(kind, exact, {}, max_new), _name(column))
+        return java if max_new is None else java.maxNew(max_new)
 
     def latest(self) -> Snapshot:
         with _translated_errors():

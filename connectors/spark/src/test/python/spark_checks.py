@@ -31,6 +31,17 @@ class WrapperChecks(unittest.TestCase):
         loaded.unpersist()
         self.assertEqual(users.load_values(numbers, "n", loaded.load_id).version, loaded.version)
 
+    def test_also_and_max_new(self) -> None:
+        users = Dictionary(spark, "user_id")
+        pairs = spark.createDataFrame([("kim", "lee"), ("lee", None)], ["a", "b"])
+
+        with self.assertRaisesRegex(PermacodeError, "--max-new is 1"):
+            users.load(pairs, "a", also={"b": users}, max_new=1)
+        loaded = users.load(pairs, "a", also={"b": users}, max_new=2)
+
+        first, second = loaded.frame.collect()
+        self.assertEqual((first.b_code, loaded.also[0].nulls), (second.a_code, 1))
+
     def test_as_and_exact(self) -> None:
         users = Dictionary(spark, "user_id")
         numbers = spark.range(447907287, 447907387, 1, 1)

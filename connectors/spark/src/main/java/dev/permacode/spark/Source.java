@@ -6,11 +6,13 @@ import dev.permacode.spark.plan.Addition;
 import dev.permacode.spark.plan.DataFrames;
 import dev.permacode.spark.plan.Provenance;
 import dev.permacode.spark.plan.Query;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GetStructField;
 import org.apache.spark.sql.types.BinaryType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -20,14 +22,18 @@ import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import scala.Option;
 
 /**
  * A frame with one column to read, and one to add.
  *
+ * @param path its position, and then that of each field on the way into a struct
  * @param readAs the type that the column is cast to
  * @param suffix makes the new column's name. It is empty for one that takes this one's place.
  */
-record Source(Dataset<Row> frame, String column, DataType readAs, String suffix) {
+record Source(
+    Dataset<Row> frame, String column, List<Integer> path, DataType readAs, String suffix) {
   Source {
     if (!suffix.isEmpty()
         && Arrays.stream(frame.columns()).anyMatch((column + suffix)::equalsIgnoreCase)) {
@@ -38,7 +44,8 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
 
   /** Strings and bytes are taken as they are, and integers as their decimal text. */
   static Source ofValues(Dataset<Row> frame, String column, ValueKind kind) {
-    StructField field = field(frame, column);
+    List<Integer> path = new ArrayList<>();
+    StructField field = field(frame.schema(), column, path);
     DataType type = field.dataType();
     boolean isBytes = type instanceof StringType || type instanceof BinaryType;
     // A double's text shows whether it may have lost digits. A float's doesn't.
@@ -53,18 +60,24 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
                       ? "if it holds integers, set the option as to \"integer\", and otherwise "
                       : ""));
     }
-    return new Source(frame, field.name(), isBytes ? type : DataTypes.StringType, "_code");
+    return new Source(frame, field.name(), path, isBytes ? type : DataTypes.StringType, "_code");
   }
 
   static Source ofCodes(Dataset<Row> frame, String column, String suffix) {
-    StructField field = field(frame, column);
+    List<Integer> path = new ArrayList<>();
+    StructField field = field(frame.schema(), column, path);
+    if (path.size() > 1) {
+      throw PermacodeException.invalid(
+          "'%s' is in a struct, where codes have no mark. Select it as a column first."
+              .formatted(column));
+    }
     DataType type = field.dataType();
     if (!(type instanceof IntegralType || type instanceof NullType)) {
       throw PermacodeException.invalid(
           "Column '%s' is %s, but codes are integers."
               .formatted(field.name(), type.simpleString()));
     }
-    return new Source(frame, field.name(), DataTypes.LongType, suffix);
+    return new Source(frame, field.name(), path, DataTypes.LongType, suffix);
   }
 
   private static boolean isInteger(DataType type) {
@@ -73,27 +86,45 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
         || (type instanceof DecimalType decimal && decimal.scale() == 0);
   }
 
-  private static StructField field(Dataset<Row> frame, String name) {
-    List<StructField> fields = List.of(frame.schema().fields());
+  /** Under its whole name, such as {@code user.id}. It adds to the path. */
+  private static StructField field(StructType schema, String name, List<Integer> path) {
+    List<StructField> fields = List.of(schema.fields());
     List<StructField> exact = fields.stream().filter(f -> f.name().equals(name)).toList();
     List<StructField> found =
         exact.isEmpty()
             ? fields.stream().filter(f -> f.name().equalsIgnoreCase(name)).toList()
             : exact;
+    int dot = name.indexOf('.');
+    if (found.isEmpty() && dot > 0) {
+      StructField outer = field(schema, name.substring(0, dot), path);
+      if (outer.dataType() instanceof StructType struct) {
+        StructField inner = field(struct, name.substring(dot + 1), path);
+        return DataTypes.createStructField(
+            outer.name() + "." + inner.name(), inner.dataType(), true);
+      }
+    }
     if (found.size() != 1) {
       throw PermacodeException.invalid(
           "The frame has %s column '%s'. Its columns are: %s."
               .formatted(
                   found.isEmpty() ? "no" : "more than one",
                   name,
-                  String.join(", ", frame.columns())));
+                  String.join(", ", schema.fieldNames())));
     }
+    path.add(schema.fieldIndex(found.get(0).name()));
     return found.get(0);
+  }
+
+  /** The same column in a frame that starts with this one's columns. */
+  Source in(Dataset<Row> wider) {
+    return new Source(wider, column, path, readAs, suffix);
   }
 
   /** The same, without the frame's other columns. */
   Source columnAlone() {
-    return new Source(DataFrames.only(frame, position()), column, readAs, suffix);
+    List<Integer> alone = new ArrayList<>(path);
+    alone.set(0, 0);
+    return new Source(DataFrames.only(frame, position()), column, alone, readAs, suffix);
   }
 
   /** As far as it shows before the frame is run. */
@@ -122,10 +153,14 @@ record Source(Dataset<Row> frame, String column, DataType readAs, String suffix)
   }
 
   private Expression cells() {
-    return DataFrames.cast(DataFrames.column(frame, position()), readAs);
+    Expression cells = DataFrames.column(frame, position());
+    for (int field : path.subList(1, path.size())) {
+      cells = new GetStructField(cells, field, Option.empty());
+    }
+    return DataFrames.cast(cells, readAs);
   }
 
   private int position() {
-    return frame.schema().fieldIndex(column);
+    return path.get(0);
   }
 }

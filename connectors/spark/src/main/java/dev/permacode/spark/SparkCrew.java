@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
-import dev.permacode.client.Crew;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
 import dev.permacode.client.Receipt;
@@ -29,7 +28,7 @@ import org.apache.spark.api.java.JavaRDD;
  * The driver's side of a load. It knows which one task attempt stands for each partition, and so
  * which pools may be committed. The partitions of a pool that is lost or spoilt are read again.
  */
-final class SparkCrew implements Crew {
+final class SparkCrew {
   private interface Errand extends Serializable {
     Deliveries run(String place);
   }
@@ -44,12 +43,6 @@ final class SparkCrew implements Crew {
   SparkCrew(Duties duties, Passes passes) {
     this.duties = duties;
     this.passes = passes;
-  }
-
-  /** By {@link #requireAllIn}, which can read the rows again where a pool is gone. */
-  @Override
-  public boolean checksItsOwnStrings() {
-    return true;
   }
 
   void gather(Ticket ticket) {
@@ -88,13 +81,11 @@ final class SparkCrew implements Crew {
     receiptOfPool.keySet().retainAll(shares.values().stream().map(Share::pool).collect(toSet()));
   }
 
-  @Override
-  public List<Receipt> receipts() {
+  List<Receipt> receipts() {
     return List.copyOf(receiptOfPool.values());
   }
 
-  @Override
-  public void deliver(List<Receipt> astray, Ticket ticket) {
+  void deliver(List<Receipt> astray, Ticket ticket) {
     if (ticket.isCommitted()) {
       return;
     }

@@ -1,27 +1,30 @@
 package dev.permacode.spark;
 
-import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.LoadResult;
-import dev.permacode.client.Ticket;
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.ValueKind;
-import dev.permacode.spark.plan.DataFrames;
 import dev.permacode.spark.plan.Planner;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.util.LongAccumulator;
 
 /** A dictionary, for DataFrames. Executors talk to its shards directly. Thread-safe. */
 public final class SparkDictionary {
   private final Target target;
   private final Reading reading;
+  private final Optional<Long> maxNew;
+  private final List<Also> also;
 
-  private SparkDictionary(Target target, Reading reading) {
+  private record Also(SparkDictionary dictionary, String column) {}
+
+  private SparkDictionary(Target target, Reading reading, Optional<Long> maxNew, List<Also> also) {
+    this.maxNew = maxNew;
+    this.also = also;
     this.target = target;
     this.reading = reading;
   }
@@ -33,7 +36,7 @@ public final class SparkDictionary {
         target.dictionary().identity(), () -> target.dictionary().latest().mark());
     Planner.join(spark);
     WrittenMarks.join(spark);
-    return new SparkDictionary(target, Target.reading(spark));
+    return new SparkDictionary(target, Target.reading(spark), Optional.empty(), List.of());
   }
 
   /**
@@ -41,12 +44,28 @@ public final class SparkDictionary {
    * or an {@code "integer"} as its canonical text. Any other value is invalid.
    */
   public SparkDictionary as(String kind) {
-    return new SparkDictionary(target, reading.withKind(ValueKind.named(kind)));
+    return new SparkDictionary(target, reading.withKind(ValueKind.named(kind)), maxNew, also);
   }
 
   /** The same dictionary, whose loads may add another spelling, or a marker of nulls. */
   public SparkDictionary exact() {
-    return new SparkDictionary(target, reading.withExact(true));
+    return new SparkDictionary(target, reading.withExact(true), maxNew, also);
+  }
+
+  /** The same dictionary, with {@link LoadOptions#withMaxNew} in its loads. */
+  public SparkDictionary maxNew(long strings) {
+    return new SparkDictionary(target, reading, Optional.of(strings), also);
+  }
+
+  /**
+   * The same dictionary, whose loads also put that column into that one. Each dictionary commits
+   * one version, and all are staged and checked before the first does.
+   */
+  public SparkDictionary also(SparkDictionary dictionary, String column) {
+    List<Also> all = new ArrayList<>(also);
+    all.add(new Also(dictionary, column));
+    all.addAll(dictionary.also);
+    return new SparkDictionary(target, reading, maxNew, List.copyOf(all));
   }
 
   /** The newest version: it includes every load that had committed when this was called. */
@@ -68,62 +87,27 @@ public final class SparkDictionary {
    * The same id again gives the same version and codes.
    */
   public LoadedFrame load(Dataset<Row> frame, String column, String id) {
-    try (Load load = begin(id)) {
-      Source source = Source.ofValues(frame, column, load.rule().kind());
-      Passes passes = Passes.cached(source, "Permacode load " + id);
-      try {
-        return withCodes(load, source, passes);
-      } catch (PermacodeException failure) {
-        passes.free();
-        throw failure;
-      }
+    try (FrameLoad load = begin(column, id)) {
+      return load.withCodes(frame);
     }
-  }
-
-  private LoadedFrame withCodes(Load load, Source source, Passes passes) {
-    String crew = UUID.randomUUID().toString();
-    LoadResult result = commit(load, passes, crew, true);
-    LongAccumulator lookedUp = passes.context().sc().longAccumulator("Permacode: rows looked up");
-    Encoding byString =
-        new Encoding(target, result.mark(), load.rule(), reading, Encoding.OnMiss.INPUT_CHANGED);
-    KeptCodes kept =
-        new KeptCodes(crew, passes.pass(), passes.tallies(), passes.origins(), byString, lookedUp);
-    Dataset<Row> withCodes =
-        DataFrames.stashed(
-            source.add(byString), passes.query(), passes.rows(), kept, passes.total().rowHashes());
-    return new LoadedFrame(withCodes, result, passes.rows().batches(), lookedUp);
   }
 
   /** For a backfill: reads no other column, caches nothing and gives no codes. */
   public LoadResult loadValues(Dataset<Row> frame, String column, String id) {
-    try (Load load = begin(id)) {
-      Source source = Source.ofValues(frame, column, load.rule().kind()).columnAlone();
-      return commit(load, Passes.streamed(source), UUID.randomUUID().toString(), false);
+    try (FrameLoad load = begin(column, id)) {
+      return load.values(frame).get(0);
     }
   }
 
-  private Load begin(String id) {
-    return target.dictionary().begin(LoadOptions.defaults().withId(id).withReading(reading));
+  private FrameLoad begin(String column, String id) {
+    return new FrameLoad(
+        Stream.concat(Stream.of(new Also(this, column)), also.stream())
+            .map(each -> each.dictionary.choice(each.column, id))
+            .toList());
   }
 
-  private LoadResult commit(Load load, Passes passes, String crewName, boolean wantCodes) {
-    SparkCrew crew = new SparkCrew(new Duties(target, reading, crewName, wantCodes), passes);
-    Optional<Ticket> forCodes = Optional.empty();
-    LoadResult result;
-    try {
-      if (!load.ticket().isCommitted()) {
-        crew.gather(load.ticket());
-      }
-      result = load.commit(crew);
-      forCodes = load.wasCommittedByAnother() ? forCodes : Optional.of(load.ticket());
-    } finally {
-      crew.disband(forCodes);
-    }
-    if (forCodes.isEmpty()) {
-      crew.requireAllIn(result);
-      load.checkShare(passes.total().rows(), passes.total().invalid());
-    }
-    Tally tally = passes.total();
-    return result.withRows(tally.rows(), tally.nulls(), tally.invalid());
+  private FrameLoad.Choice choice(String column, String id) {
+    LoadOptions options = LoadOptions.defaults().withId(id).withReading(reading);
+    return new FrameLoad.Choice(column, target, maxNew.map(options::withMaxNew).orElse(options));
   }
 }

@@ -4,6 +4,7 @@ import static org.apache.spark.sql.functions.col;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.permacode.client.Dictionary;
 import dev.permacode.client.LoadResult;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
@@ -53,6 +54,43 @@ class ValueChecks extends Checks {
     assertThat(lookedUpAtFirst).as("executors kept codes").isLessThan(70_000);
     assertThat(assertCodes(loaded.frame(), 70_000)).isEqualTo(rows);
     assertThat(loaded.rowsLookedUp()).isGreaterThan(lookedUpAtFirst);
+  }
+
+  @Test
+  void severalColumnsAreReadOnceAndCommitOnlyIfAllMay() {
+    Dictionary cities = client.create(plain.name() + "-cities");
+    SparkDictionary places = SparkDictionary.open(spark, cities.name());
+    // A second read would give other cities.
+    Dataset<Row> events =
+        events(900, 300)
+            .selectExpr(
+                "id",
+                "concat('user-', n) AS friend",
+                "named_struct('n', n, 'city', reflect('java.util.UUID', 'randomUUID')) AS at");
+    SparkDictionary both = users().also(users(), "friend");
+
+    assertThatThrownBy(() -> both.also(places.maxNew(899), "at.city").load(events, "id"))
+        .hasMessageContaining("--max-new is 899");
+    assertThat(plain.latest().version()).isZero();
+
+    LoadedFrame loaded = both.also(places, "at.city").load(events, "id", "hour");
+    assertThat(loaded.results()).extracting(LoadResult::version).containsExactly(1L, 1L, 1L);
+    assertThat(loaded.results()).extracting(LoadResult::size).containsOnly(900L);
+    List<Row> rows = assertCodes(loaded.frame(), 900);
+    Strings names = Strings.of(rows.stream().map(row -> row.getStruct(2).getString(1)).toList());
+    assertThat(rows.stream().mapToLong(row -> row.<Long>getAs("at.city_code")).toArray())
+        .isEqualTo(cities.latest().encode(names).array());
+    assertThat(
+            users()
+                .latest()
+                .decode(loaded.frame(), "friend_code")
+                .where("friend = friend_code_value")
+                .count())
+        .isEqualTo(900);
+
+    assertThat(both.loadValues(events, "id", "hour").version()).isEqualTo(1);
+    assertThatThrownBy(() -> both.also(places, "at.city").load(events, "id", "hour"))
+        .hasMessageContaining("not in it");
   }
 
   @Test

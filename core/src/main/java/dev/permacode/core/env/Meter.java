@@ -3,6 +3,7 @@ package dev.permacode.core.env;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -53,6 +54,15 @@ public final class Meter {
     } finally {
       tally.add(scheduler.since(start), succeeded);
     }
+  }
+
+  /** The same for an answer that comes later. */
+  public <T> CompletableFuture<T> measureLater(String kind, Supplier<CompletableFuture<T>> answer) {
+    Tally tally = byKind.computeIfAbsent(kind, unused -> new Tally());
+    long start = scheduler.nanoTime();
+    return answer
+        .get()
+        .whenComplete((reply, failure) -> tally.add(scheduler.since(start), failure == null));
   }
 
   public List<Reading> read() {

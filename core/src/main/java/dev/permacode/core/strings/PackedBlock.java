@@ -48,6 +48,9 @@ public final class PackedBlock {
     byte[] bytes();
   }
 
+  /** What a block says that it holds. */
+  public record Size(int count, int plainBytes) {}
+
   private final boolean uniform;
   private final int headerLength;
   private final int count;
@@ -127,6 +130,15 @@ public final class PackedBlock {
     int start = window.show(offset, 1 + Integer.BYTES);
     start = window.show(offset, Bytes.getInt(window.bytes(), start + 1));
     return new PackedBlock(window.bytes(), start);
+  }
+
+  public static Size sizeOf(byte[] block) {
+    try {
+      PackedBlock header = new PackedBlock(block, 0);
+      return new Size(header.count, header.plainBytes);
+    } catch (IndexOutOfBoundsException e) {
+      throw malformed();
+    }
   }
 
   public static Strings unpack(byte[] block) {

@@ -91,7 +91,7 @@ class CallersRoomTest implements Caller {
         ask(new NodeRequest.Decode(1, new Head(1, 1, 1), new int[1], new long[1]));
     assertThat(send(new NodeRequest.Probe()).join())
         .isInstanceOfSatisfying(
-            Reply.Vitals.class, vitals -> assertThat(vitals.working()).isTrue());
+            Reply.Vitals.class, vitals -> assertThat(vitals.oldestNanos()).isPositive());
     assertThat(outcome).isNotDone();
   }
 

@@ -11,11 +11,11 @@ final class LoadPlants {
           new Plant(
               "R2 a new string gets a code when it is offered",
               new Edit(
-                  "server.replica.Replica",
-                  "load.candidates.add(",
+                  "server.replica.GroupSearch",
+                  "candidates.add(",
                   "for (int i = 0; i < found.missCount; i++)"
-                      + " found.codes[found.misses[i]] = size + 1 + i;"
-                      + " load.candidates.add(")),
+                      + " found.codes[found.misses[i]] = offer.base().size() + 1 + i;"
+                      + " candidates.add(")),
           new Plant(
               "R4 a stale replica answers",
               new Edit(

@@ -45,7 +45,7 @@ class RelayedCatalogTest implements Transport {
   @Override
   public CompletableFuture<byte[]> call(Address to, byte[] request) {
     return switch (Envelope.decode(request).request()) {
-      case NodeRequest.Probe _ -> after(probeTakes, new Reply.Vitals(false, 0));
+      case NodeRequest.Probe _ -> after(probeTakes, new Reply.Vitals(0, 0));
       case NodeRequest.Forward<?> _ -> after(forwardTakes, FROM_RELAY);
       default -> after(Duration.ZERO, FROM_VOTER);
     };

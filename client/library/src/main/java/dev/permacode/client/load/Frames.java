@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Cuts bulk work into requests of a good size, and keeps every node busy with them. */
 final class Frames {
@@ -48,15 +49,14 @@ final class Frames {
           columns.size(), atOnce, i -> cut(columns.get(i), weight, maxWeight).forEach(send));
       return;
     }
-    List<List<P>> shares = List.copyOf(byServer.values());
-    List<List<List<P>>> byNode = new ArrayList<>();
-    for (List<P> share : shares.size() > inFlight ? combine(shares, weight, target) : shares) {
-      byNode.add(cut(share, weight, target));
-    }
+    List<List<P>> shares = new ArrayList<>(byServer.values());
     // Each writer starts at another node, so that many writers don't all queue at the first.
-    Collections.rotate(byNode, (int) scheduler.randomLong());
-    // Each node has its own threads. Shared ones would pile up at a node that is a little slower,
-    // and its queue would then earn it a strike.
+    Collections.rotate(shares, (int) scheduler.randomLong());
+    List<List<List<P>>> byNode =
+        shares.size() > inFlight
+            ? deal(shares).stream().map(hand -> cut(hand, weight, maxWeight)).toList()
+            : shares.stream().map(share -> cut(share, weight, target)).toList();
+    // Each node has its own threads. Shared ones would pile up at the slowest, and idle the rest.
     int perNode = Math.max(1, inFlight / Math.max(1, byNode.size()));
     scheduler.parallel(
         byNode.size(),
@@ -67,12 +67,16 @@ final class Frames {
         });
   }
 
-  /** A thread waits for a frame's requests together, so small ones don't cost a round trip each. */
-  private static <P> List<List<P>> combine(
-      List<List<P>> shares, ToLongFunction<P> weight, long target) {
-    return cut(shares, share -> share.stream().mapToLong(weight).sum(), target).stream()
-        .map(together -> together.stream().flatMap(List::stream).toList())
-        .toList();
+  /**
+   * A thread waits for a frame's requests together. So every node has its share at once, if memory
+   * allows, and searches for it with the other writers'.
+   */
+  private <P> List<List<P>> deal(List<List<P>> shares) {
+    List<List<P>> hands = Stream.<List<P>>generate(ArrayList::new).limit(inFlight).toList();
+    for (int i = 0; i < shares.size(); i++) {
+      hands.get(i % inFlight).addAll(shares.get(i));
+    }
+    return hands;
   }
 
   private static <P> List<List<P>> cut(List<P> parcels, ToLongFunction<P> weight, long target) {

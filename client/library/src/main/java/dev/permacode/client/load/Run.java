@@ -98,7 +98,7 @@ public final class Run {
                   attempt,
                   id,
                   base,
-                  pieces.stream().map(Piece::onWire).toList()),
+                  pieces.stream().map(piece -> Misses.of(piece, shardMap)).toList()),
               (blocks, route) -> {
                 for (int i = 0; i < pieces.size(); i++) {
                   pieces

@@ -30,23 +30,24 @@ public final class Grid {
   private static final long MAX_WEIGHT_PER_NODE = 128 << 10;
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
-  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
-  private static final int LATE_FACTOR = 4;
 
   private final ShardMap shardMap;
   private final Scheduler scheduler;
   private final int width;
   private final int row;
-  private final Latencies latencies = new Latencies();
+  private final ServerChoice choice;
+  private final Liveness liveness;
   private final Set<Integer> failedRelays = ConcurrentHashMap.newKeySet();
   private volatile boolean worthwhile;
 
   /** For one of {@code writers} that send at about the same time. */
-  Grid(ShardMap shardMap, int writer, int writers) {
+  Grid(ShardMap shardMap, ServerChoice choice, Liveness liveness, int writer, int writers) {
     int nodes = shardMap.topology().members().size();
     int fanOut = shardMap.context.fanOut();
     this.shardMap = shardMap;
     this.scheduler = shardMap.context.scheduler();
+    this.choice = choice;
+    this.liveness = liveness;
     this.width = Tree.widthFor(nodes, 1);
     this.row = writer % width;
     this.worthwhile = writers >= fanOut && nodes > 2 * fanOut;
@@ -78,7 +79,9 @@ public final class Grid {
    */
   Map<Integer, Reply.Blocks> carry(List<NodeRequest.Stop> stops, Routing routing) {
     List<byte[]> replies =
-        relayFor(stops.get(0).node(), routing).map(relay -> ask(relay, stops)).orElse(List.of());
+        relayFor(stops.get(0).node(), routing)
+            .map(relay -> ask(relay, stops, routing))
+            .orElse(List.of());
     Map<Integer, Reply.Blocks> answers = new TreeMap<>();
     for (int i = 0; i < replies.size(); i++) {
       if (replies.get(i).length > 0
@@ -101,27 +104,29 @@ public final class Grid {
         .findFirst();
   }
 
-  private List<byte[]> ask(int relay, List<NodeRequest.Stop> stops) {
+  private List<byte[]> ask(int relay, List<NodeRequest.Stop> stops, Routing routing) {
     Call<Reply.Blocks> call = shardMap.call(relay, new NodeRequest.Bundle(stops));
-    latencies.started(relay, call);
-    boolean waiting = true;
-    while (waiting) {
-      waiting = !scheduler.await(call.future(), LOOK_EVERY) && !isLate(relay, call.age());
+    Liveness.Watch watch = liveness.watch(Router.Route.to(relay, routing), call);
+    int[] others =
+        stops.stream()
+            .mapToInt(NodeRequest.Stop::node)
+            .filter(node -> node != relay)
+            .limit(2)
+            .toArray();
+    while (!scheduler.await(call.future(), LOOK_EVERY)
+        && !watch.isHopeless(others)
+        && call.age().compareTo(NodeRequest.Bundle.PATIENCE) < 0) {
+      // The relay would go on waiting for that node. What is sent again joins the first request.
+      if (stops.stream().anyMatch(it -> choice.isRerouted(Router.Route.to(it.node(), routing)))) {
+        call.cancel();
+        return List.of();
+      }
     }
-    latencies.ended(relay, call, call.isDone());
     try {
       return call.result().blocks();
     } catch (PermacodeException relayFailed) {
       failedRelays.add(relay);
       return List.of();
     }
-  }
-
-  /** When every relay is slow the cluster is busy, and direct requests would only add to that. */
-  private boolean isLate(int relay, Duration age) {
-    Duration usual = latencies.usualWithout(relay).orElse(Duration.ZERO);
-    return age.compareTo(NodeRequest.Bundle.PATIENCE) > 0
-        || (age.compareTo(LEAST_PATIENCE) > 0
-            && age.compareTo(usual.multipliedBy(LATE_FACTOR)) > 0);
   }
 }

@@ -50,6 +50,19 @@ public final class ServerChoice {
     grudge.restart();
   }
 
+  /** Does nothing if the node has had a strike since the request was sent. */
+  void strike(Router.Route route) {
+    merge(Strikes.NONE.with(route.node(), route.strikes() + 1));
+  }
+
+  /**
+   * A load follows every strike. A lookup keeps its place, or each one that a busy node refused
+   * would make all the others start again.
+   */
+  boolean isRerouted(Router.Route route) {
+    return !anyHolder && strikes().of(route.node()) > route.strikes();
+  }
+
   public <P extends Parcel> Map<Integer, List<P>> byServer(List<P> parcels, Routing routing) {
     IntUnaryOperator serverOf = servers(parcels, routing);
     Map<Integer, List<P>> byNode = new TreeMap<>();

@@ -190,7 +190,7 @@ class LargeClusterTest implements Transport {
     } else if (envelope.request() instanceof NodeRequest.Encode) {
       return new Reply.Blocks(List.of());
     } else if (envelope.request() instanceof NodeRequest.Probe) {
-      return new Reply.Vitals(false, 1000);
+      return new Reply.Vitals(0, 0);
     }
     Object question =
         envelope.request() instanceof NodeRequest.Forward<?> forward

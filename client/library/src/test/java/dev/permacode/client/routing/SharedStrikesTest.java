@@ -60,6 +60,14 @@ class SharedStrikesTest extends InlineScheduler implements Transport {
 
   /** For reads of one shard on one node. */
   static Router routerOver(Scheduler scheduler, Transport transport, Path folder) {
+    Layout layout = new Layout(SPEC, 1, new int[] {0}, List.of());
+    List<Member> members = List.of(new Member(0, NODE, "", false));
+    return Router.forReads(
+        shardMapOver(scheduler, transport, folder, members, layout), Duration.ofMinutes(1));
+  }
+
+  static ShardMap shardMapOver(
+      Scheduler scheduler, Transport transport, Path folder, List<Member> members, Layout layout) {
     ClientContext context =
         new ClientContext(
             scheduler,
@@ -70,11 +78,8 @@ class SharedStrikesTest extends InlineScheduler implements Transport {
             new CatalogClient(scheduler, transport, List.of(NODE)),
             ClientOptions.defaults(),
             Tree.FAN_OUT);
-    List<Layout> layouts = List.of(new Layout(SPEC, 1, new int[] {0}, List.of()));
-    List<Member> members = List.of(new Member(0, NODE, "", false));
-    return Router.forReads(
-        new ShardMap(context, new Topology(1, 1, members, layouts, FormatLevel.newest())),
-        Duration.ofMinutes(1));
+    return new ShardMap(
+        context, new Topology(1, 1, members, List.of(layout), FormatLevel.newest()));
   }
 
   @Test

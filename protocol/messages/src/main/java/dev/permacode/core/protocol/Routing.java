@@ -1,12 +1,25 @@
 package dev.permacode.core.protocol;
 
 import dev.permacode.core.Digests;
+import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * Which holder serves each shard, at one moment. Whoever only sends or stages work asks this, and
  * need not know how it is decided. Safety never depends on two parties' agreeing.
  */
 public record Routing(Layout layout, Strikes strikes) {
+  private static final Duration PER_DOUBLING_OF_NODES = Duration.ofMillis(330);
+
+  /**
+   * A strike makes all of a load's writers send again, and the more nodes there are, the longer the
+   * longest innocent pause: 0.85 s at 3 nodes, 2 s at 32 and 3 s at 250.
+   */
+  public static Duration pauseAllowed(int nodes) {
+    double doublings = Math.log(2.0 * nodes) / Math.log(2);
+    return Duration.ofNanos((long) (PER_DOUBLING_OF_NODES.toNanos() * doublings));
+  }
+
   /** Its holder with the fewest strikes. */
   public int serverOf(int shard) {
     int replicas = layout.spec().replicas();
@@ -21,6 +34,17 @@ public record Routing(Layout layout, Strikes strikes) {
   /** Whether work should go to the node only for want of another. */
   public boolean isAvoided(int node) {
     return strikes.of(node) > 0;
+  }
+
+  /** Whether the node serves a shard in another's place. */
+  public boolean standsIn(int node) {
+    return Arrays.stream(layout.shardsOf(node))
+        .anyMatch(shard -> serverOf(shard) == node && layout.holdersOf(shard)[0] != node);
+  }
+
+  /** With one more strike against the node. */
+  public Routing striking(int node) {
+    return new Routing(layout, strikes.with(node, strikes.of(node) + 1));
   }
 
   /** Equal for two parties when they route every shard alike, and have for as long. */

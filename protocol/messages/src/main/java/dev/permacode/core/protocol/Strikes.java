@@ -1,33 +1,22 @@
 package dev.permacode.core.protocol;
 
 import dev.permacode.core.wire.Tag;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * How often each node has let a load down. This is the whole state of a {@link Routing}. Writers
- * and the coordinator each add strikes when they see fit, and agree again by merging.
+ * add one for a node that fails them, the coordinator for a straggler too, and they agree by
+ * merging.
  */
 public record Strikes(@Tag(1) int[] nodes, @Tag(2) int[] counts) {
   public static final Strikes NONE = new Strikes(new int[0], new int[0]);
-
-  private static final Duration PER_DOUBLING_OF_NODES = Duration.ofMillis(330);
 
   public Strikes {
     if (nodes.length != counts.length) {
       throw new IllegalArgumentException("Each node needs a count.");
     }
-  }
-
-  /**
-   * A strike makes all of a load's writers send again, and the more nodes there are, the longer the
-   * longest innocent pause: 0.85 s at 3 nodes, 2 s at 32 and 3 s at 250.
-   */
-  public static Duration pauseAllowed(int nodes) {
-    double doublings = Math.log(2.0 * nodes) / Math.log(2);
-    return Duration.ofNanos((long) (PER_DOUBLING_OF_NODES.toNanos() * doublings));
   }
 
   public int of(int node) {

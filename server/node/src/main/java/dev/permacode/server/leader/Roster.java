@@ -178,8 +178,15 @@ final class Roster {
     return new Routing(layout, strikes());
   }
 
-  synchronized void strike(int node, Strikes seen) {
-    strikes = strikes.with(node, seen.of(node) + 1);
+  /** Takes in a routing's strikes, and returns whether any was news. */
+  synchronized boolean merge(Routing other) {
+    long before = routing(other.layout()).digest();
+    strikes = strikes.merge(other.strikes());
+    return routing(other.layout()).digest() != before;
+  }
+
+  synchronized boolean isReading() {
+    return !all(report -> report.phase() != Phase.READING);
   }
 
   boolean hasLivingWriter() {

@@ -5,6 +5,7 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
+import dev.permacode.core.env.WorkQueue;
 import dev.permacode.storage.cache.Cache;
 
 /**
@@ -12,6 +13,7 @@ import dev.permacode.storage.cache.Cache;
  *
  * @param candidateMemory for loads' candidates, past which they go to disk (R12)
  * @param pieceMemory for loads' {@link Allowance}s
+ * @param searches the threads that search for offered pieces, whichever load they belong to
  * @param merges a permit for each merge that may run, whichever load it belongs to
  * @param largeMerges a permit for each MiB that merges too large for one worker may take together
  */
@@ -25,6 +27,7 @@ record Machine(
     long memoryBytes,
     Budget candidateMemory,
     Budget pieceMemory,
+    WorkQueue searches,
     Permits merges,
     Permits largeMerges,
     Copying copying,
@@ -58,6 +61,7 @@ record Machine(
         memoryBytes,
         new Budget(memoryBytes / 5),
         new Budget(Math.max(LEAST_PIECE_MEMORY, memoryBytes / 2)),
+        new WorkQueue(scheduler, 2 * lookupThreads(scheduler, memoryBytes) + 1),
         new Permits(scheduler, turns),
         new Permits(scheduler, Math.clamp((memoryBytes / 4) >> 20, 1, Integer.MAX_VALUE)),
         new Copying(scheduler, memoryBytes / 16, turns),
@@ -88,6 +92,10 @@ record Machine(
 
   /** The threads for lookups, which with little memory spend much of their time on the disk. */
   int lookupThreads() {
+    return lookupThreads(scheduler, memoryBytes);
+  }
+
+  private static int lookupThreads(Scheduler scheduler, long memoryBytes) {
     return Math.clamp(memoryBytes / 4 / BYTES_PER_LOOKUP, 1, scheduler.parallelism());
   }
 }

@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** What this node holds in memory for one attempt: its candidates, and its staging. */
+/** What this node holds in memory for one attempt: its offers, its candidates, and its staging. */
 final class OpenLoad implements AutoCloseable {
   /** After the outcome, for writers to fetch codes and slower replicas to finish copying. */
   private static final Duration LINGER = Duration.ofSeconds(4);
@@ -28,6 +30,7 @@ final class OpenLoad implements AutoCloseable {
 
   private static final int COPY_REPLY_BYTES = 2 << 20;
 
+  final Offers offers;
   final Candidates candidates;
 
   /** Raised when a piece arrives, a segment is written, or staging ends. */
@@ -38,11 +41,29 @@ final class OpenLoad implements AutoCloseable {
   private volatile boolean closed;
   private volatile @Nullable StagingPass pass;
 
-  OpenLoad(Shards shards) {
+  OpenLoad(Shards shards, Function<OpenLoad, GroupSearch> newSearch) {
     this.shards = shards;
     this.candidates = new Candidates(shards.machine);
     this.news = new Signal(shards.machine.scheduler());
     this.linger = new Deadline(shards.machine.scheduler(), LINGER);
+    this.offers =
+        new Offers(
+            shards.machine.searches(),
+            shards.machine.lookupThreads() + 1,
+            new WorkCount(shards.machine.scheduler()),
+            () -> newSearch.apply(this)::answer);
+  }
+
+  /** Fails as soon as one piece does. */
+  CompletableFuture<Reply> offer(NodeRequest.Offer offer) {
+    List<CompletableFuture<byte[]>> codes = offers.add(offer);
+    CompletableFuture<?> all = CompletableFuture.allOf(codes.toArray(CompletableFuture<?>[]::new));
+    for (CompletableFuture<byte[]> each : codes) {
+      var _ = each.handle((_, failure) -> failure != null && all.completeExceptionally(failure));
+    }
+    news.raiseAfter(all);
+    return all.thenApply(
+        _ -> new Reply.Blocks(codes.stream().map(CompletableFuture::join).toList()));
   }
 
   /** Whether the catalog has recorded the attempt's outcome. */
@@ -68,7 +89,9 @@ final class OpenLoad implements AutoCloseable {
 
   boolean isInUse() {
     Duration quiet = LINGER.minus(linger.left());
-    return isStaging() || quiet.compareTo(closed ? QUIET_WHEN_CLOSED : QUIET_WHEN_OPEN) < 0;
+    return isStaging()
+        || !offers.work().isIdle()
+        || quiet.compareTo(closed ? QUIET_WHEN_CLOSED : QUIET_WHEN_OPEN) < 0;
   }
 
   boolean isStaging() {
@@ -108,7 +131,7 @@ final class OpenLoad implements AutoCloseable {
             Arrays.stream(held)
                 .filter(s -> routing.serverOf(s) == self && durable(id, s).isEmpty())
                 .count();
-    return new Reply.Staged(complete, durable, new int[0], toBuild, toBuild, false, "", 0);
+    return new Reply.Staged(complete, durable, new int[0], toBuild, toBuild, 0, false, "", 0);
   }
 
   /** The pass that is running, or else a new one for what is still lacking. */
@@ -166,6 +189,7 @@ final class OpenLoad implements AutoCloseable {
   @Override
   public void close() {
     Optional.ofNullable(pass).ifPresent(StagingPass::cancel);
+    offers.close();
     candidates.close();
   }
 }

@@ -107,12 +107,14 @@ final class StagingPass {
 
   Reply.Staged report(int[] durable, boolean complete) {
     int[] gaveUp = failed.stream().mapToInt(Integer::intValue).toArray();
+    int left = toBuild.get();
     return new Reply.Staged(
         complete,
         durable,
         gaveUp,
         toServe.size(),
-        toBuild.get(),
+        left,
+        Math.min(left, machine.workers()),
         diskFull,
         trouble,
         extentsCopied.get());

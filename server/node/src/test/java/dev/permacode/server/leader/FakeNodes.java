@@ -66,7 +66,8 @@ final class FakeNodes {
         full,
         Optional.empty(),
         space,
-        false);
+        false,
+        List.of());
   }
 
   /** Admits three nodes, and gives them dictionary 1. */

@@ -65,7 +65,8 @@ class ShardRoomTest {
             false,
             Optional.empty(),
             new Reply.Space(0, List.of(), 32 << 20),
-            false));
+            false,
+            List.of()));
 
     assertThatThrownBy(() -> create(4096)).hasMessageContainingAll("node node:3", "has 96 MiB");
     create(1024);

@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.protocol.Strikes;
+import dev.permacode.core.protocol.Work;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.Command;
 import dev.permacode.server.ManualClock;
@@ -29,7 +30,7 @@ class StalledServerTest {
   private Office office;
 
   private static Reply building(int serving, long toBuild) {
-    return new Reply.Staged(false, new int[0], new int[0], serving, (int) toBuild, false, "", 0);
+    return new Reply.Staged(false, new int[0], new int[0], serving, (int) toBuild, 0, false, "", 0);
   }
 
   private Strikes stageForAMinute(IntFunction<Reply> answers) {
@@ -68,7 +69,8 @@ class StalledServerTest {
             CommitTerms.NONE),
         layout);
     Attempt attempt = new Attempt(1, 1, "id", 1);
-    return new StageRound(office, new Signal(clock), attempt, roster, new long[] {7});
+    Balancer balancer = new Balancer(office, attempt, roster, _ -> Optional.of(Work.NONE));
+    return new StageRound(office, new Signal(clock), attempt, roster, balancer, new long[] {7});
   }
 
   @Test
@@ -88,7 +90,7 @@ class StalledServerTest {
             3,
             _ ->
                 new Reply.Staged(
-                    false, new int[0], new int[0], 0, 0, false, "", clock.seconds % 20))) {
+                    false, new int[0], new int[0], 0, 0, 0, false, "", clock.seconds % 20))) {
       advanceUntil(10, round);
       long early = round.signsOfWork();
       advanceUntil(25, round);
@@ -111,7 +113,7 @@ class StalledServerTest {
 
   @Test
   void fullDisksAreNotToBeBroughtBack() {
-    Reply full = new Reply.Staged(false, new int[0], new int[0], 100, 0, true, "It is full.", 0);
+    Reply full = new Reply.Staged(false, new int[0], new int[0], 100, 0, 0, true, "It is full.", 0);
     try (StageRound round = begin(3, _ -> full)) {
       advanceUntil(2, round);
       assertThat(round.outOfRoom().orElseThrow())

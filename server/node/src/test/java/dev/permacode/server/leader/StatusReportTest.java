@@ -91,7 +91,8 @@ class StatusReportTest {
         false,
         Optional.empty(),
         Reply.Space.NONE,
-        false);
+        false,
+        List.of());
   }
 
   @Test

@@ -1,0 +1,172 @@
+package dev.permacode.client.routing;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.Call;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a call that is late from one that will never be answered. Lateness measures only a node's
+ * queue, so the node is asked how it is. All threads that wait for it share one probe.
+ */
+final class Liveness {
+  /** What has not crossed even a full link by then is lost. */
+  private static final long TRANSIT_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private static final long HUNG_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final int MAX_DOUBLINGS = 4;
+
+  final Duration pauseAllowed;
+  private final ShardMap shardMap;
+  private final Scheduler scheduler;
+  private final long startNanos;
+  private final Map<Integer, Peer> peers = new HashMap<>();
+  private int openCalls;
+
+  Liveness(ShardMap shardMap, Duration pauseAllowed) {
+    this.shardMap = shardMap;
+    this.scheduler = shardMap.context.scheduler();
+    this.pauseAllowed = pauseAllowed;
+    this.startNanos = scheduler.nanoTime();
+  }
+
+  /** Every time here counts from the start, so 0 stands for long ago. */
+  private long now() {
+    return scheduler.nanoTime() - startNanos;
+  }
+
+  private Peer peer(int node) {
+    return peers.computeIfAbsent(node, Peer::new);
+  }
+
+  /** Watches a call that has just been made, until it ends or is cancelled. */
+  synchronized Watch watch(Router.Route route, Call<?> call) {
+    Watch watch = new Watch(route);
+    watch.peer.open.add(watch);
+    openCalls++;
+    var unused = call.future().whenComplete((reply, failure) -> end(watch, failure == null));
+    return watch;
+  }
+
+  private synchronized void end(Watch watch, boolean answered) {
+    Peer peer = watch.peer;
+    if (answered) {
+      peer.heardAt = now();
+      peer.movedUpAt = peer.open.iterator().next().equals(watch) ? peer.heardAt : peer.movedUpAt;
+    }
+    peer.open.remove(watch);
+    openCalls--;
+  }
+
+  private final class Peer {
+    final int node;
+    final Set<Watch> open = new LinkedHashSet<>();
+    long heardAt;
+
+    /** When the oldest of the open calls was last answered. */
+    long movedUpAt;
+
+    @Nullable Call<Reply.Vitals> probe;
+    long probedAt;
+    Reply.Vitals vitals = new Reply.Vitals(0, 0);
+    long vitalsAskedAt;
+
+    Peer(int node) {
+      this.node = node;
+    }
+
+    /** Never waits. */
+    void probeEvery(long nanos) {
+      Call<Reply.Vitals> last = probe;
+      if (last != null && (last.isDone() || now() - probedAt >= TRANSIT_NANOS)) {
+        probe = null;
+        try {
+          vitals = last.result();
+          vitalsAskedAt = probedAt;
+        } catch (PermacodeException unreachable) {
+          // Its last word grows old.
+        }
+      }
+      if (probe == null && (probedAt == 0 || now() - probedAt >= nanos)) {
+        probe = shardMap.call(node, new NodeRequest.Probe());
+        probedAt = now();
+      }
+    }
+
+    boolean answersAfter(long time, long pauseNanos) {
+      probeEvery(pauseNanos);
+      return vitalsAskedAt >= time;
+    }
+  }
+
+  final class Watch {
+    private final Peer peer;
+    private final long sentAt = now();
+
+    /** A node is in use despite its strikes only when the others have as many. */
+    private final long leniency;
+
+    /** When the node last seemed to have the request. */
+    private long heldAt = sentAt;
+
+    private Watch(Router.Route route) {
+      this.peer = peer(route.node());
+      this.leniency = 1L << Math.min(route.strikes(), MAX_DOUBLINGS);
+    }
+
+    /**
+     * Whether the node is silent while one of the others answers, has lost the request, or hangs.
+     * Ask often: this sends the probes.
+     */
+    boolean isHopeless(int[] others) {
+      long limit = pauseAllowed.toNanos() * leniency;
+      if (now() - sentAt < limit / 4) {
+        return false;
+      }
+      synchronized (Liveness.this) {
+        peer.probeEvery(limit / 2);
+        long waited = peer.vitalsAskedAt - sentAt;
+        if (peer.vitals.oldestNanos() > Math.max(0, waited - TRANSIT_NANOS)) {
+          heldAt = Math.max(heldAt, peer.vitalsAskedAt);
+        }
+        boolean isLinkFree = openCalls == peer.open.size() && others.length > 0;
+        long lostAfter = isLinkFree ? 3 * limit : TRANSIT_NANOS * leniency;
+        return isSilent(others, limit)
+            || now() - Math.max(heldAt, peer.movedUpAt) >= lostAfter
+            || Math.min(waited, peer.vitals.stillNanos()) >= HUNG_NANOS * leniency;
+      }
+    }
+
+    /**
+     * Going by the others' answers, and not by the clock, a pause of this process blames no one.
+     */
+    private boolean isSilent(int[] others, long limit) {
+      long due = Math.max(peer.probedAt, peer.heardAt) + limit * 3 / 4;
+      return peer.probe != null
+          && now() >= due
+          && Arrays.stream(others).anyMatch(other -> peer(other).answersAfter(due, limit / 8));
+    }
+
+    /** Only earlier calls count, so one that is lost still ends among others that are answered. */
+    boolean movedUpWithin(Duration time) {
+      synchronized (Liveness.this) {
+        return peer.movedUpAt > sentAt && now() - peer.movedUpAt < time.toNanos();
+      }
+    }
+
+    /** Whether the node has the request, and its work has not stood still for so long. */
+    boolean advancedWithin(Duration time) {
+      synchronized (Liveness.this) {
+        return heldAt > sentAt && now() - heldAt + peer.vitals.stillNanos() < time.toNanos();
+      }
+    }
+  }
+}

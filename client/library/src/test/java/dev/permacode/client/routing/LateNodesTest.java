@@ -1,0 +1,195 @@
+package dev.permacode.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Transport;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Member;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.wire.Codec;
+import dev.permacode.testkit.InlineScheduler;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three nodes hold three shards, and answer after so many milliseconds of made-up time. */
+class LateNodesTest extends InlineScheduler implements Transport {
+  private static final DictionarySpec SPEC = new DictionarySpec(1, "users", 1, 3, 3, 64, 1);
+  private static final Reply.Vitals IDLE = new Reply.Vitals(0, 0);
+  private static final int NEVER = 10_000_000;
+
+  private record Keys(int shard, int count) implements Router.Parcel {}
+
+  private final TreeMap<Long, CompletableFuture<byte[]>> answers = new TreeMap<>();
+  private ShardMap shardMap;
+  private Router reader;
+  private Router writer;
+  private IntFunction<Optional<Reply.Vitals>> vitals = node -> Optional.of(IDLE);
+  private int[] millis = {};
+  private int requests;
+
+  @BeforeEach
+  void connect(@TempDir Path folder) {
+    List<Member> members =
+        IntStream.range(0, 3)
+            .mapToObj(id -> new Member(id, new Address("node", 1 + id), "", false))
+            .toList();
+    Layout layout = new Layout(SPEC, 1, new int[] {0, 1, 2, 1, 2, 0, 2, 0, 1}, List.of());
+    shardMap = SharedStrikesTest.shardMapOver(this, this, folder, members, layout);
+    reader = Router.forReads(shardMap, Duration.ofMinutes(1));
+    writer = Router.forBulk(shardMap);
+  }
+
+  @Test
+  void aNodeThatIsGettingOnIsWaitedForEvenPastTheTimeout() {
+    vitals = node -> Optional.of(node == 0 ? new Reply.Vitals(nanos, 5_000_000_000L) : IDLE);
+    assertThat(offer(200_000, 10, 10)).isBetween(200.0, 200.1);
+    assertThat(struckBy(writer)).isEmpty();
+  }
+
+  @Test
+  void anAnswerOnItsWayIsNotTakenForLost() {
+    vitals = node -> Optional.of(node == 0 && nanos < 9e9 ? new Reply.Vitals(nanos, 0) : IDLE);
+    offer(10_000, 10, 10);
+    assertThat(struckBy(writer)).isEmpty();
+  }
+
+  @Test
+  void aFrozenNodeIsSoonGivenUp() {
+    vitals = node -> Optional.of(IDLE).filter(unused -> node != 0);
+    assertThat(offer(NEVER, 10, 10)).isBetween(0.8, 1.1);
+    assertThat(struckBy(writer)).containsExactly(0);
+  }
+
+  @Test
+  void aNodeWithNothingToDoHasLostTheRequest() {
+    assertThat(offer(NEVER, 10, 10)).isBetween(2.0, 3.0);
+  }
+
+  @Test
+  void soHasOneWhoseRequestsAreAllYounger() {
+    vitals = node -> Optional.of(new Reply.Vitals(1000, 1000));
+    assertThat(offer(NEVER, 10, 10)).isBetween(15.0, 18.0);
+  }
+
+  @Test
+  void aNodeThatHangsIsGivenUpEvenWithNoCoordinator() {
+    vitals = node -> Optional.of(node == 0 ? new Reply.Vitals(nanos, nanos) : IDLE);
+    assertThat(offer(NEVER, 10, 10)).isBetween(30.0, 31.0);
+  }
+
+  @Test
+  void silenceFromEveryNodeIsNotAtOnceBlamedOnOne() {
+    vitals = node -> Optional.empty();
+    assertThat(offer(NEVER, 10, 10)).isGreaterThan(2);
+  }
+
+  @Test
+  void aReadGoesRoundAPauseAtOnce() {
+    assertThat(read(1, NEVER, 2)).isLessThan(0.010);
+    assertThat(struckBy(reader)).isEmpty();
+  }
+
+  @Test
+  void aReadWaitsLongerWhenEveryNodeIsSlower() {
+    read(20, 35, 21);
+    assertThat(requests).isEqualTo(3);
+  }
+
+  @Test
+  void readsSoonLeaveANodeThatIsAlwaysOvertaken() {
+    while (nanos < 0.8e9) {
+      read(10, 200, 10);
+    }
+    assertThat(struckBy(reader)).containsExactly(1);
+  }
+
+  @Test
+  void butNotOneThatOnlyPausesNowAndThen() {
+    while (nanos < 5e9) {
+      read(10, 200, 10);
+      read(10, 10, 10);
+    }
+    assertThat(struckBy(reader)).isEmpty();
+  }
+
+  @Test
+  void aClusterThatSlowsDownGetsFewSecondTries() {
+    for (int slowness = 1; slowness < 2000; slowness *= 2) {
+      read(slowness, slowness, slowness);
+    }
+    assertThat(requests).isBetween(34, 33 + 5);
+  }
+
+  private static int[] struckBy(Router router) {
+    return router.choice.strikes().nodes();
+  }
+
+  private double offer(int... latencies) {
+    return send(writer, new NodeRequest.Offer(1, 1, 1, SPEC.emptyHead(), List.of()), latencies);
+  }
+
+  private double read(int... latencies) {
+    return send(reader, new NodeRequest.Encode(1, SPEC.emptyHead(), List.of()), latencies);
+  }
+
+  /** Returns the seconds that it took. */
+  private double send(Router router, NodeRequest<Reply.Blocks> request, int[] latencies) {
+    millis = latencies;
+    long start = nanos;
+    List<Keys> parcels = IntStream.range(0, 3).mapToObj(shard -> new Keys(shard, 300)).toList();
+    List<Keys> answered = new ArrayList<>();
+    router.deliver(
+        parcels,
+        some ->
+            new Router.Errand<>(
+                request,
+                (blocks, route) -> {
+                  answered.addAll(some);
+                  return List.of();
+                }));
+    assertThat(answered).containsExactlyInAnyOrderElementsOf(parcels);
+    return (double) (nanos - start) / 1e9;
+  }
+
+  /** Asking for a new layout would take made-up time. */
+  @Override
+  public void execute(Runnable task) {}
+
+  @Override
+  public CompletableFuture<byte[]> call(Address to, byte[] request) {
+    Envelope envelope = Envelope.decode(request);
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    if (envelope.request() instanceof NodeRequest.Probe) {
+      vitals.apply(envelope.node()).ifPresent(it -> answer.complete(Codec.encode(Reply.class, it)));
+    } else {
+      answers.put(
+          nanos + Duration.ofMillis(millis[envelope.node()]).toNanos() + ++requests, answer);
+    }
+    return answer;
+  }
+
+  @Override
+  public boolean await(CompletableFuture<?> future, Duration timeout) {
+    long end = nanos + timeout.toNanos();
+    while (!future.isDone() && answers.floorKey(end) != null) {
+      nanos = answers.firstKey();
+      answers.remove(nanos).complete(Codec.encode(Reply.class, new Reply.Blocks(List.of())));
+    }
+    nanos = future.isDone() ? nanos : end;
+    return future.isDone();
+  }
+}

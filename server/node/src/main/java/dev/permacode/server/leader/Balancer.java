@@ -1,0 +1,135 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.protocol.Call;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Routing;
+import dev.permacode.core.protocol.Topology;
+import dev.permacode.core.protocol.Work;
+import dev.permacode.records.Attempt;
+import dev.permacode.server.leader.Stragglers.Counts;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/** Gathers the nodes' counts of work for one attempt, and gives the coordinator's strikes. */
+final class Balancer {
+  private static final System.Logger LOG = System.getLogger(Balancer.class.getName());
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+  /** A node's last word on its segments, and when its count of them last changed. */
+  private record Building(Reply.Staged word, long changedAtNanos) {}
+
+  private final Office office;
+  private final Attempt attempt;
+  private final Roster roster;
+  private final IntFunction<Optional<Work>> searches;
+  private final Deadline nextLook;
+  private final Map<Integer, Building> building = new HashMap<>();
+  private Optional<Long> deliveredAtNanos = Optional.empty();
+
+  /** {@code searches} has nothing for a node that is down. */
+  Balancer(Office office, Attempt attempt, Roster roster, IntFunction<Optional<Work>> searches) {
+    this.office = office;
+    this.attempt = attempt;
+    this.roster = roster;
+    this.searches = searches;
+    this.nextLook = new Deadline(office.scheduler, LOOK_EVERY);
+  }
+
+  /** Until every piece is delivered, a segment that is not built may only be waiting for one. */
+  synchronized void countBuilds(boolean delivered) {
+    deliveredAtNanos = delivered ? Optional.of(office.scheduler.nanoTime()) : Optional.empty();
+    building.clear();
+  }
+
+  synchronized void hear(int node, Reply.Staged word) {
+    Building last = building.get(node);
+    long changedAt =
+        last != null && last.word.toBuild() == word.toBuild()
+            ? last.changedAtNanos
+            : office.scheduler.nanoTime();
+    building.put(node, new Building(word, changedAt));
+  }
+
+  synchronized Work buildsOf(int node) {
+    Building last = building.get(node);
+    if (last == null || deliveredAtNanos.isEmpty()) {
+      return Work.NONE;
+    }
+    Reply.Staged word = last.word;
+    long end = word.toBuild() == 0 ? last.changedAtNanos : office.scheduler.nanoTime();
+    return new Work(
+        word.toBuild() - word.building(),
+        word.building(),
+        word.serving() - word.toBuild(),
+        end - deliveredAtNanos.get(),
+        end - last.changedAtNanos);
+  }
+
+  /** Call it often. */
+  void moveStragglers() {
+    if (!isTimeToLook()) {
+      return;
+    }
+    Topology topology = office.catalog.topology();
+    Routing routing = roster.routing(topology.layout(attempt.dictionary()));
+    Map<Integer, Counts> counts = new TreeMap<>();
+    for (int node : routing.layout().nodes()) {
+      searches.apply(node).ifPresent(work -> counts.put(node, new Counts(work, buildsOf(node))));
+    }
+    Stragglers.find(routing, counts, roster.isReading())
+        .ifPresent(
+            it ->
+                strike(
+                    it.node(),
+                    routing,
+                    "It needs about %.1f s more, and other holders %.1f s."
+                        .formatted(it.ownSeconds(), it.standInsSeconds())));
+    Routing now = roster.routing(routing.layout());
+    counts.forEach(
+        (node, its) -> {
+          if (!its.searches().isIdle() && servesNothing(node, now)) {
+            Call<?> call =
+                office.call(
+                    topology, node, new NodeRequest.DropOffers(attempt.dictionary(), attempt.id()));
+            office.scheduler.execute(() -> forget(call));
+          }
+        });
+  }
+
+  private void forget(Call<?> call) {
+    office.scheduler.await(call.future(), Call.HOLD);
+    call.cancel();
+  }
+
+  private synchronized boolean isTimeToLook() {
+    boolean due = nextLook.passed();
+    if (due) {
+      nextLook.restart();
+    }
+    return due;
+  }
+
+  private static boolean servesNothing(int node, Routing routing) {
+    return routing.isAvoided(node)
+        && Arrays.stream(routing.layout().shardsOf(node))
+            .noneMatch(shard -> routing.serverOf(shard) == node);
+  }
+
+  /** Does nothing if the node has had a strike since that routing. */
+  void strike(int node, Routing seen, String why) {
+    if (roster.merge(seen.striking(node))) {
+      LOG.log(
+          Level.INFO,
+          "Load '%s' passes over %s. %s"
+              .formatted(attempt.loadId(), office.catalog.topology().member(node), why));
+    }
+  }
+}

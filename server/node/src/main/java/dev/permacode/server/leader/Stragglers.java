@@ -1,0 +1,148 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.protocol.Routing;
+import dev.permacode.core.protocol.Work;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The one rule for taking work from a node that answers: its stand-ins have finished their own, and
+ * would do all of its shards from cold sooner than it will finish them.
+ */
+final class Stragglers {
+  /** A stand-in has none of these shards in memory, so they cost it this many times its own. */
+  private static final int COLD_FACTOR = 4;
+
+  /** A count that has stood still for so long has stopped, even with nothing to compare it with. */
+  private static final long STOPPED_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** One node's counts for a load: of strings to search for, and of segments to build. */
+  record Counts(Work searches, Work builds) {
+    private static final Counts NONE = new Counts(Work.NONE, Work.NONE);
+
+    boolean isIdle() {
+      return searches.isIdle() && builds.isIdle();
+    }
+
+    long busyNanos() {
+      return searches.busyNanos() + builds.busyNanos();
+    }
+
+    long stillNanos() {
+      return Math.max(searches.stillNanos(), builds.stillNanos());
+    }
+  }
+
+  /** The seconds that a node needs to finish, and those that its stand-ins would. */
+  record Verdict(int node, double ownSeconds, double standInsSeconds) {}
+
+  private final Routing routing;
+  private final Map<Integer, Counts> counts;
+  private final Map<Integer, List<Integer>> served;
+  private final long pauseNanos;
+  private final double stringsPerShard;
+
+  private Stragglers(Routing routing, Map<Integer, Counts> counts, boolean reading, long pause) {
+    this.routing = routing;
+    this.counts = counts;
+    this.pauseNanos = pause;
+    this.served =
+        byServer(IntStream.range(0, routing.layout().spec().shards()).boxed().toList(), routing);
+    // Writers hold back what a slow node can't take yet, but hashing makes the shards alike.
+    double offered =
+        served.keySet().stream()
+            .filter(node -> of(node).searches.isIdle() && of(node).searches.done() > 0)
+            .mapToDouble(node -> (double) of(node).searches.done() / shardsOf(node).size())
+            .average()
+            .orElse(0);
+    this.stringsPerShard = reading ? 2 * offered : offered;
+  }
+
+  /**
+   * The node whose loss would gain the most, if any would.
+   *
+   * @param counts of the nodes that are up
+   * @param reading whether writers have more to read, which is taken to be as much again
+   */
+  static Optional<Verdict> find(Routing routing, Map<Integer, Counts> counts, boolean reading) {
+    long pause = Routing.pauseAllowed(counts.size()).toNanos();
+    List<Integer> late =
+        counts.entrySet().stream()
+            .filter(node -> !node.getValue().isIdle() && node.getValue().busyNanos() > pause)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (late.isEmpty()) {
+      return Optional.empty();
+    }
+    Stragglers rule = new Stragglers(routing, counts, reading, pause);
+    return late.stream()
+        .flatMap(node -> rule.judge(node).stream())
+        .max(Comparator.comparingDouble(it -> it.ownSeconds - it.standInsSeconds));
+  }
+
+  private Optional<Verdict> judge(int node) {
+    Map<Integer, List<Integer>> moved = byServer(shardsOf(node), routing.striking(node));
+    // Two that have stopped must not wait for each other.
+    moved.keySet().removeIf(other -> other == node || of(other).stillNanos() > STOPPED_NANOS);
+    if (moved.isEmpty()
+        || !moved.keySet().stream().allMatch(it -> counts.containsKey(it) && of(it).isIdle())) {
+      return Optional.empty();
+    }
+    double theirs =
+        moved.entrySet().stream()
+            .mapToDouble(
+                it -> nanosLeft(it.getKey()) + it.getValue().size() * nanosCold(it.getKey()))
+            .max()
+            .orElseThrow();
+    // A stand-in is slow because it is cold, and the next would be too. So work moves once.
+    boolean comparable =
+        !routing.standsIn(node)
+            && !routing.isAvoided(node)
+            && moved.keySet().stream().allMatch(it -> of(it).searches.done() > 0);
+    double own = Math.max((double) of(node).stillNanos(), comparable ? nanosLeft(node) : 0);
+    return own - theirs > (double) (comparable ? pauseNanos : STOPPED_NANOS)
+        ? Optional.of(new Verdict(node, own / 1e9, theirs / 1e9))
+        : Optional.empty();
+  }
+
+  /** What is running counts as done, so this errs on the node's side. */
+  private double nanosLeft(int node) {
+    Work searches = of(node).searches;
+    Work builds = of(node).builds;
+    double toCome =
+        Math.max(0, stringsPerShard * shardsOf(node).size() - (double) searches.total());
+    return (toCome + (double) searches.waiting()) * nanosEach(searches)
+        + (double) builds.waiting() * nanosEach(builds);
+  }
+
+  /** What one more shard would cost the node. */
+  private double nanosCold(int node) {
+    return COLD_FACTOR
+        * (stringsPerShard * nanosEach(of(node).searches) + nanosEach(of(node).builds));
+  }
+
+  private static double nanosEach(Work work) {
+    long begun = work.done() + work.running();
+    return begun == 0 ? 0 : (double) work.busyNanos() / (double) begun;
+  }
+
+  private Counts of(int node) {
+    return counts.getOrDefault(node, Counts.NONE);
+  }
+
+  private List<Integer> shardsOf(int node) {
+    return served.getOrDefault(node, List.of());
+  }
+
+  private static Map<Integer, List<Integer>> byServer(Collection<Integer> shards, Routing routing) {
+    return shards.stream()
+        .collect(Collectors.groupingBy(routing::serverOf, TreeMap::new, Collectors.toList()));
+  }
+}

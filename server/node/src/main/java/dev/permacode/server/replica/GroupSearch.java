@@ -1,0 +1,141 @@
+package dev.permacode.server.replica;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.strings.Deduplicator;
+import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.strings.Keys;
+import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.PackedCodes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.server.replica.Offers.Waiting;
+import dev.permacode.storage.Chain;
+import dev.permacode.storage.Finder;
+import dev.permacode.storage.Holdings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The anti-join: one search for several pieces of a shard. Reusable; not thread-safe. */
+final class GroupSearch {
+  /** A piece whose strings have been checked, and start at {@code from} among the group's. */
+  private record Opened(Waiting offer, Keys keys, long[] hashes, int from) {}
+
+  private final Holdings holdings;
+  private final Candidates candidates;
+  private final Lookups lookups;
+  private final Lookups.Proof proof;
+  private final DictionarySpec spec;
+  private final KeyedHash hash;
+  private final Finder finder;
+  private final Deduplicator deduplicator = new Deduplicator();
+  private final Strings strings = new Strings();
+  private final Strings keyBuffer = new Strings();
+
+  GroupSearch(
+      Shards shards, KeyedHash hash, Candidates candidates, Lookups lookups, Lookups.Proof proof) {
+    this.holdings = shards.holdings;
+    this.candidates = candidates;
+    this.lookups = lookups;
+    this.proof = proof;
+    this.spec = shards.spec;
+    this.hash = hash;
+    this.finder = holdings.newFinder();
+  }
+
+  /** A piece that is at fault fails alone. */
+  void answer(List<Waiting> group) {
+    Strings all = new Strings(0, 0);
+    List<Opened> together = new ArrayList<>();
+    for (Waiting offer : group) {
+      try {
+        Opened piece = open(offer, group.size() == 1 ? keyBuffer : new Strings(0, 0), all.count());
+        // Equal strings may differ in their labels.
+        if (group.size() == 1 || strings.hasLabels()) {
+          finish(piece, search(offer.target(), strings, piece.hashes));
+        } else {
+          all.addAll(strings, 0, strings.count());
+          together.add(piece);
+        }
+      } catch (PermacodeException failure) {
+        offer.codes().completeExceptionally(failure);
+      }
+    }
+    if (!together.isEmpty()) {
+      searchTogether(together, all);
+    }
+  }
+
+  private Opened open(Waiting offer, Strings forKeys, int from) {
+    strings.clear();
+    Keys keys = PackedBlock.unpack(offer.piece().strings(), forKeys, strings);
+    long[] hashes = hash.ofAll(strings);
+    checkPlaces(offer.piece(), hashes);
+    checkOrder(offer.piece().shard(), strings, hashes);
+    return new Opened(offer, keys, hashes, from);
+  }
+
+  private void searchTogether(List<Opened> pieces, Strings all) {
+    long[] hashes = new long[all.count()];
+    pieces.forEach(it -> System.arraycopy(it.hashes, 0, hashes, it.from, it.hashes.length));
+    int[] places = new int[hashes.length];
+    Arrays.setAll(places, i -> (int) KeyedHash.placeInRange(hashes[i], spec.shards()));
+    int count =
+        deduplicator.run(
+            all, places, (a, b) -> KeyedHash.compare(hashes[a], all, a, hashes[b], all, b));
+    int[] chosen = deduplicator.distinct();
+    long[] distinctHashes = new long[count];
+    Arrays.setAll(distinctHashes, i -> hashes[chosen[i]]);
+    strings.clear();
+    strings.addChosen(all, chosen, 0, count);
+    Finder.Found found = search(pieces.getFirst().offer.target(), strings, distinctHashes);
+    for (Opened piece : pieces) {
+      int end = piece.from + piece.hashes.length;
+      finish(piece, found.select(Arrays.copyOfRange(deduplicator.ranks(), piece.from, end)));
+    }
+  }
+
+  private Finder.Found search(Offers.Target target, Strings distinct, long[] hashes) {
+    return holdings.reading(
+        () -> {
+          Chain chain = proof.proven(target.shard(), target.base());
+          Finder.Found found =
+              finder.findNew(target.shard(), chain, target.base().size(), distinct, hashes);
+          lookups.newLabels().toCodes(chain, found.codes, 0, hashes.length);
+          return found;
+        });
+  }
+
+  private void finish(Opened piece, Finder.Found found) {
+    Waiting offer = piece.offer;
+    candidates.add(
+        offer.run(), offer.piece(), new Candidates.Searched(piece.keys, piece.hashes, found));
+    offer.codes().complete(PackedCodes.pack(found.codes));
+  }
+
+  /** The writer hashed the same strings, so a bit that has flipped in one since then shows (R4). */
+  private void checkPlaces(NodeRequest.Piece piece, long[] hashes) {
+    int places = 0;
+    for (long each : hashes) {
+      places += (int) KeyedHash.placeInRange(each, spec.shards());
+    }
+    if (places != piece.places()) {
+      throw PermacodeException.damaged(
+          "A load's strings changed on their way. Test the memory of this machine and of the writer's.");
+    }
+  }
+
+  /** The writer's word is not taken: a string in the wrong shard could get a second code. */
+  private void checkOrder(int shard, Strings strings, long[] hashes) {
+    int last = hashes.length - 1;
+    boolean ordered =
+        last < 0 || (spec.shardOf(hashes[0]) == shard && spec.shardOf(hashes[last]) == shard);
+    for (int i = 0; i < last; i++) {
+      ordered &= KeyedHash.compare(hashes[i], strings, i, hashes[i + 1], strings, i + 1) < 0;
+    }
+    if (!ordered) {
+      throw PermacodeException.invalid("A piece is out of order, or in the wrong shard.");
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package dev.permacode.server.replica;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.WorkQueue;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.NodeRequest.Piece;
+import dev.permacode.core.protocol.Work;
+import dev.permacode.core.strings.PackedBlock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One attempt's pieces that wait for their search. Each shard has a queue, and one search takes all
+ * that wait there, so a slow disk makes its own batches. A piece that waits holds no thread.
+ */
+final class Offers {
+  /** After so many strings a thread lets other loads have a turn. */
+  private static final int STRINGS_PER_TURN = 1 << 18;
+
+  /** Fewer strings are not worth waking another thread for. */
+  private static final int STRINGS_PER_THREAD = 1024;
+
+  /** Pieces that may be searched together. */
+  record Target(int shard, Head base) {}
+
+  /** With the sum of places, a whole piece is told from one that has only its misses. */
+  private record Name(long run, Target target, int number, boolean last, int places) {}
+
+  /** A piece, and the codes that it is to be answered with. */
+  record Waiting(
+      long run, Head base, Piece piece, PackedBlock.Size size, CompletableFuture<byte[]> codes) {
+    Target target() {
+      return new Target(piece.shard(), base);
+    }
+
+    private Name name() {
+      return new Name(run, target(), piece.number(), piece.last(), piece.places());
+    }
+
+    /** Even an empty piece is work. */
+    private long weight() {
+      return 1L + size.count();
+    }
+  }
+
+  private final WorkQueue threads;
+  private final int mostThreads;
+  private final Supplier<Consumer<List<Waiting>>> newSearch;
+  private final WorkCount count;
+  private final SequencedMap<Target, Queue<Waiting>> queues = new LinkedHashMap<>();
+  private final Map<Name, Waiting> unanswered = new LinkedHashMap<>();
+  private final Set<Long> runsTurnedAway = new HashSet<>();
+  private int turns;
+
+  /** Each thread makes a search of its own, which must answer every piece that it is given. */
+  Offers(
+      WorkQueue threads,
+      int mostThreads,
+      WorkCount count,
+      Supplier<Consumer<List<Waiting>>> newSearch) {
+    this.threads = threads;
+    this.mostThreads = mostThreads;
+    this.count = count;
+    this.newSearch = newSearch;
+  }
+
+  /** Never waits. A piece that is sent again while the first is unanswered shares its search. */
+  List<CompletableFuture<byte[]>> add(NodeRequest.Offer offer) {
+    List<Waiting> pieces =
+        offer.pieces().stream()
+            .map(
+                piece ->
+                    new Waiting(
+                        offer.run(),
+                        offer.base(),
+                        piece,
+                        PackedBlock.sizeOf(piece.strings()),
+                        new CompletableFuture<>()))
+            .toList();
+    List<CompletableFuture<byte[]>> answers = pieces.stream().map(this::enqueue).toList();
+    startTurns();
+    return answers;
+  }
+
+  private synchronized CompletableFuture<byte[]> enqueue(Waiting piece) {
+    Waiting first = unanswered.get(piece.name());
+    if (first != null && !first.codes.isDone() && first.size.equals(piece.size)) {
+      return first.codes;
+    }
+    unanswered.put(piece.name(), piece);
+    queues.computeIfAbsent(piece.target(), _ -> new ArrayDeque<>()).add(piece);
+    count.add(piece.weight());
+    return piece.codes;
+  }
+
+  private void startTurns() {
+    while (claimTurn()) {
+      var _ = threads.submit(this::takeTurn);
+    }
+  }
+
+  /** Two at least, so that one works while the other waits for the disk. */
+  private synchronized boolean claimTurn() {
+    Work now = count.read();
+    long wanted = 2 + (now.waiting() + now.running()) / STRINGS_PER_THREAD;
+    boolean needed = !queues.isEmpty() && turns < Math.min(mostThreads, wanted);
+    turns += needed ? 1 : 0;
+    return needed;
+  }
+
+  private boolean takeTurn() {
+    try {
+      List<Waiting> group = nextGroup();
+      Consumer<List<Waiting>> search = group.isEmpty() ? _ -> {} : newSearch.get();
+      for (long done = 0; !group.isEmpty(); ) {
+        done += search(group, search);
+        group = done < STRINGS_PER_TURN ? nextGroup() : List.of();
+      }
+    } finally {
+      synchronized (this) {
+        turns--;
+      }
+      startTurns();
+    }
+    return true;
+  }
+
+  private long search(List<Waiting> group, Consumer<List<Waiting>> search) {
+    long weight = group.stream().mapToLong(Waiting::weight).sum();
+    try {
+      count.run(weight, () -> search.accept(group));
+    } catch (RuntimeException | VirtualMachineError failure) {
+      group.forEach(piece -> piece.codes.completeExceptionally(failure));
+    }
+    synchronized (this) {
+      group.forEach(piece -> unanswered.remove(piece.name(), piece));
+    }
+    return weight;
+  }
+
+  /** As much as one block holds, which bounds a search's memory (R12). */
+  private synchronized List<Waiting> nextGroup() {
+    List<Waiting> group = new ArrayList<>();
+    Map.Entry<Target, Queue<Waiting>> oldest = queues.pollFirstEntry();
+    if (oldest == null) {
+      return group;
+    }
+    Queue<Waiting> queue = oldest.getValue();
+    long strings = 0;
+    long bytes = 0;
+    while (!queue.isEmpty()) {
+      strings += queue.element().size.count();
+      bytes += queue.element().size.plainBytes();
+      if (!group.isEmpty()
+          && (strings > PackedBlock.MAX_COUNT || bytes > PackedBlock.TARGET_BYTES)) {
+        queues.putLast(oldest.getKey(), queue);
+        break;
+      }
+      group.add(queue.remove());
+    }
+    return group;
+  }
+
+  /**
+   * Fails the unanswered pieces, so that their writers go to other holders. A run that comes back
+   * has found no other, and is served.
+   */
+  void turnAway() {
+    List<Waiting> refused;
+    synchronized (this) {
+      refused =
+          unanswered.values().stream().filter(it -> !runsTurnedAway.contains(it.run)).toList();
+      refused.forEach(piece -> runsTurnedAway.add(piece.run));
+    }
+    refuse(refused, "Other holders will finish its work sooner.");
+  }
+
+  void close() {
+    List<Waiting> refused;
+    synchronized (this) {
+      refused = List.copyOf(unanswered.values());
+    }
+    refuse(refused, "The load has ended.");
+  }
+
+  private void refuse(List<Waiting> pieces, String why) {
+    pieces.forEach(this::dequeue);
+    PermacodeException refusal = PermacodeException.unavailable(why);
+    pieces.forEach(piece -> piece.codes.completeExceptionally(refusal));
+  }
+
+  private synchronized void dequeue(Waiting piece) {
+    unanswered.remove(piece.name(), piece);
+    Queue<Waiting> queue = queues.get(piece.target());
+    if (queue != null && queue.remove(piece)) {
+      count.drop(piece.weight());
+      if (queue.isEmpty()) {
+        queues.remove(piece.target());
+      }
+    }
+  }
+
+  Work work() {
+    return count.read();
+  }
+}

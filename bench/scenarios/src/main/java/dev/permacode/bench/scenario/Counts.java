@@ -147,7 +147,11 @@ public final class Counts extends Scenario {
     Set<String> ours =
         counts
             .valueStream()
-            .map(row -> row.required("group").asString() + "\t" + row.required("count").asLong())
+            .map(
+                row ->
+                    row.required("group").required(CAMPAIGN).asString()
+                        + "\t"
+                        + row.required("count").asLong())
             .collect(Collectors.toSet());
     if (!ours.equals(Set.copyOf(Files.readAllLines(answer)))) {
       throw new BenchException("The counts of " + events + " differ from DuckDB's.");

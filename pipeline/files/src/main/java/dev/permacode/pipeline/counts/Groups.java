@@ -58,24 +58,24 @@ final class Groups implements Numbering {
     }
   }
 
-  private synchronized int add(long hash, Strings names, int row) {
-    Group known = find(hash, names, row);
-    if (known != null) {
-      return known.number();
-    }
-    if (2 * namesInTable++ > table.length) {
-      grow();
-    }
+  private int add(long hash, Strings names, int row) {
     int start = names.start(row);
     byte[] name = Arrays.copyOfRange(names.bytes(), start, start + names.length(row));
     byte[] nameOfGroup = synonyms.nameOfGroup(name);
     String stem = nameOfGroup == null ? GroupName.NULL : GroupName.stem(nameOfGroup);
-    if (nameOfGroup != null) {
-      namesByStem.put(stem, nameOfGroup);
+    synchronized (this) {
+      int number = add(stem);
+      if (nameOfGroup != null) {
+        namesByStem.put(stem, nameOfGroup);
+      }
+      if (find(hash, names, row) == null) {
+        if (2 * namesInTable++ > table.length) {
+          grow();
+        }
+        place(new Group(hash, name, number), table);
+      }
+      return number;
     }
-    Group group = new Group(hash, name, add(stem));
-    place(group, table);
-    return group.number();
   }
 
   private synchronized int addNull() {
@@ -113,7 +113,7 @@ final class Groups implements Numbering {
   }
 
   synchronized void checkSpellings() {
-    synonyms.check(numbers.keySet(), namesByStem::get);
+    synonyms.check(List.copyOf(numbers.keySet()), namesByStem::get);
   }
 
   /** By number. */

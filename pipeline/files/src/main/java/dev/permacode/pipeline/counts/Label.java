@@ -39,12 +39,12 @@ public record Label(String stem, byte @Nullable [] name, int rank) {
       areNumbers &= name == null || number != null;
       order.add(new Unranked(order.size(), name, number));
     }
-    order.sort(
+    Comparator<Unranked> rising =
         areNumbers
             ? Comparator.comparing(
                 Unranked::number, Comparator.nullsLast(Comparator.naturalOrder()))
-            : Comparator.comparing(
-                Unranked::name, Comparator.nullsLast(Comparator.naturalOrder())));
+            : Comparator.comparing(Unranked::name, Comparator.nullsLast(Comparator.naturalOrder()));
+    order = order.parallelStream().sorted(rising).toList();
     Label[] labels = new Label[stems.size()];
     for (int rank = 0; rank < labels.length; rank++) {
       String stem = stems.get(order.get(rank).position);

@@ -226,6 +226,9 @@ public enum Synonyms {
 
   private @Nullable String findTwoSpellings(
       Collection<String> stems, Function<String, byte @Nullable []> names) {
+    if (stems.parallelStream().allMatch(stem -> groupOf(stem, names.apply(stem)).equals(stem))) {
+      return null;
+    }
     Map<String, String> spellings = new HashMap<>();
     for (String stem : stems) {
       String group = groupOf(stem, names.apply(stem));

@@ -52,8 +52,10 @@ public final class TableFiles {
     Map<Integer, List<Cell>> cells = sets.build(set -> cut(set, spool));
     groups = cells.size();
     List<List<Label>> labels = keys.labels();
-    List<Integer> order = new ArrayList<>(cells.keySet());
-    order.sort(Comparator.comparing(labels::get, Label.ORDER));
+    List<Integer> order =
+        cells.keySet().parallelStream()
+            .sorted(Comparator.comparing(labels::get, Label.ORDER))
+            .toList();
     files.add(new ArrayList<>());
     long bytesInLast = 0;
     for (int group : order) {

@@ -67,8 +67,11 @@ public final class CountTask {
         List<List<Label>> labels = keys.labels();
         List<Group> groups = new ArrayList<>();
         counts.forEach((group, count) -> groups.add(new Group(labels.get(group), count)));
-        groups.sort(Comparator.comparing(Group::labels, Label.ORDER));
-        return new Answer(groups, tables.files().size());
+        return new Answer(
+            groups.parallelStream()
+                .sorted(Comparator.comparing(Group::labels, Label.ORDER))
+                .toList(),
+            tables.files().size());
       }
     };
   }

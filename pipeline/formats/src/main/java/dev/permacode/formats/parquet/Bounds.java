@@ -32,15 +32,22 @@ sealed interface Bounds {
   }
 
   /** Steps through that many values. */
-  default void check(Values values, int count) {
+  default boolean holdFor(Values values, int count) {
     for (int i = 0; i < count; i++) {
       values.advance();
       if (!hold(values)) {
-        throw new BadData(
-            "it is damaged: a value near here is outside the bounds that its footer gives. Copy or"
-                + " write the file again."
-                + ReadOptions.OR_EXACT);
+        return false;
       }
+    }
+    return true;
+  }
+
+  default void check(Values values, int count) {
+    if (!holdFor(values, count)) {
+      throw new BadData(
+          "it is damaged: a value near here is outside the bounds that its footer gives. Copy or"
+              + " write the file again."
+              + ReadOptions.OR_EXACT);
     }
   }
 

@@ -30,6 +30,7 @@ final class ColumnReader implements AutoCloseable {
   private Set<Encoding> allowedEncodings = Set.of();
   private Values.@Nullable Dictionary dictionary;
   private @Nullable Bounds bounds;
+  private boolean entriesAreInBounds;
   private long rowsAfterPage;
 
   private @Nullable HybridDecoder presence;
@@ -96,7 +97,9 @@ final class ColumnReader implements AutoCloseable {
             "a page is encoded as " + encoding + ", which its footer doesn't list");
       }
       Slice data = Objects.requireNonNull(encodedValues);
-      if (bounds != null && !hasChecksum) {
+      boolean usesDictionary =
+          encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY;
+      if (bounds != null && !hasChecksum && !(usesDictionary && entriesAreInBounds)) {
         Slice copy = new Slice(data.bytes(), data.position(), data.remaining());
         unchecked = Values.of(column, encoding, copy, dictionary);
       }
@@ -184,8 +187,10 @@ final class ColumnReader implements AutoCloseable {
       System.arraycopy(page.bytes(), page.position(), copy, 0, size);
       page = new Slice(copy, 0, size);
     }
+    Values entries = Values.of(column, Encoding.PLAIN, page.fork(), null);
     dictionary =
         Values.Dictionary.read(column, page, required(header.dictionary_page_header).num_values);
+    entriesAreInBounds = bounds != null && bounds.holdFor(entries, dictionary.entries().length);
   }
 
   private void startPage(DataPageHeader header, Slice stored, int size) {

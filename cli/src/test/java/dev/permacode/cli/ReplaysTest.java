@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.client.ClientOptions;
-import dev.permacode.client.LoadResult;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.SystemScheduler;
@@ -157,11 +156,10 @@ final class ReplaysTest extends Workbench {
     ClientOptions options = pipeline.limit(ClientOptions.defaults());
     Semaphore room = new Semaphore(2);
     LoadTask.Committer committer =
-        (_, load) -> {
+        (_, _, commit) -> {
           assertThat(room.tryAcquire()).isTrue();
-          LoadResult result = load.commit();
+          var _ = commit.get();
           room.release();
-          return result;
         };
     try (Permacode client = Permacode.connect(Address.parseList(cluster.address()), options)) {
       Target target = new Target(dictionary, () -> client.dictionary(dictionary), null);

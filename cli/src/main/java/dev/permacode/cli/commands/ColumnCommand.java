@@ -7,7 +7,9 @@ import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.pipeline.tasks.Coder;
 import dev.permacode.pipeline.tasks.Coding;
+import dev.permacode.pipeline.tasks.LocalCoder;
 import dev.permacode.pipeline.tasks.Target;
 import dev.permacode.pipeline.tasks.Task;
 import java.io.IOException;
@@ -76,8 +78,12 @@ abstract class ColumnCommand extends DictionaryCommand {
           "Standard input's first line doesn't look like one value. Give its --format, such as csv,"
               + " jsonl.gz or parquet, or --format txt to take each line whole.");
       Task<R> task = maker.make(toRead(opened.selection()), targets, progress);
-      return memory.pipeline().run(task, progress);
+      return memory.pipeline().run(task, progress, codersFor(permacode, opened.selection()));
     }
+  }
+
+  Coder.Maker codersFor(Permacode permacode, Selection files) {
+    return LocalCoder::new;
   }
 
   /** The columns after the first. */

@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
     description =
         "Write the strings that a column of codes, a bitmap or a set in tables stands for.")
 final class DecodeCommand extends FileCommand {
+  @Mixin final WorkersOption onWorkers = new WorkersOption();
   @Mixin final AlsoOption also = new AlsoOption();
   @Mixin final VersionOption version = new VersionOption();
 
@@ -56,6 +57,11 @@ final class DecodeCommand extends FileCommand {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Also> also) {}
 
   record Also(String dictionary, String column, long version) {}
+
+  @Override
+  boolean isOnWorkers() {
+    return onWorkers.isGiven;
+  }
 
   @Override
   List<AlsoOption.Also> also() {

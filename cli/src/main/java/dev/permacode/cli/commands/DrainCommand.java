@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(description = "Move a node's replicas to other nodes, so that it can leave.")
+@Command(
+    description =
+        "Move a node's replicas to other nodes, so that it can leave; or unlist a worker.")
 final class DrainCommand extends ClientCommand {
   @Parameters(
       paramLabel = "HOST:PORT",
@@ -20,9 +22,14 @@ final class DrainCommand extends ClientCommand {
   @Override
   void run(Permacode permacode) {
     Address address = Objects.requireNonNull(node);
+    boolean isWorker =
+        permacode.workers().stream()
+            .anyMatch(worker -> worker.address().equals(address.toString()));
     permacode.drain(address);
     printer.print(
         new Report(address),
-        address + " is draining. Stop it once 'permacode status' shows no replicas on it.");
+        isWorker
+            ? "The worker at " + address + " is off the list. If it is running, it will come back."
+            : address + " is draining. Stop it once 'permacode status' shows no replicas on it.");
   }
 }

@@ -22,6 +22,7 @@ final class EncodeCommand extends FileCommand {
   @Mixin final VersionOption version = new VersionOption();
   @Mixin final ReadingOptions values = new ReadingOptions();
 
+  @Mixin final WorkersOption onWorkers = new WorkersOption();
   @Mixin final AlsoOption also = new AlsoOption();
   @Mixin final KeptColumns kept = new KeptColumns();
 
@@ -40,6 +41,11 @@ final class EncodeCommand extends FileCommand {
       boolean replayed,
       long invalid,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EncodeTask.Counts> also) {}
+
+  @Override
+  boolean isOnWorkers() {
+    return onWorkers.isGiven;
+  }
 
   @Override
   List<AlsoOption.Also> also() {

@@ -6,15 +6,17 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Times;
-import dev.permacode.client.Load;
-import dev.permacode.client.LoadResult;
+import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.pipeline.tasks.Coding;
 import dev.permacode.pipeline.tasks.LoadTask;
+import dev.permacode.pipeline.worker.OwnFilesLoad;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,6 +52,18 @@ final class LoadCommand extends FileCommand {
   @Option(names = "--allow-empty", description = "Commit a version for a folder with no files.")
   boolean allowEmpty;
 
+  @Option(
+      names = "--own-files",
+      description = "With --on-workers: each worker has files of its own.")
+  boolean ownFiles;
+
+  @Option(
+      names = "--expect-workers",
+      paramLabel = "N",
+      description = "With --own-files: how many workers must take part.")
+  int expectedWorkers;
+
+  @Mixin final WorkersOption onWorkers = new WorkersOption();
   @Mixin final AlsoOption also = new AlsoOption();
   @Mixin final KeptColumns kept = new KeptColumns();
 
@@ -80,6 +94,11 @@ final class LoadCommand extends FileCommand {
   }
 
   @Override
+  boolean isOnWorkers() {
+    return onWorkers.isGiven;
+  }
+
+  @Override
   List<AlsoOption.Also> also() {
     return also.columns;
   }
@@ -88,6 +107,12 @@ final class LoadCommand extends FileCommand {
   void checkUsage() {
     super.checkUsage();
     also.checkUsage(column);
+    UsageException.check(
+        ownFiles ? onWorkers.isGiven && expectedWorkers > 0 : expectedWorkers == 0,
+        "--on-workers, --own-files and --expect-workers N go together, with N from 1.");
+    UsageException.check(
+        !onWorkers.isGiven || givenPart == null, "--on-workers takes the place of --part.");
+    var _ = output.requestOf(givenId, Part.WHOLE);
     UsageException.check(
         givenPart == null || givenId != null, "--part needs --id, the same for every writer.");
     UsageException.check(!split || givenPart != null, "--split needs --part I/N.");
@@ -104,7 +129,7 @@ final class LoadCommand extends FileCommand {
 
   @Override
   Closeable beginOutput() throws IOException {
-    return dryRun
+    return dryRun || ownFiles
         ? () -> {}
         : output.begin(givenId, Objects.requireNonNullElse(givenPart, Part.WHOLE), paths);
   }
@@ -135,28 +160,41 @@ final class LoadCommand extends FileCommand {
         part.count() == 1 ? "stdin" : "stdin-" + part.index(),
         (selection, targets, progress) -> {
           beforeTask = Times.since(startNanos);
+          Coding coding = coding(selection, targets, values, kept.layout());
+          String id = givenId == null ? null : output.revisionOf(givenId).loadId();
+          LoadTask.Terms terms =
+              new LoadTask.Terms(Optional.ofNullable(maxNew), allowEmpty, dryRun);
+          if (ownFiles) {
+            return new OwnFilesLoad(
+                workersOf(permacode),
+                expectedWorkers,
+                coding,
+                id == null ? LoadOptions.defaults().id() : id,
+                terms,
+                dryRun ? null : output.folder(),
+                each -> output.requestOf(givenId, each),
+                this::commit);
+          }
           return new LoadTask(
-              coding(selection, targets, values, kept.layout()),
-              givenId == null ? null : output.revisionOf(givenId).loadId(),
+              coding,
+              id,
               part,
               split,
-              new LoadTask.Terms(Optional.ofNullable(maxNew), allowEmpty, dryRun),
+              terms,
               output.isGiven() && !dryRun ? output.outlet(printer, progress) : null,
               this::commit);
         });
   }
 
-  private LoadResult commit(String dictionary, Load load) throws InterruptedException {
-    exit.loadMayCommit(retryOf(load.id()));
+  private void commit(String dictionary, String loadId, Parallel.Pending<Long> commit)
+      throws IOException, InterruptedException {
+    exit.loadMayCommit(retryOf(loadId));
     commitAsked = true;
     try {
-      LoadResult result = load.commit();
+      long version = commit.get();
       exit.loadCommitted(
-          retryOf(load.id()),
-          also.namesAnotherThan(name)
-              ? versionOf(dictionary, result.version())
-              : "version " + result.version());
-      return result;
+          retryOf(loadId),
+          also.namesAnotherThan(name) ? versionOf(dictionary, version) : "version " + version);
     } catch (PermacodeException e) {
       if (e.kind() != Kind.OUTCOME_UNKNOWN) {
         exit.loadRefused();

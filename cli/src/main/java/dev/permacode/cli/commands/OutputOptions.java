@@ -12,6 +12,7 @@ import dev.permacode.pipeline.output.FolderOutlet;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Request;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.store.Location;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -103,19 +104,29 @@ final class OutputOptions {
         "--revision is a whole number from 1, of at most 15 digits.");
   }
 
-  /** Leaves a note in the folder, if there is one. It comes before any reading or connecting. */
-  Closeable begin(@Nullable String id, Part part, List<String> paths) {
+  Request requestOf(@Nullable String id, Part part) {
     String name = Objects.requireNonNull(command).name();
     checkUsage(name, id);
-    if (out == null || isStandardOutput()) {
-      return () -> {};
-    }
     Set<Request.Option> chosen =
         Stream.of(Request.Option.values()).filter(this::isChosen).collect(Collectors.toSet());
+    return new Request(name, revisionOf(id), part, chosen);
+  }
+
+  @Nullable Location folder() {
+    return out == null || isStandardOutput() ? null : invocation.location(out);
+  }
+
+  /** Leaves a note in the folder, if there is one. It comes before any reading or connecting. */
+  Closeable begin(@Nullable String id, Part part, List<String> paths) {
+    Request request = requestOf(id, part);
+    Location place = folder();
+    if (place == null) {
+      return () -> {};
+    }
     folder =
         FolderOutlet.begin(
-            invocation.location(out),
-            new Request(name, revisionOf(id), part, chosen),
+            place,
+            request,
             paths.stream()
                 .filter(path -> !path.equals(PathOptions.STANDARD_STREAM))
                 .map(invocation::location)

@@ -38,6 +38,9 @@ final class StatusCommand extends ClientCommand {
       blocks.add(upgrade(status));
     }
     blocks.add(nodes(status));
+    if (!status.workers().isEmpty()) {
+      blocks.add(workers(status.workers()));
+    }
     if (!status.dictionaries().isEmpty()) {
       blocks.add(dictionaries(status.dictionaries()));
     }
@@ -80,6 +83,21 @@ final class StatusCommand extends ClientCommand {
     }
     return table
         + (unlisted == 0 ? "" : "\nand " + unlisted + " healthy nodes, which --json lists.");
+  }
+
+  private static String workers(List<ClusterStatus.WorkerStatus> workers) {
+    Table table = new Table("WORKER", "STATE", "ROOTS");
+    List<ClusterStatus.WorkerStatus> listed =
+        workers.stream()
+            .filter(worker -> !worker.up() || workers.size() <= MOST_NODES_LISTED)
+            .toList();
+    listed.forEach(
+        worker ->
+            table.add(
+                worker.address(), worker.up() ? "up" : "down", String.join(" ", worker.roots())));
+    int unlisted = workers.size() - listed.size();
+    return table
+        + (unlisted == 0 ? "" : "\nand " + unlisted + " workers that are up, which --json lists.");
   }
 
   private static String dictionaries(List<DictionaryStatus> dictionaries) {

@@ -3,28 +3,59 @@ package dev.permacode.cli.commands;
 import dev.permacode.cli.handoff.LocalWorker;
 import dev.permacode.cli.local.WorkerProcess;
 import dev.permacode.cli.support.Exit;
-import dev.permacode.cli.support.Size;
+import dev.permacode.cli.support.Folders;
+import dev.permacode.cli.support.Invocation;
+import dev.permacode.cli.support.StateFolder;
+import dev.permacode.core.env.Address;
+import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.pipeline.worker.Roots;
+import dev.permacode.pipeline.worker.Worker;
+import dev.permacode.store.LocalFile;
+import dev.permacode.store.Location;
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(description = "Do this user's commands in one warm process, until SIGTERM or SIGINT.")
+@Command(
+    description =
+        "Do this user's commands in one warm process or, with --root, the cluster's jobs. It runs until SIGTERM or SIGINT.")
 final class WorkerCommand implements Callable<Integer> {
-  /** Only checked here: the launcher has sized the JVM by it. */
-  @Option(names = "--memory", paramLabel = "SIZE", description = "This process's whole budget.")
-  @Nullable Size memory;
+  @Option(
+      names = "--root",
+      paramLabel = "DIR",
+      description = "A folder or s3:// prefix that --on-workers may read and write. Repeatable.")
+  List<String> roots = new ArrayList<>();
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "With --root. Default: a free port, on the address that leads to the cluster.")
+  @Nullable Address listen;
 
   /** Only so that {@code cluster stop} can tell its own worker's process. */
   @Option(names = "--of", hidden = true)
   String clusterFolder = "";
 
+  @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final ClusterOptions cluster = new ClusterOptions();
+  @Mixin final PortSecurityOptions ports = new PortSecurityOptions();
 
+  private final Invocation invocation = Invocation.current();
   private final Exit exit;
 
   WorkerCommand(Exit exit) {
@@ -34,15 +65,81 @@ final class WorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var _ = cluster.addresses();
-    Logger log = Logger.getLogger("dev.permacode.cli");
-    log.setLevel(Level.INFO);
+    UsageException.check(!roots.contains(""), "A --root is empty.");
+    UsageException.check(listen == null || !roots.isEmpty(), "--listen needs a --root.");
+    Logger.getLogger("").setLevel(Level.INFO);
     Preload.inWorker();
-    try (LocalWorker worker =
-        new LocalWorker(System.getProperty("permacode.socket"), Commands::run)) {
-      worker.start();
-      log.info(WorkerProcess.READY);
-      exit.awaitSignal();
+    // The launcher's, for this user and this cluster.
+    String namePrefix = System.getProperty("permacode.socket");
+    if (roots.isEmpty()) {
+      serveOwnUser(namePrefix);
+    } else {
+      serveCluster(namePrefix);
     }
     return Exit.DONE;
+  }
+
+  private void serveOwnUser(String namePrefix) throws IOException {
+    try (LocalWorker worker = new LocalWorker(namePrefix, Commands::run)) {
+      worker.start();
+      Logger.getLogger(WorkerCommand.class.getName()).info(WorkerProcess.READY);
+      exit.awaitSignal();
+    }
+  }
+
+  private void serveCluster(String namePrefix) throws IOException {
+    Roots allowed = new Roots(roots.stream().map(invocation::location).toList(), secrets());
+    Address address = listen == null ? new Address(hostTowardsCluster(), 0) : listen;
+    String kind = Job.digestOf(cluster.addresses().getFirst(), address, allowed.names());
+    Folders.makePrivate(Folders.parentOf(Path.of(namePrefix)));
+    // Workers that are set up alike are told apart by number, and a restart takes the one set free.
+    for (int number = 0; ; number++) {
+      try (FileChannel numbers =
+          FileChannel.open(
+              Path.of(namePrefix + "." + kind + ".lock"),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE)) {
+        if (numbers.tryLock(number, 1, false) != null) {
+          serve(kind + "-" + number, address, allowed);
+          return;
+        }
+      }
+    }
+  }
+
+  private void serve(String id, Address address, Roots allowed) throws IOException {
+    Worker.Settings settings =
+        new Worker.Settings(
+            id,
+            address,
+            ports.security(),
+            cluster.addresses(),
+            cluster.clientOptions().withSpillFolder(memory.spillFolder()),
+            allowed,
+            Runtime.getRuntime().maxMemory());
+    try (Worker _ = new Worker(settings)) {
+      exit.awaitSignal();
+    }
+  }
+
+  /** The state folder has the witnesses of this user's local clusters. */
+  private List<Location> secrets() {
+    return Stream.concat(
+            Stream.ofNullable(ports.credential),
+            StateFolder.find(invocation.environment()).stream())
+        .<Location>map(LocalFile::new)
+        .toList();
+  }
+
+  /** It sends nothing. */
+  private String hostTowardsCluster() throws IOException {
+    Address node = cluster.addresses().getFirst();
+    try (DatagramSocket route = new DatagramSocket()) {
+      route.connect(new InetSocketAddress(node.host(), node.port()));
+      return route.getLocalAddress().getHostAddress();
+    } catch (SocketException e) {
+      throw new IOException(
+          "There is no route to " + node + ". Check --cluster, or give --listen", e);
+    }
   }
 }

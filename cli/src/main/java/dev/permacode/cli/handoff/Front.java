@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.permacode.cli.handoff.Wire.Kind;
 import dev.permacode.cli.handoff.Wire.Message;
-import dev.permacode.cli.support.BlockOutput;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Pipes;
 import dev.permacode.cli.support.Signals;
 import dev.permacode.cli.support.Terminal;
 import dev.permacode.core.FileErrors;
+import dev.permacode.pipeline.support.BlockOutput;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;

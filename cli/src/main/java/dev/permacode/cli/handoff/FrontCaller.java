@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.cli.handoff.Wire.Kind;
 import dev.permacode.cli.handoff.Wire.Message;
-import dev.permacode.cli.support.BlockOutput;
 import dev.permacode.cli.support.Caller;
 import dev.permacode.core.FileErrors;
+import dev.permacode.pipeline.support.BlockOutput;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;

@@ -1,10 +1,8 @@
 package dev.permacode.cli.handoff;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.permacode.cli.support.Folders;
-import dev.permacode.core.PermacodeException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -14,11 +12,8 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import jdk.net.ExtendedSocketOptions;
@@ -28,8 +23,6 @@ import jdk.net.ExtendedSocketOptions;
  * so a command that finds the worker busy loses no time.
  */
 final class WorkerSocket implements Closeable {
-  private static final Set<PosixFilePermission> PRIVATE =
-      PosixFilePermissions.fromString("rwx------");
   private static final Pattern NAME = Pattern.compile(".*\\.([0-9]{1,9})\\.(idle|busy)");
 
   private final UserPrincipal user = Files.getOwner(Path.of("/proc/self"));
@@ -42,22 +35,13 @@ final class WorkerSocket implements Closeable {
     idle = Path.of(prefix + "." + ProcessHandle.current().pid() + ".idle");
     busy = Path.of(prefix + "." + ProcessHandle.current().pid() + ".busy");
     Path folder = Folders.parentOf(idle);
-    Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(PRIVATE));
-    PosixFileAttributes found =
-        Files.readAttributes(folder, PosixFileAttributes.class, NOFOLLOW_LINKS);
-    if (!found.isDirectory()
-        || !found.owner().equals(user)
-        || !found.permissions().equals(PRIVATE)) {
-      throw PermacodeException.invalid(
-          folder
-              + " is for this user's sockets, but is not a folder that only this user can open. Remove it.");
-    }
+    Folders.makePrivate(folder);
     deleteThoseOfKilledWorkers(folder);
     deleteNames();
     server =
         ServerSocketChannel.open(StandardProtocolFamily.UNIX)
             .bind(UnixDomainSocketAddress.of(idle));
-    Files.setPosixFilePermissions(idle, PRIVATE);
+    Files.setPosixFilePermissions(idle, PosixFilePermissions.fromString("rw-------"));
   }
 
   private static void deleteThoseOfKilledWorkers(Path folder) throws IOException {

@@ -1,5 +1,6 @@
 package dev.permacode.cli.support;
 
+import dev.permacode.pipeline.support.BlockOutput;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;

@@ -64,6 +64,10 @@ public final class Source {
     }
   }
 
+  public Location.Status firstSeen() {
+    return firstSeen;
+  }
+
   public long sizeBytes() {
     return firstSeen.sizeBytes();
   }

@@ -19,6 +19,7 @@ public record CatalogSnapshot(
     @Tag(2) long[] heads,
     @Tag(3) long lastAttempt,
     @Tag(4) List<Attempt> attempts,
+    @Tag(700) List<StoredWorker> workers,
     @Tag(5) String halted,
     @Tag(30) List<Closure> closures,
     @Tag(10) long[] formerClusters,

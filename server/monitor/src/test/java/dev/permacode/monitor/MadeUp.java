@@ -60,7 +60,8 @@ record MadeUp(int nodes, int dictionaries, boolean degraded) {
         new LoadHistory(20, 0, usual, ended),
         FormatLevel.newest(),
         List.of(),
-        ClusterStatus.WitnessState.UP);
+        ClusterStatus.WitnessState.UP,
+        List.of());
   }
 
   private NodeStatus node(int id) {

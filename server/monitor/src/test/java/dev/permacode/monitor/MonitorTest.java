@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The HTTP port of real nodes. */
 class MonitorTest {
@@ -87,14 +89,14 @@ class MonitorTest {
     }
   }
 
-  @Test
-  void systemdFindsNoFaultInTheUnit() throws Exception {
-    String unit =
-        Page.read("deploy/permacode.service").replacing("/opt/permacode", Cli.CHECKOUT).text();
-    Path file = Files.writeString(folder.resolve("permacode.service"), unit);
+  @ParameterizedTest
+  @ValueSource(strings = {"permacode.service", "permacode-worker.service"})
+  void systemdFindsNoFaultInTheUnit(String name) throws Exception {
+    String unit = Page.read("deploy/" + name).replacing("/opt/permacode", Cli.CHECKOUT).text();
+    Path file = Files.writeString(folder.resolve(name), unit);
     Cli.Result result =
         Cli.in(folder).launchedBy(Programs.find("systemd-analyze")).run("verify", file);
     // A misspelt setting draws only a warning.
-    assertThat(result.succeeded().err()).doesNotContain("permacode.service");
+    assertThat(result.succeeded().err()).doesNotContain(name);
   }
 }

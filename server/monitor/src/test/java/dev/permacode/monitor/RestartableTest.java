@@ -25,7 +25,8 @@ class RestartableTest {
             well.history(),
             well.formatLevel(),
             absentVoters,
-            well.witness()));
+            well.witness(),
+            List.of()));
   }
 
   private static NodeStatus stopping(int replicas) {

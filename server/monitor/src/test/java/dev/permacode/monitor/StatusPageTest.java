@@ -140,7 +140,8 @@ class StatusPageTest {
             usual.history(),
             FormatLevel.newest(),
             List.of(),
-            usual.witness());
+            usual.witness(),
+            List.of());
     try (WebServer server = serve(status)) {
       browser.open(server.url());
       assertThat(browser.texts("#injected")).isEmpty();

@@ -36,6 +36,13 @@ public final class Locations {
         : LocalFile.from(folder, path(text, "local, or start with " + S3));
   }
 
+  /** A name from which {@link #of} makes this location in any process. */
+  public static String fullName(Location location) {
+    return location instanceof LocalFile file
+        ? file.path().toAbsolutePath().toString()
+        : location.toString();
+  }
+
   /** For what must be on a mounted file system. */
   public static Path localPath(String text) {
     return path(text, "a local file or folder");

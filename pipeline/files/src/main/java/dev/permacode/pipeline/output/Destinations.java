@@ -99,7 +99,9 @@ final class Destinations {
   /** Null if the run has no file of that name, or makes it of more than one input. */
   Manifest.@Nullable Input inputOf(Folder folder, String name) {
     Integer index = folder.files.get(name);
-    return index == null ? null : plan.inputOf(index);
+    return index == null
+        ? null
+        : plan.fingerprintOf(index).map(input -> input.given(input.ofContent())).orElse(null);
   }
 
   boolean isInput(Location file) throws IOException {

@@ -91,15 +91,21 @@ final class LogWriter {
     } while (!append(folder, attempt.after, attempt.entry, audience));
   }
 
-  /** Returns the draft's name. Any process could write it, as it changes nothing yet. */
+  /** Whichever process writes it, this one discards it unless an entry comes to name it. */
+  Location nameDraft(OutputFolder folder) {
+    Location draft = folder.draft(OutputFolder.draftName(run, draftsNamed.getAndIncrement()));
+    looseDrafts.add(draft);
+    return draft;
+  }
+
+  /** Returns the draft's name. */
   String draft(OutputFolder folder, String file, Audience audience, Location.Contents contents)
       throws IOException {
-    String name = OutputFolder.draftName(run, draftsNamed.getAndIncrement());
+    Location draft = nameDraft(folder);
     // An empty manifest would stop every command in the folder, so one is always flushed.
     boolean durable = flushes || ManifestName.isManifest(file);
-    looseDrafts.add(folder.draft(name));
-    folder.location().resolve(file).draft(folder.draft(name), audience, durable, contents);
-    return name;
+    folder.location().resolve(file).draft(draft, audience, durable, contents);
+    return draft.name();
   }
 
   String draft(OutputFolder folder, ManifestName name, Manifest manifest, Audience audience)

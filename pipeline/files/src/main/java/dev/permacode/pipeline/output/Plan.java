@@ -11,6 +11,7 @@ import dev.permacode.pipeline.manifest.Origin;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,11 +63,19 @@ public record Plan(Job job, @Nullable Inputs sharedOut, List<File> files) {
    */
   public record Fingerprint(
       InputFile file, @Nullable Input input, Layout layout, List<String> request) {
+    boolean isOfWholeFile() {
+      return layout != Layout.NEW_COLUMN_ONLY || input == null;
+    }
+
     /** Once the output is written, this reads next to nothing. */
-    Manifest.Input take() {
+    long ofContent() {
+      return isOfWholeFile()
+          ? file.source().fingerprint()
+          : Objects.requireNonNull(input).fingerprintOfColumn();
+    }
+
+    Manifest.Input given(long content) {
       boolean whole = layout != Layout.NEW_COLUMN_ONLY;
-      long content =
-          whole || input == null ? file.source().fingerprint() : input.fingerprintOfColumn();
       return new Manifest.Input(
           Objects.toString(file.real(), ""),
           file.source().sizeBytes(),
@@ -79,15 +88,12 @@ public record Plan(Job job, @Nullable Inputs sharedOut, List<File> files) {
     this(job, null, files);
   }
 
-  /** Null for a file that is not made from one input. */
-  Manifest.@Nullable Input inputOf(int index) {
+  /** None for a file that is not made from one input. */
+  Optional<Fingerprint> fingerprintOf(int index) {
     File file = files.get(index);
-    if (file.fingerprint != null) {
-      return file.fingerprint.take();
-    }
-    return Job.sumsUp(job.command()) || file.from.isEmpty()
-        ? null
-        : new Fingerprint(file.from.getFirst(), null, Layout.WHOLE_TABLE, List.of()).take();
+    return file.fingerprint != null || Job.sumsUp(job.command()) || file.from.isEmpty()
+        ? Optional.ofNullable(file.fingerprint)
+        : Optional.of(new Fingerprint(file.from.getFirst(), null, Layout.WHOLE_TABLE, List.of()));
   }
 
   /** Of all of the job's files that this part knows of. */

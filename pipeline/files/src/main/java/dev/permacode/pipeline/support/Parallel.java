@@ -91,7 +91,8 @@ public final class Parallel {
     }
   }
 
-  private static <R> R resultOf(Future<R> work) throws IOException, InterruptedException {
+  /** Waits for it, and throws its failure as it was. */
+  public static <R> R resultOf(Future<R> work) throws IOException, InterruptedException {
     try {
       return work.get();
     } catch (ExecutionException e) {

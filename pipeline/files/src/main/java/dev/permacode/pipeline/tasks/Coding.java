@@ -58,6 +58,10 @@ public record Coding(
     return columns;
   }
 
+  Coder.Work workOn(List<List<Column>> columns, List<Table> tables, boolean listsInvalid) {
+    return new Coder.Work(targets, columns, tables, framing, asIs || reading.exact(), listsInvalid);
+  }
+
   /** The request is what else the codes depend on, besides the dictionaries and the columns. */
   List<Plan.File> plansOf(List<Table> tables, String request)
       throws IOException, InterruptedException {

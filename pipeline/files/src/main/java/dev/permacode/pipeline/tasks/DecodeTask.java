@@ -23,7 +23,6 @@ import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Job;
-import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.output.Plan;
@@ -35,7 +34,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,34 +102,12 @@ public record DecodeTask(
     }
     List<Table> tables = Table.of(columns, NewColumn.VALUE, layout);
     Plan plan = new Plan(job, tables.stream().map(table -> table.plan(null)).toList());
-    List<Origin> also =
-        IntStream.range(1, targets.size())
-            .mapToObj(i -> new Origin(targets.get(i).name(), snapshots.get(i).mark()))
-            .toList();
-    try (Output out = outlet.open(plan, means.cores())) {
-      List<Column> first = columns.getFirst();
-      means.progress().show("Decoding", () -> Column.bytesRead(first), Column.totalBytes(first));
-      out.write(
-          snapshots.getFirst().mark(),
-          also,
-          (file, to) -> {
-            Table table = tables.get(file);
-            LongAdder cells = new LongAdder();
-            table
-                .rewrite()
-                .writeValues(
-                    to,
-                    (i, section) ->
-                        new Decoding(
-                            table.columns().get(i),
-                            section,
-                            snapshots.get(i),
-                            merging.assumeSame(),
-                            cells));
-            long inFile = cells.sum() / targets.size();
-            rows.add(inFile);
-            return inFile;
-          });
+    Coder.Work work =
+        new Coder.Work(targets, columns, tables, options.framing(), options.exact(), false);
+    try (Output out = outlet.open(plan, means.cores());
+        Coder coder = means.coderOf(work)) {
+      coder.decode(out, snapshots, merging.assumeSame());
+      rows.add(coder.countsOf(0).rows());
     }
   }
 

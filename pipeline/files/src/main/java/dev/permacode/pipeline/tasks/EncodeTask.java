@@ -1,26 +1,18 @@
 package dev.permacode.pipeline.tasks;
 
-import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Snapshot;
-import dev.permacode.core.env.Spool;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.pipeline.columns.Column;
-import dev.permacode.pipeline.columns.Encoding;
-import dev.permacode.pipeline.columns.Pass;
 import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
-import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.output.Plan;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -64,37 +56,19 @@ public record EncodeTask(
                 .collect(Collectors.joining(","))
             : "";
     Job job = Job.read("encode", coding.target().dictionary().get(), coding.options());
-    Map<Snapshot, BulkEncoder> encoders = new LinkedHashMap<>();
     try (Output out = outlet.open(new Plan(job, coding.plansOf(tables, missesAt)), means.cores());
-        Spool spool = means.spoolFor(missesAreNull ? outlet : null)) {
-      List<Encoding> encodings = new ArrayList<>();
-      for (int i = 0; i < columns.size(); i++) {
-        BulkEncoder encoder = encoders.computeIfAbsent(snapshots.get(i), Snapshot::bulkEncoder);
-        encodings.add(new Encoding(columns.get(i), encoder::newStream, spool));
-      }
-      Pass pass = new Pass(encodings, means.progress());
-      pass.read();
-      means.progress().show("Looking up");
-      encoders.values().forEach(BulkEncoder::finish);
-      List<Origin> origins = new ArrayList<>();
-      for (int i = 0; i < columns.size(); i++) {
-        if (!missesAreNull) {
-          encodings.get(i).requireCodes(snapshots.get(i));
-        }
-        origins.add(new Origin(coding.targets().get(i).name(), snapshots.get(i).mark()));
-      }
-      String invalidList = pass.write(out, tables, origins);
+        Coder coder =
+            means.coderOf(coding.workOn(columns, tables, missesAreNull && !outlet.isStream()))) {
+      String invalidList = coder.encode(out, snapshots, coding.reading(), missesAreNull);
       List<Counts> counts =
           IntStream.range(0, columns.size())
-              .mapToObj(i -> countsOf(coding.targets().get(i), snapshots.get(i), encodings.get(i)))
+              .mapToObj(i -> countsOf(coding.targets().get(i), snapshots.get(i), coder.countsOf(i)))
               .toList();
       return new Result(counts, out.isReplay(), invalidList);
-    } finally {
-      encoders.values().forEach(BulkEncoder::close);
     }
   }
 
-  private static Counts countsOf(Target target, Snapshot snapshot, Encoding column) {
+  private static Counts countsOf(Target target, Snapshot snapshot, Coder.RowCounts column) {
     return new Counts(
         target.name(),
         target.column(),

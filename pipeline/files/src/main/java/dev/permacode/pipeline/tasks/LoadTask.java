@@ -9,11 +9,8 @@ import dev.permacode.client.Mark;
 import dev.permacode.client.Prepared;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.env.Spool;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.pipeline.columns.Column;
-import dev.permacode.pipeline.columns.Encoding;
-import dev.permacode.pipeline.columns.Pass;
 import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Job;
@@ -23,6 +20,7 @@ import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.output.Plan;
 import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.support.Progress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,7 +63,9 @@ public record LoadTask(
   /** Commits a load. A caller that must know whether a failure came after that wraps the call. */
   @FunctionalInterface
   public interface Committer {
-    LoadResult commit(String dictionary, Load load) throws InterruptedException;
+    /** It must run {@code commit}, which returns the version. */
+    void commit(String dictionary, String loadId, Parallel.Pending<Long> commit)
+        throws IOException, InterruptedException;
   }
 
   /** This writer's rows of one column, and the version that its dictionary got, or would get. */
@@ -120,23 +120,24 @@ public record LoadTask(
               outlet == null
                   ? null
                   : loads.takingInput(() -> open(outlet, tables, inputs, options.id(), means));
-          Spool spool = means.spoolFor(outlet)) {
+          Coder coder =
+              means.coderOf(coding.workOn(columns, tables, outlet != null && !outlet.isStream()))) {
         if (out != null) {
           for (Target target : Target.onePerDictionary(coding.targets())) {
             var _ = loads.takingInput(() -> checkHistory(out, target));
           }
         }
-        List<Encoding> encodings = new ArrayList<>();
-        for (Target target : coding.targets()) {
-          encodings.add(
-              new Encoding(columns.get(encodings.size()), loads.of(target)::newStream, spool));
-        }
+        Map<String, Load> begun = loads.all();
         phases.put("prepare", since(startNanos));
-        Pass pass = new Pass(encodings, means.progress());
-        loads.takingInput(pass::read);
+        var _ =
+            loads.takingInput(
+                () -> {
+                  coder.read(begun);
+                  return coder;
+                });
         return terms.isDryRun()
-            ? rehearse(loads, pass, phases)
-            : commitAndWrite(loads, pass, tables, out, phases);
+            ? rehearse(loads, coder, means.progress(), phases)
+            : commitAndWrite(loads, coder, means.progress(), tables, out, phases);
       }
     }
   }
@@ -153,49 +154,53 @@ public record LoadTask(
     return terms.maxNew().map(options::withMaxNew).orElse(options);
   }
 
-  private Result rehearse(PendingLoads loads, Pass pass, Map<String, Duration> phases)
+  private Result rehearse(
+      PendingLoads loads, Coder coder, Progress progress, Map<String, Duration> phases)
       throws IOException, InterruptedException {
-    pass.progress().show("Checking");
-    Map<Load, Prepared> prepared = prepare(loads);
+    progress.show("Checking");
+    Map<Load, Prepared> prepared = prepare(loads, coder);
     List<Counts> counts = new ArrayList<>();
     for (Target target : coding.targets()) {
       Prepared load = Objects.requireNonNull(prepared.get(loads.of(target)));
-      counts.add(countsOf(pass, counts.size(), load.version(), load.added(), load.size()));
+      counts.add(countsOf(coder, counts.size(), load.version(), load.added(), load.size()));
     }
     return new Result(Objects.toString(id, ""), counts, 0, false, null, phases);
   }
 
-  private static Map<Load, Prepared> prepare(PendingLoads loads)
+  private static Map<Load, Prepared> prepare(PendingLoads loads, Coder coder)
       throws IOException, InterruptedException {
     Map<Load, Prepared> prepared = new ConcurrentHashMap<>();
-    Parallel.forEach(List.copyOf(loads.all().values()), load -> prepared.put(load, load.prepare()));
+    Parallel.forEach(
+        List.copyOf(loads.all().entrySet()),
+        load ->
+            prepared.put(load.getValue(), load.getValue().prepare(coder.crewOf(load.getKey()))));
     return prepared;
   }
 
   private Result commitAndWrite(
       PendingLoads loads,
-      Pass pass,
+      Coder coder,
+      Progress progress,
       List<Table> tables,
       @Nullable Output out,
       Map<String, Duration> phases)
       throws IOException, InterruptedException {
-    pass.progress()
-        .show(part.count() == 1 ? "Committing" : "Waiting for all parts, and the commit");
+    progress.show(part.count() == 1 ? "Committing" : "Waiting for all parts, and the commit");
     SequencedMap<String, LoadResult> results =
-        out == null ? commit(loads) : out.commit(() -> commit(loads));
+        out == null ? commit(loads, coder) : out.commit(() -> commit(loads, coder));
     // The last one's phases include its wait for the others.
     phases.putAll(results.lastEntry().getValue().phases());
     List<Counts> counts = new ArrayList<>();
     List<Origin> origins = new ArrayList<>();
     for (Target target : coding.targets()) {
       LoadResult load = Objects.requireNonNull(results.get(target.name()));
-      counts.add(countsOf(pass, counts.size(), load.version(), load.added(), load.size()));
+      counts.add(countsOf(coder, counts.size(), load.version(), load.added(), load.size()));
       origins.add(new Origin(target.name(), load.mark()));
     }
     String invalidList = null;
     if (out != null) {
       long startNanos = System.nanoTime();
-      invalidList = pass.write(out, tables, origins);
+      invalidList = coder.writeCodes(out, origins);
       phases.put("write", since(startNanos));
     }
     boolean replayed =
@@ -207,21 +212,28 @@ public record LoadTask(
   }
 
   /** No commit can be undone, so several are all staged and checked before the first. */
-  private SequencedMap<String, LoadResult> commit(PendingLoads loads)
+  private SequencedMap<String, LoadResult> commit(PendingLoads loads, Coder coder)
       throws IOException, InterruptedException {
     if (loads.all().size() > 1) {
-      var _ = prepare(loads);
+      var _ = prepare(loads, coder);
     }
     SequencedMap<String, LoadResult> results = new LinkedHashMap<>();
     for (var load : loads.all().entrySet()) {
-      results.put(load.getKey(), committer.commit(load.getKey(), load.getValue()));
+      committer.commit(
+          load.getKey(),
+          load.getValue().id(),
+          () -> {
+            LoadResult result = load.getValue().commit(coder.crewOf(load.getKey()));
+            results.put(load.getKey(), result);
+            return result.version();
+          });
     }
     return results;
   }
 
-  private Counts countsOf(Pass pass, int index, long version, long added, long size) {
+  private Counts countsOf(Coder coder, int index, long version, long added, long size) {
     Target target = coding.targets().get(index);
-    Encoding column = pass.columns().get(index);
+    Coder.RowCounts column = coder.countsOf(index);
     return new Counts(
         target.name(),
         target.column(),

@@ -40,8 +40,18 @@ public final class Pipeline {
   }
 
   public <R> R run(Task<R> task, Progress progress) throws IOException, InterruptedException {
-    try (MemoryPool.Lease lease = memory.lease(bytesPerTask)) {
-      return task.run(new Task.Means(lease.bytes(), cores, spillFolder, progress));
+    return run(task, progress, LocalCoder::new);
+  }
+
+  public <R> R run(Task<R> task, Progress progress, Coder.Maker coders)
+      throws IOException, InterruptedException {
+    try (MemoryPool.Lease _ = memory.lease(bytesPerTask)) {
+      return task.run(means(progress, coders));
     }
+  }
+
+  /** One task's, for a caller that keeps count of its tasks itself. */
+  public Task.Means means(Progress progress, Coder.Maker coders) {
+    return new Task.Means(bytesPerTask, cores, spillFolder, progress, coders);
   }
 }

@@ -29,7 +29,7 @@ public record Target(
     return List.copyOf(byName.values());
   }
 
-  static List<@Nullable String> columnsOf(List<Target> targets) {
+  public static List<@Nullable String> columnsOf(List<Target> targets) {
     List<@Nullable String> columns = new ArrayList<>();
     targets.forEach(target -> columns.add(target.column));
     return columns;

@@ -28,7 +28,8 @@ public record ClusterStatus(
     @Tag(8) LoadHistory history,
     @Tag(9) int formatLevel,
     @Tag(Tag.SKIPPABLE) List<String> absentVoters,
-    @Tag(20) WitnessState witness)
+    @Tag(20) WitnessState witness,
+    @Tag(700) List<WorkerStatus> workers)
     implements Reply {
 
   /** How the leader finds the witness. */
@@ -66,7 +67,24 @@ public record ClusterStatus(
         history,
         formatLevel,
         absentVoters,
-        state);
+        state,
+        workers);
+  }
+
+  public ClusterStatus withWorkers(List<WorkerStatus> listed) {
+    return new ClusterStatus(
+        cluster,
+        leader,
+        ready,
+        problems,
+        nodes,
+        dictionaries,
+        loads,
+        history,
+        formatLevel,
+        absentVoters,
+        witness,
+        listed);
   }
 
   public static ClusterStatus withoutLeader(String why) {
@@ -82,7 +100,8 @@ public record ClusterStatus(
         none,
         0,
         List.of(),
-        WitnessState.NONE);
+        WitnessState.NONE,
+        List.of());
   }
 
   /** The highest format level that any running node knows. */
@@ -148,6 +167,10 @@ public record ClusterStatus(
       @Tag(13) int replicasMoved,
       @Tag(14) int replicasToMove,
       @Tag(15) long[] recentSizes) {}
+
+  /** A worker stays on the list, up or down, until it is drained. */
+  public record WorkerStatus(
+      @Tag(1) String id, @Tag(2) String address, @Tag(3) boolean up, @Tag(4) List<String> roots) {}
 
   /** Where a load is, as its coordinator sees it. Writers fetch their codes after the last. */
   public enum Phase {

@@ -1,0 +1,55 @@
+package dev.permacode.pipeline.output;
+
+import dev.permacode.client.Mark;
+import dev.permacode.formats.Destination;
+import dev.permacode.formats.SpareCores;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try at writing an output file. Any process may make it, as it changes nothing yet.
+ *
+ * @param file what it is to become
+ * @param place where it is until then
+ * @param ofWholeInput whether all of its input counts for the fingerprint, or only the column
+ */
+public record Draft(
+    Location file, Location place, Audience audience, boolean durable, boolean ofWholeInput) {
+
+  /** What a manifest needs of a finished draft. */
+  public record Written(
+      String name, long bytes, String checksum, long rows, long inputFingerprint) {}
+
+  /** The input's fingerprint is taken last, when that reads next to nothing. */
+  public Written write(
+      int index,
+      Output.Contents contents,
+      List<String> marks,
+      SpareCores cores,
+      LongSupplier inputFingerprint)
+      throws IOException {
+    Tally tally = new Tally();
+    file.draft(
+        place,
+        audience,
+        durable,
+        out -> tally.rows = contents.write(index, new Destination(tally.over(out), cores, marks)));
+    return new Written(
+        place.name(),
+        tally.bytes,
+        Manifest.Content.checksumText(tally.checksum),
+        tally.rows,
+        inputFingerprint.getAsLong());
+  }
+
+  /** As files hold them. */
+  public static List<String> marksOf(@Nullable Mark first, List<Origin> also) {
+    return Origin.marksOf(first, also).map(each -> each.abridged().toString()).toList();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.permacode.pipeline.worker;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.formats.Framing;
+import dev.permacode.formats.Input.Layout;
+import dev.permacode.formats.NewColumn;
+import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.Source;
+import dev.permacode.formats.TableFolders;
+import dev.permacode.pipeline.columns.Column;
+import dev.permacode.pipeline.columns.Table;
+import dev.permacode.pipeline.input.InputFile;
+import dev.permacode.pipeline.input.Listed;
+import dev.permacode.pipeline.manifest.Manifest;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.tasks.Coder;
+import dev.permacode.pipeline.tasks.Target;
+import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some of a job's files, with all that a worker needs to open them as the command did.
+ *
+ * @param kinds of each target's values
+ * @param layout null if nothing is to be written
+ */
+record Batch(
+    int number,
+    List<File> files,
+    List<Subject> targets,
+    List<ValueKind> kinds,
+    Framing framing,
+    boolean exact,
+    boolean listsInvalid,
+    @Nullable Layout layout) {
+
+  /** A {@link Target}, as it travels. */
+  record Subject(String dictionary, String identity, @Nullable String column) {
+    static List<Subject> of(List<Target> targets) {
+      return targets.stream()
+          .map(it -> new Subject(it.name(), it.dictionary().getUnchecked().identity(), it.column()))
+          .toList();
+    }
+
+    Target in(Dictionary found) {
+      if (!found.identity().equals(identity)) {
+        throw PermacodeException.invalid(
+            "The name '" + dictionary + "' has passed to another dictionary.");
+      }
+      return new Target(dictionary, () -> found, column);
+    }
+  }
+
+  /**
+   * An {@link InputFile}, as it travels.
+   *
+   * @param manifest that lists it, less the other files
+   */
+  record File(
+      String name,
+      String path,
+      String label,
+      Location.Status seen,
+      @Nullable Manifest manifest,
+      String listedAs) {
+    static File of(InputFile file) {
+      Source source = file.source();
+      Listed listed = file.listed();
+      return new File(
+          file.name(),
+          Locations.fullName(source.location()),
+          source.name(),
+          source.firstSeen(),
+          listed == null ? null : manifestOfOnly(listed),
+          listed == null ? "" : listed.name());
+    }
+
+    private static Manifest manifestOfOnly(Listed file) {
+      Manifest whole = file.manifest();
+      return whole.with(whole.place(), whole.files().subMap(file.name(), file.name() + "\0"));
+    }
+
+    InputFile under(Roots.Guard roots, TableFolders tables) throws IOException {
+      Location location = roots.locate(path);
+      Source source = new Source(location, label, seen, tables);
+      source.checkUnchanged();
+      Location folder = Objects.requireNonNull(location.parent());
+      return new InputFile(
+          name,
+          source,
+          location.real(),
+          manifest == null ? null : new Listed(folder, manifest, listedAs));
+    }
+  }
+
+  /** The files stay in their order, which is already that of their sizes. */
+  Coder.Work open(Roots.Guard roots, List<Target> opened, NewColumn kind)
+      throws IOException, InterruptedException {
+    TableFolders tables = new TableFolders();
+    List<List<Column>> columns =
+        Column.openEach(
+            Parallel.map(files, file -> file.under(roots, tables)),
+            Target.columnsOf(opened),
+            target -> new ReadOptions(framing, () -> kinds.get(target), exact));
+    return new Coder.Work(
+        opened,
+        columns,
+        layout == null ? List.of() : Table.of(columns, kind, layout),
+        framing,
+        exact,
+        listsInvalid);
+  }
+}

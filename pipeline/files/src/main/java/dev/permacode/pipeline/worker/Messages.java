@@ -1,0 +1,47 @@
+package dev.permacode.pipeline.worker;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.pipeline.manifest.Manifest;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Requests to workers and their answers, as bytes. They are few and small, and carry the pipeline's
+ * own records as they are, so they are JSON, and both ends must be of one release.
+ */
+final class Messages {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .enable(
+              DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+              DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .addMixIn(Manifest.Place.class, Named.class)
+          .build();
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  private interface Named {}
+
+  /** A request, with the worker that it is meant for (R10), its job, and its number in that. */
+  record Call(String worker, long job, long number, WorkerRequest<?> request) {}
+
+  private Messages() {}
+
+  static byte[] encode(Object message) {
+    return MAPPER.writeValueAsBytes(message);
+  }
+
+  static <T> T decode(Class<T> type, byte[] bytes) {
+    try {
+      return MAPPER.readValue(bytes, type);
+    } catch (JacksonException e) {
+      throw new PermacodeException(
+          PermacodeException.Kind.INVALID,
+          "The command and the worker don't understand each other. Run one release on both.",
+          e);
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package dev.permacode.pipeline.worker;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.output.Request;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.tasks.Coding;
+import dev.permacode.pipeline.tasks.LoadTask;
+import dev.permacode.pipeline.tasks.Task;
+import dev.permacode.pipeline.worker.Team.Member;
+import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A load in which each worker is a part, with those of the PATHs that are under its roots, as its
+ * own machine has them. Nobody can stand in for a worker, so all must take part.
+ *
+ * @param out null if no codes are wanted
+ * @param requests what each part asks of its output folder
+ */
+public record OwnFilesLoad(
+    Workers workers,
+    int expected,
+    Coding coding,
+    String loadId,
+    LoadTask.Terms terms,
+    @Nullable Location out,
+    Function<Part, Request> requests,
+    LoadTask.Committer committer)
+    implements Task<LoadTask.Result> {
+
+  @Override
+  public LoadTask.Result run(Means means) throws IOException, InterruptedException {
+    // By id, so that a retry gives each worker the same part.
+    List<WorkerStatus> listed =
+        workers.listed().get().stream().sorted(Comparator.comparing(WorkerStatus::id)).toList();
+    if (listed.size() != expected) {
+      throw PermacodeException.invalid(
+          "--expect-workers is %d, and the cluster lists %d. 'permacode status' shows which. Start those that are missing, or drain those that have gone."
+              .formatted(expected, listed.size()));
+    }
+    Map<WorkerStatus, WorkerRequest.ReadOwn> parts = partsOf(listed);
+    try (Team team = new Team(listed, workers.options())) {
+      means.progress().show("Reading");
+      try {
+        awaitPlaces(team);
+        var _ =
+            onAll(team, worker -> worker.call(Objects.requireNonNull(parts.get(worker.listed))));
+      } catch (PermacodeException e) {
+        throw new PermacodeException(
+            Kind.INVALID,
+            e.getMessage() + " Every worker must take part, so this run committed nothing.",
+            e);
+      }
+      List<LoadTask.Result> results = new ArrayList<>();
+      if (terms.isDryRun()) {
+        results.addAll(finish(team));
+      } else {
+        means.progress().show("Committing and writing");
+        committer.commit(
+            coding.targets().getFirst().name(),
+            loadId,
+            () -> {
+              results.addAll(finish(team));
+              return results.getFirst().columns().getFirst().version();
+            });
+      }
+      return results.stream().reduce(OwnFilesLoad::sum).orElseThrow();
+    }
+  }
+
+  private Map<WorkerStatus, WorkerRequest.ReadOwn> partsOf(List<WorkerStatus> listed)
+      throws IOException {
+    Selection files = coding.selection();
+    Set<Location> unread = new LinkedHashSet<>(files.paths());
+    Map<WorkerStatus, WorkerRequest.ReadOwn> parts = new HashMap<>();
+    for (WorkerStatus worker : listed) {
+      List<String> paths = new ArrayList<>();
+      for (Location path : files.paths()) {
+        if (Roots.contain(worker.roots(), Locations.fullName(path))
+            || Roots.contain(worker.roots(), path.real().toString())) {
+          paths.add(Locations.fullName(path));
+          unread.remove(path);
+        }
+      }
+      if (paths.isEmpty()) {
+        throw PermacodeException.invalid(
+            "No PATH is under a --root of the worker at %s, and every worker must take part."
+                .formatted(worker.address()));
+      }
+      Part part = new Part(parts.size(), listed.size());
+      parts.put(
+          worker,
+          new WorkerRequest.ReadOwn(
+              paths,
+              files.format(),
+              files.hidden(),
+              files.allowIncomplete(),
+              Batch.Subject.of(coding.targets()),
+              coding.reading(),
+              coding.framing(),
+              coding.asIs(),
+              coding.layout(),
+              loadId,
+              part,
+              terms,
+              out == null
+                  ? null
+                  : new WorkerRequest.OwnOutput(Locations.fullName(out), requests.apply(part))));
+    }
+    for (Location path : unread) {
+      throw PermacodeException.invalid(path + " is under no worker's --root.");
+    }
+    return parts;
+  }
+
+  private static void awaitPlaces(Team team) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    for (Member worker : team.members) {
+      while (!worker.isReady()) {
+        if (worker.trouble() != null || System.nanoTime() - startNanos > team.timeout.toNanos()) {
+          throw worker.whyNotReady();
+        }
+        team.awaitNews();
+      }
+    }
+  }
+
+  /**
+   * A load needs every part, so it certainly failed if all say so. Otherwise a failure leaves it
+   * open.
+   */
+  private static List<LoadTask.Result> finish(Team team) throws IOException, InterruptedException {
+    List<WorkerReply.Outcome> outcomes;
+    try {
+      outcomes = onAll(team, worker -> worker.call(new WorkerRequest.FinishOwn()));
+    } catch (PermacodeException e) {
+      throw new PermacodeException(Kind.OUTCOME_UNKNOWN, e.getMessage(), e);
+    }
+    boolean anyLoaded = outcomes.stream().anyMatch(WorkerReply.Loaded.class::isInstance);
+    List<LoadTask.Result> results = new ArrayList<>();
+    for (WorkerReply.Outcome outcome : outcomes) {
+      switch (outcome) {
+        case WorkerReply.Loaded loaded -> results.add(loaded.result());
+        case WorkerReply.NotLoaded not ->
+            throw team.members
+                .get(results.size())
+                .named(anyLoaded ? Kind.OUTCOME_UNKNOWN : not.kind(), not.message());
+      }
+    }
+    return results;
+  }
+
+  /** It fails as soon as any worker does. */
+  private static <R> List<R> onAll(Team team, Parallel.Mapping<Member, R> step)
+      throws IOException, InterruptedException {
+    Map<Member, Future<R>> calls = new LinkedHashMap<>();
+    team.members.forEach(worker -> calls.put(worker, team.start(() -> step.apply(worker))));
+    for (Map<Member, Future<R>> open = new HashMap<>(calls); !open.isEmpty(); ) {
+      team.awaitNews();
+      for (var call : Map.copyOf(open).entrySet()) {
+        if (call.getValue().isDone()) {
+          var _ = Parallel.resultOf(call.getValue());
+          open.remove(call.getKey());
+        } else if (call.getKey().silence().compareTo(team.timeout) > 0) {
+          throw call.getKey().whyNotReady();
+        }
+      }
+    }
+    return calls.values().stream().map(Future::resultNow).toList();
+  }
+
+  private static LoadTask.Result sum(LoadTask.Result one, LoadTask.Result other) {
+    List<LoadTask.Counts> columns = new ArrayList<>();
+    for (LoadTask.Counts a : one.columns()) {
+      LoadTask.Counts b = other.columns().get(columns.size());
+      columns.add(
+          new LoadTask.Counts(
+              a.dictionary(),
+              a.column(),
+              a.version(),
+              a.rows() + b.rows(),
+              a.nulls() + b.nulls(),
+              a.added(),
+              a.size(),
+              a.invalid() + b.invalid()));
+    }
+    Map<String, Duration> phases = new LinkedHashMap<>(one.phases());
+    other
+        .phases()
+        .forEach(
+            (name, time) ->
+                phases.merge(name, time, BinaryOperator.maxBy(Comparator.naturalOrder())));
+    return new LoadTask.Result(
+        one.loadId(),
+        columns,
+        Math.max(one.strikes(), other.strikes()),
+        one.replayed() && other.replayed(),
+        one.invalidList() == null ? other.invalidList() : one.invalidList(),
+        phases);
+  }
+}

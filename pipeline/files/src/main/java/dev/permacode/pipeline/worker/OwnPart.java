@@ -1,0 +1,128 @@
+package dev.permacode.pipeline.worker;
+
+import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.output.FolderOutlet;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.tasks.Coding;
+import dev.permacode.pipeline.tasks.LoadTask;
+import dev.permacode.pipeline.tasks.Pipeline;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's part of a load of its own files. It commits only on the command's word. */
+final class OwnPart {
+  private final CompletableFuture<Boolean> isRead = new CompletableFuture<>();
+  private final CountDownLatch mayCommit = new CountDownLatch(1);
+  private final CompletableFuture<LoadTask.Result> result = new CompletableFuture<>();
+  private @Nullable Thread thread;
+  private boolean isStopped;
+
+  /** Whether a failure leaves the load's outcome open. */
+  private volatile boolean isUnsettled;
+
+  WorkerReply read(
+      WorkerRequest.ReadOwn request, Permacode client, Pipeline pipeline, Roots.Guard roots)
+      throws IOException, InterruptedException {
+    start(
+        () -> {
+          try {
+            result.complete(load(request, client, pipeline, roots));
+          } catch (IOException | InterruptedException | RuntimeException e) {
+            result.completeExceptionally(e);
+          }
+        });
+    var _ = Parallel.resultOf(CompletableFuture.anyOf(isRead, result));
+    return new WorkerReply.Done();
+  }
+
+  private synchronized void start(Runnable load) throws InterruptedException {
+    if (isStopped || thread != null) {
+      throw new InterruptedException();
+    }
+    thread = Thread.ofPlatform().daemon().name("own-part").start(load);
+  }
+
+  private LoadTask.Result load(
+      WorkerRequest.ReadOwn request, Permacode client, Pipeline pipeline, Roots.Guard roots)
+      throws IOException, InterruptedException {
+    List<Location> paths = new ArrayList<>();
+    for (String path : request.paths()) {
+      paths.addAll(roots.locate(path).matches());
+    }
+    WorkerRequest.OwnOutput output = request.output();
+    try (FolderOutlet outlet =
+        output == null
+            ? null
+            : FolderOutlet.begin(
+                roots.locate(output.folder()), output.request(), paths, new SystemScheduler())) {
+      Selection files =
+          new Selection(paths, null, request.format(), request.hidden(), request.allowIncomplete());
+      Coding coding =
+          new Coding(
+              outlet == null ? files : outlet.asReader(files),
+              request.targets().stream()
+                  .map(it -> it.in(client.dictionary(it.dictionary())))
+                  .toList(),
+              request.reading(),
+              request.framing(),
+              request.asIs(),
+              request.layout());
+      return pipeline.run(
+          new LoadTask(
+              coding,
+              request.loadId(),
+              request.part(),
+              false,
+              request.terms(),
+              outlet,
+              this::commit),
+          Progress.NONE);
+    }
+  }
+
+  private void commit(String dictionary, String loadId, Parallel.Pending<Long> commit)
+      throws IOException, InterruptedException {
+    isRead.complete(true);
+    mayCommit.await();
+    boolean followsACommit = isUnsettled;
+    isUnsettled = true;
+    try {
+      var _ = commit.get();
+    } catch (PermacodeException e) {
+      isUnsettled = followsACommit || e.kind() == Kind.OUTCOME_UNKNOWN;
+      // The command adds the advice, in its own terms.
+      throw e.kind() == Kind.OUTCOME_UNKNOWN && e.getCause() instanceof PermacodeException cause
+          ? cause
+          : e;
+    }
+  }
+
+  WorkerReply finish() throws IOException, InterruptedException {
+    mayCommit.countDown();
+    try {
+      return new WorkerReply.Loaded(Parallel.resultOf(result));
+    } catch (PermacodeException e) {
+      if (isUnsettled) {
+        throw e;
+      }
+      return new WorkerReply.NotLoaded(e.kind(), e.getMessage());
+    }
+  }
+
+  synchronized void stop() {
+    isStopped = true;
+    if (thread != null) {
+      thread.interrupt();
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package dev.permacode.pipeline.worker;
+
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.FileErrors;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.env.LocalDisk;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.protocol.CatalogClient;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.security.Caller;
+import dev.permacode.core.security.PortSecurity;
+import dev.permacode.core.security.Role;
+import dev.permacode.net.NettyServer;
+import dev.permacode.net.NettyTransport;
+import dev.permacode.pipeline.support.IdleHeap;
+import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.pipeline.tasks.Pipeline;
+import dev.permacode.pipeline.worker.Messages.Call;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A process that takes the cluster's work. It listens for jobs, and keeps itself on the leader's
+ * list.
+ */
+public final class Worker implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Worker.class.getName());
+
+  /** Each has an equal share of the memory. */
+  private static final int JOBS_AT_ONCE = 2;
+
+  private static final Duration ABANDONED_AFTER = Duration.ofSeconds(15);
+
+  /**
+   * How a worker is set up.
+   *
+   * @param id the same after a restart, so that the list has it once
+   * @param listen its port may be 0, for any that is free
+   */
+  public record Settings(
+      String id,
+      Address listen,
+      PortSecurity security,
+      List<Address> cluster,
+      ClientOptions client,
+      Roots roots,
+      long memoryBytes) {}
+
+  private final Settings settings;
+  private final Scheduler scheduler = new SystemScheduler();
+  private final ScheduledExecutorService timers =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().daemon().name("worker-timer").factory());
+  private final Map<Long, WorkerJob> jobs = new HashMap<>();
+  private final IdleHeap heap = new IdleHeap();
+  private final Pipeline pipeline;
+  private final NettyTransport transport;
+  private final NettyServer server;
+  private final CatalogClient catalog;
+  private String standing = "";
+
+  public Worker(Settings settings) {
+    this.settings = settings;
+    pipeline =
+        new Pipeline(
+            settings.memoryBytes,
+            (settings.memoryBytes >> 20) / JOBS_AT_ONCE << 20,
+            settings.client.spillFolder());
+    transport =
+        new NettyTransport(
+            Math.min(8, 1 + scheduler.parallelism() / 4),
+            settings.security.credential().orElse(null));
+    catalog = new CatalogClient(scheduler, transport, settings.cluster);
+    server =
+        transport.listen(
+            settings.listen, settings.security, this::handle, settings.memoryBytes / 8);
+    var _ =
+        timers.scheduleWithFixedDelay(
+            this::announce, 0, CatalogRequest.Announce.EVERY.toMillis(), TimeUnit.MILLISECONDS);
+    var _ = timers.scheduleWithFixedDelay(this::endAbandoned, 1, 1, TimeUnit.SECONDS);
+  }
+
+  private void announce() {
+    String now =
+        "Taking the cluster's work at %s, under %s."
+            .formatted(server.address(), settings.roots.names());
+    try {
+      catalog.call(
+          new CatalogRequest.Announce(settings.id, server.address(), settings.roots.names()),
+          ABANDONED_AFTER);
+    } catch (PermacodeException e) {
+      now = "The cluster has not heard from this worker. " + e.getMessage();
+    }
+    if (!now.equals(standing)) {
+      LOG.log(Level.INFO, now);
+    }
+    standing = now;
+  }
+
+  private CompletableFuture<byte[]> handle(Caller caller, byte[] message) {
+    return CompletableFuture.supplyAsync(
+        () -> Messages.encode(answerOrFail(caller, message)), scheduler::execute);
+  }
+
+  private WorkerReply answerOrFail(Caller caller, byte[] message) {
+    try {
+      // Even a job that only decodes can replace files.
+      caller.role().require(Role.LOAD);
+      return answer(Messages.decode(Call.class, message));
+    } catch (PermacodeException e) {
+      return new WorkerReply.Failure(e.kind(), e.getMessage());
+    } catch (UsageException e) {
+      return new WorkerReply.Failure(Kind.INVALID, String.valueOf(e.getMessage()));
+    } catch (IOException e) {
+      return new WorkerReply.Failure(Kind.UNAVAILABLE, FileErrors.reason(e) + ".");
+    } catch (UncheckedIOException e) {
+      return new WorkerReply.Failure(
+          Kind.UNAVAILABLE, FileErrors.reason(Objects.requireNonNull(e.getCause())) + ".");
+    } catch (InterruptedException e) {
+      return new WorkerReply.Failure(Kind.UNAVAILABLE, "Its work was stopped.");
+    } catch (RuntimeException e) {
+      LOG.log(Level.ERROR, "A request failed.", e);
+      return new WorkerReply.Failure(Kind.INTERNAL, "It met a bug, which its log shows: " + e);
+    }
+  }
+
+  private WorkerReply answer(Call call) throws IOException, InterruptedException {
+    if (!settings.id.equals(call.worker())) {
+      throw PermacodeException.unavailable("Another worker has its address now.");
+    }
+    return switch (call.request()) {
+      case WorkerRequest.Join join -> new WorkerReply.Joined(join(call.job(), join.timeout()));
+      case WorkerRequest.End _ -> {
+        end(call.job());
+        yield new WorkerReply.Done();
+      }
+      default -> jobOf(call).answer(call);
+    };
+  }
+
+  private synchronized boolean join(long id, Duration timeout) {
+    if (!jobs.containsKey(id) && jobs.size() < JOBS_AT_ONCE) {
+      ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
+      Permacode client =
+          Permacode.over(
+              scheduler,
+              transport,
+              new LocalDisk(options.spillFolder()),
+              settings.cluster,
+              options);
+      jobs.put(id, new WorkerJob(client, pipeline, settings.roots.newGuard()));
+    }
+    WorkerJob job = jobs.get(id);
+    if (job != null) {
+      job.heardNanos = scheduler.nanoTime();
+    }
+    return job != null;
+  }
+
+  private synchronized WorkerJob jobOf(Call call) {
+    WorkerJob job = jobs.get(call.job());
+    if (job == null) {
+      throw PermacodeException.unavailable(
+          "It has restarted, or has not heard from this command for too long.");
+    }
+    return job;
+  }
+
+  private void end(long id) {
+    WorkerJob job;
+    boolean isIdle;
+    synchronized (this) {
+      job = jobs.remove(id);
+      isIdle = jobs.isEmpty();
+    }
+    if (job != null) {
+      job.close();
+    }
+    if (isIdle) {
+      // Not before the answer has left, since a collection stops every thread.
+      var _ = timers.schedule(heap::tidy, 50, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void endAbandoned() {
+    silentFor(ABANDONED_AFTER).forEach(this::end);
+  }
+
+  private synchronized List<Long> silentFor(Duration time) {
+    return jobs.entrySet().stream()
+        .filter(job -> scheduler.since(job.getValue().heardNanos).compareTo(time) >= 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Its jobs' commands give its shares to other workers. */
+  @Override
+  public void close() {
+    server.close();
+    silentFor(Duration.ZERO).forEach(this::end);
+    timers.shutdownNow();
+    transport.close();
+  }
+}

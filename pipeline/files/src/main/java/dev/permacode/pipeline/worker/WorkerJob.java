@@ -1,0 +1,274 @@
+package dev.permacode.pipeline.worker;
+
+import dev.permacode.client.Contribution;
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Permacode;
+import dev.permacode.client.Receipt;
+import dev.permacode.client.Snapshot;
+import dev.permacode.client.Ticket;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Spool;
+import dev.permacode.core.values.Rule;
+import dev.permacode.core.wire.Codec;
+import dev.permacode.formats.NewColumn;
+import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.output.Draft;
+import dev.permacode.pipeline.output.Output;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.tasks.Coder;
+import dev.permacode.pipeline.tasks.LocalCoder;
+import dev.permacode.pipeline.tasks.Pipeline;
+import dev.permacode.pipeline.tasks.Target;
+import dev.permacode.pipeline.tasks.Task;
+import dev.permacode.pipeline.worker.Messages.Call;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What one worker does and holds for one command. */
+final class WorkerJob implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(WorkerJob.class.getName());
+
+  /** A batch that has been read, and its strings in each dictionary's load. */
+  private record Share(Coder.Work work, LocalCoder coder, Map<String, Contribution> contributions) {
+    void close() {
+      contributions.values().forEach(Contribution::close);
+      coder.close();
+    }
+  }
+
+  volatile long heardNanos;
+
+  private final Permacode client;
+  private final Pipeline pipeline;
+  private final Task.Means means;
+  private final Roots.Guard roots;
+  private final Spool spool;
+  private final Map<String, Dictionary> dictionaries = new ConcurrentHashMap<>();
+  private final Map<Long, List<Supplier<byte[]>>> invalidRowsOfCall = new ConcurrentHashMap<>();
+  private final Map<Long, Thread> calls = new HashMap<>();
+
+  /** By their batches' numbers. A call takes its own out, so no two use one at once. */
+  private final Map<Integer, Share> shares = new HashMap<>();
+
+  private final OwnPart ownPart = new OwnPart();
+  private boolean isClosed;
+
+  WorkerJob(Permacode client, Pipeline pipeline, Roots.Guard roots) {
+    this.client = client;
+    this.pipeline = pipeline;
+    this.roots = roots;
+    means = pipeline.means(Progress.NONE, LocalCoder::new);
+    spool = means.spoolForInvalidRows();
+  }
+
+  WorkerReply answer(Call call) throws IOException, InterruptedException {
+    synchronized (this) {
+      if (isClosed) {
+        throw new InterruptedException();
+      }
+      calls.put(call.number(), Thread.currentThread());
+    }
+    try {
+      return switch (call.request()) {
+        case WorkerRequest.Deliver deliver -> deliver(deliver);
+        case WorkerRequest.WriteCodes write -> writeCodes(write, call.number());
+        case WorkerRequest.Encode encode -> encode(encode, call.number());
+        case WorkerRequest.Decode decode -> decode(decode, call.number());
+        case WorkerRequest.InvalidRows rows ->
+            new WorkerReply.Block(
+                Objects.requireNonNull(invalidRowsOfCall.get(rows.call())).get(rows.block()).get());
+        case WorkerRequest.ReadOwn read -> ownPart.read(read, client, pipeline, roots);
+        case WorkerRequest.FinishOwn _ -> ownPart.finish();
+        case WorkerRequest.Cancel cancel -> cancel(cancel.call());
+        case WorkerRequest.Join _, WorkerRequest.End _ -> throw new IllegalArgumentException();
+      };
+    } catch (RuntimeException e) {
+      // An interrupt can look like a file that can't be read.
+      synchronized (this) {
+        throw isClosed ? PermacodeException.unavailable("Its work was stopped.") : e;
+      }
+    } finally {
+      synchronized (this) {
+        calls.remove(call.number());
+      }
+    }
+  }
+
+  private synchronized WorkerReply cancel(long call) {
+    Optional.ofNullable(calls.get(call)).ifPresent(Thread::interrupt);
+    return new WorkerReply.Done();
+  }
+
+  private WorkerReply deliver(WorkerRequest.Deliver request)
+      throws IOException, InterruptedException {
+    Share share = take(request.batch());
+    try {
+      WorkerReply reply =
+          new WorkerReply.Delivered(
+              deliver(share, request.tickets()), countsOf(share.work, share.coder));
+      share = keep(request.batch(), share);
+      return reply;
+    } finally {
+      if (share != null) {
+        share.close();
+      }
+    }
+  }
+
+  private Share take(Batch batch) throws IOException, InterruptedException {
+    synchronized (this) {
+      Share kept = shares.remove(batch.number());
+      if (kept != null) {
+        return kept;
+      }
+    }
+    Coder.Work work = open(batch, NewColumn.CODE);
+    return new Share(work, new LocalCoder(work, means), new TreeMap<>());
+  }
+
+  /** Returns a share that is no longer wanted, if there is one. */
+  private synchronized @Nullable Share keep(Batch batch, Share share) {
+    return isClosed ? share : shares.put(batch.number(), share);
+  }
+
+  private Map<String, Receipt> deliver(Share share, Map<String, Ticket> tickets)
+      throws IOException, InterruptedException {
+    if (share.contributions.isEmpty()) {
+      boolean wantsCodes = !share.work.tables().isEmpty();
+      tickets.forEach(
+          (name, ticket) ->
+              share.contributions.put(
+                  name,
+                  Objects.requireNonNull(dictionaries.get(name)).contribute(ticket, wantsCodes)));
+      share.coder.read(
+          (name, origin) ->
+              Objects.requireNonNull(share.contributions.get(name)).newStream(origin));
+    }
+    Map<String, Receipt> receipts = new TreeMap<>();
+    share.contributions.forEach(
+        (name, each) ->
+            receipts.put(name, each.deliver(Objects.requireNonNull(tickets.get(name)))));
+    return receipts;
+  }
+
+  private WorkerReply writeCodes(WorkerRequest.WriteCodes request, long call)
+      throws IOException, InterruptedException {
+    Share share = take(request.batch());
+    try {
+      if (share.contributions.isEmpty()) {
+        var _ = deliver(share, request.tickets());
+      }
+      share.contributions.forEach(
+          (name, each) -> {
+            if (!each.fetchCodes(Objects.requireNonNull(request.tickets().get(name)))) {
+              throw PermacodeException.invalid(
+                  "The input has strings that the load did not commit, so it must have changed.");
+            }
+          });
+      return write(
+          share.work,
+          share.coder,
+          request.outputs(),
+          call,
+          out -> share.coder.writeCodes(out, request.outputs().origins()));
+    } finally {
+      share.close();
+    }
+  }
+
+  private WorkerReply encode(WorkerRequest.Encode request, long call)
+      throws IOException, InterruptedException {
+    Coder.Work work = open(request.batch(), NewColumn.CODE);
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (Origin origin : request.outputs().origins()) {
+      Rule rule = Codec.decode(Rule.class, request.rules().get(snapshots.size()));
+      snapshots.add(snapshotOf(origin).under(rule).reading(request.reading()));
+    }
+    try (LocalCoder coder = new LocalCoder(work, means)) {
+      return write(
+          work,
+          coder,
+          request.outputs(),
+          call,
+          out -> coder.encode(out, snapshots, request.reading(), request.missesAreNull()));
+    }
+  }
+
+  private WorkerReply decode(WorkerRequest.Decode request, long call)
+      throws IOException, InterruptedException {
+    Coder.Work work = open(request.batch(), NewColumn.VALUE);
+    List<Snapshot> snapshots = request.outputs().origins().stream().map(this::snapshotOf).toList();
+    try (LocalCoder coder = new LocalCoder(work, means)) {
+      return write(
+          work,
+          coder,
+          request.outputs(),
+          call,
+          out -> coder.decode(out, snapshots, request.assumeSame()));
+    }
+  }
+
+  private Snapshot snapshotOf(Origin origin) {
+    Snapshot snapshot =
+        Objects.requireNonNull(dictionaries.get(origin.dictionary())).at(origin.mark().version());
+    snapshot.checkMark(origin.mark(), "the command");
+    return snapshot;
+  }
+
+  private WorkerReply write(
+      Coder.Work work,
+      Coder coder,
+      WorkerRequest.Outputs outputs,
+      long call,
+      Parallel.Action<Output> writing)
+      throws IOException, InterruptedException {
+    List<Draft> drafts = outputs.drafts().stream().map(place -> place.under(roots)).toList();
+    try (Drafts out = new Drafts(drafts, work.columns().getFirst(), means.cores(), spool)) {
+      writing.run(out);
+      invalidRowsOfCall.put(call, out.invalidRows);
+      return new WorkerReply.Written(
+          out.written, countsOf(work, coder), call, out.invalidRows.size());
+    }
+  }
+
+  private Coder.Work open(Batch batch, NewColumn kind) throws IOException, InterruptedException {
+    int ways = (int) batch.targets().stream().map(Batch.Subject::dictionary).distinct().count();
+    List<Target> targets =
+        batch.targets().stream()
+            .map(
+                it ->
+                    it.in(
+                        dictionaries.computeIfAbsent(
+                            it.dictionary(), name -> client.dictionary(name).sharingMemory(ways))))
+            .toList();
+    LOG.log(
+        Level.INFO, "Reading {0} files for {1}.", batch.files().size(), targets.getFirst().name());
+    return batch.open(roots, targets, kind);
+  }
+
+  private static List<Coder.RowCounts> countsOf(Coder.Work work, Coder coder) {
+    return IntStream.range(0, work.targets().size()).mapToObj(coder::countsOf).toList();
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    calls.values().forEach(Thread::interrupt);
+    ownPart.stop();
+    shares.values().forEach(Share::close);
+    shares.clear();
+    spool.close();
+  }
+}

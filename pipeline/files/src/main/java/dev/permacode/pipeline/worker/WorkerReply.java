@@ -1,0 +1,39 @@
+package dev.permacode.pipeline.worker;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.permacode.client.Receipt;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.pipeline.output.Draft;
+import dev.permacode.pipeline.tasks.Coder;
+import dev.permacode.pipeline.tasks.LoadTask;
+import java.util.List;
+import java.util.Map;
+
+/** The answer to a {@link WorkerRequest}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+sealed interface WorkerReply {
+  record Failure(PermacodeException.Kind kind, String message) implements WorkerReply {}
+
+  record Done() implements WorkerReply {}
+
+  /** A worker has no place while other jobs take its memory. */
+  record Joined(boolean hasPlace) implements WorkerReply {}
+
+  /** A receipt for each dictionary, and counts for each target. */
+  record Delivered(Map<String, Receipt> receipts, List<Coder.RowCounts> counts)
+      implements WorkerReply {}
+
+  /** The invalid rows wait on the worker, under the number of this call. */
+  record Written(
+      List<Draft.Written> drafts, List<Coder.RowCounts> counts, long call, int invalidBlocks)
+      implements WorkerReply {}
+
+  record Block(byte[] bytes) implements WorkerReply {}
+
+  /** How a worker's own part ended, where that is certain. */
+  sealed interface Outcome extends WorkerReply {}
+
+  record Loaded(LoadTask.Result result) implements Outcome {}
+
+  record NotLoaded(PermacodeException.Kind kind, String message) implements Outcome {}
+}

@@ -1,0 +1,104 @@
+package dev.permacode.pipeline.worker;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.permacode.client.Ticket;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.Reading;
+import dev.permacode.formats.Framing;
+import dev.permacode.formats.Input.Layout;
+import dev.permacode.pipeline.input.Hidden;
+import dev.permacode.pipeline.manifest.Origin;
+import dev.permacode.pipeline.manifest.OutputFolder;
+import dev.permacode.pipeline.manifest.Part;
+import dev.permacode.pipeline.output.Draft;
+import dev.permacode.pipeline.output.Request;
+import dev.permacode.pipeline.tasks.LoadTask;
+import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
+import dev.permacode.store.Locations;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a command asks of a worker, whose answer is an {@code R}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@SuppressWarnings("UnusedTypeParameter") // It types the answer in Team.
+sealed interface WorkerRequest<R extends WorkerReply> {
+  /** Takes a place for the job, or keeps it. A job that stops asking is ended. */
+  record Join(Duration timeout) implements WorkerRequest<WorkerReply.Joined> {}
+
+  /** Stops the job's calls, and frees all that it holds. */
+  record End() implements WorkerRequest<WorkerReply.Done> {}
+
+  /** Stops one call. */
+  record Cancel(long call) implements WorkerRequest<WorkerReply.Done> {}
+
+  /** Sends a batch's strings to the shards. It is read first, unless the worker has it. */
+  record Deliver(Batch batch, Map<String, Ticket> tickets)
+      implements WorkerRequest<WorkerReply.Delivered> {}
+
+  /** Writes a batch with its codes, given tickets from after the commit. The same holds. */
+  record WriteCodes(Batch batch, Map<String, Ticket> tickets, Outputs outputs)
+      implements WorkerRequest<WorkerReply.Written> {}
+
+  /** Each target's rule is as {@code Codec} writes it. */
+  record Encode(
+      Batch batch, List<byte[]> rules, Reading reading, boolean missesAreNull, Outputs outputs)
+      implements WorkerRequest<WorkerReply.Written> {}
+
+  record Decode(Batch batch, boolean assumeSame, Outputs outputs)
+      implements WorkerRequest<WorkerReply.Written> {}
+
+  /** Fetches a block of the list of invalid rows that a call has made. */
+  record InvalidRows(long call, int block) implements WorkerRequest<WorkerReply.Block> {}
+
+  /** Runs one part of a load of the worker's own files, up to its commit. */
+  record ReadOwn(
+      List<String> paths,
+      @Nullable String format,
+      Hidden hidden,
+      boolean allowIncomplete,
+      List<Batch.Subject> targets,
+      Reading reading,
+      Framing framing,
+      boolean asIs,
+      Layout layout,
+      String loadId,
+      Part part,
+      LoadTask.Terms terms,
+      @Nullable OwnOutput output)
+      implements WorkerRequest<WorkerReply.Done> {}
+
+  /** Lets that part commit, and write its files. */
+  record FinishOwn() implements WorkerRequest<WorkerReply.Loaded> {}
+
+  record OwnOutput(String folder, Request request) {}
+
+  /** Whose codes each target's are, and a draft for each of the batch's files. */
+  record Outputs(List<Origin> origins, List<DraftPlace> drafts) {}
+
+  /** A {@link Draft}, as it travels. */
+  record DraftPlace(
+      String file, String name, Audience audience, boolean durable, boolean ofWholeInput) {
+    static DraftPlace of(Draft draft) {
+      return new DraftPlace(
+          Locations.fullName(draft.file()),
+          draft.place().name(),
+          draft.audience(),
+          draft.durable(),
+          draft.ofWholeInput());
+    }
+
+    /** Whatever is asked, it is among a folder's drafts, and no program. */
+    Draft under(Roots.Guard roots) {
+      Location target = roots.locate(file);
+      if (!name.matches("[\\w-]+") || (audience.mode() & ~0666) != 0) {
+        throw PermacodeException.invalid("That is no draft's name or mode.");
+      }
+      Location place = new OutputFolder(Objects.requireNonNull(target.parent())).draft(name);
+      return new Draft(target, place, audience, durable, ofWholeInput);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.permacode.pipeline.worker;
+
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
+import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.tasks.Coder;
+import dev.permacode.store.Location;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster's workers, as a command uses them.
+ *
+ * @param listed may still be on its way while the files are opened
+ */
+public record Workers(Parallel.Pending<List<WorkerStatus>> listed, ClientOptions options) {
+  public static Workers of(Permacode client, ClientOptions options) {
+    return new Workers(Parallel.start(client::workers), options);
+  }
+
+  /**
+   * For a task whose PATHs and output are these. Those workers take part whose roots hold them all.
+   */
+  public Coder.Maker sharing(List<Location> paths, @Nullable Location out) {
+    return (work, means) -> {
+      List<WorkerStatus> able = new ArrayList<>(listed.get());
+      if (able.isEmpty()) {
+        throw PermacodeException.invalid(
+            "The cluster has no workers. Start some with 'permacode worker --root DIR', or leave out --on-workers.");
+      }
+      for (Location place : Stream.concat(paths.stream(), Stream.ofNullable(out)).toList()) {
+        String real = place.real().toString();
+        able.removeIf(worker -> !Roots.contain(worker.roots(), real));
+        if (able.isEmpty()) {
+          throw PermacodeException.invalid(
+              "No worker has %s under a --root, along with the job's other paths. 'permacode status' lists the roots."
+                  .formatted(place));
+        }
+      }
+      // Or small jobs would all go to the same few.
+      Collections.shuffle(able);
+      return new WorkersCoder(new Team(able, options), work, means);
+    };
+  }
+}

@@ -11,6 +11,7 @@
   <!-- Each module depends only on those above it. -->
   <modules>
     <module>core</module>
+    <module>vectors</module>
     <module>store/locations</module>
     <module>store/s3</module>
     <module>protocol/messages</module>
@@ -226,7 +227,7 @@
               <execution>
                 <id>default-compile</id>
                 <configuration>
-                  <compilerArgs>
+                  <compilerArgs combine.children="append">
                     <arg>-Werror</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
@@ -237,7 +238,7 @@
               <execution>
                 <id>default-testCompile</id>
                 <configuration>
-                  <compilerArgs>
+                  <compilerArgs combine.children="append">
                     <arg>-Werror</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>

@@ -1,6 +1,5 @@
 package dev.permacode.core.strings;
 
-import dev.permacode.core.Bytes;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -47,6 +46,11 @@ public final class KeyPacker {
 
   /** Adds the keys of a range of strings to a list. A null is packed as the empty string. */
   public void pack(Strings strings, int from, int to, Strings keys) {
+    Kernels.Packing kernel = table.packingFor(to - from);
+    if (kernel != null) {
+      kernel.pack(strings, from, to, keys);
+      return;
+    }
     for (int first = from; first < to; first += batch) {
       int count = Math.min(batch, to - first);
       sortByLength(strings.offsets(), first, count);
@@ -65,6 +69,22 @@ public final class KeyPacker {
       }
       emitPlain(strings, first, keys, firstKey);
     }
+  }
+
+  /**
+   * Makes the {@link Slots} of a range of strings, whose hashes are given. Returns whether any is
+   * long, and only then are their keys sure to be in the list.
+   */
+  public boolean packSlots(
+      Strings strings, int from, int to, long[] hashes, int shards, Strings keys, long[] slots) {
+    Kernels.Packing kernel = table.packingFor(to - from);
+    if (kernel != null && kernel.packSlots(strings, from, to, slots)) {
+      Slots.completeOfFirstShape(slots, to - from, hashes, shards);
+      return false;
+    }
+    keys.clear();
+    pack(strings, from, to, keys);
+    return Slots.of(keys, hashes, shards, slots);
   }
 
   /** Strings of one length often come in long runs. */
@@ -164,17 +184,9 @@ public final class KeyPacker {
   }
 
   private void emitPlain(Strings strings, int first, Strings keys, int firstKey) {
-    byte[] target = keys.bytes();
     for (int i = 0; i < plainCount; i++) {
-      int length = strings.length(first + plain[i]);
-      int at = keys.start(firstKey + plain[i]);
-      int tag = Shapes.plainTag(length);
-      target[at++] = (byte) tag;
-      if (tag == Shapes.LONG_TAG) {
-        target[at++] = (byte) length;
-        target[at++] = (byte) (length >>> 8);
-      }
-      Bytes.copy(strings.bytes(), strings.start(first + plain[i]), target, at, length);
+      Shapes.writePlainKey(
+          strings, first + plain[i], keys.bytes(), keys.start(firstKey + plain[i]));
     }
     plainCount = 0;
   }

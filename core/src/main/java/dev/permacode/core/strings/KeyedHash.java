@@ -3,6 +3,7 @@ package dev.permacode.core.strings;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.permacode.core.Digests;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A dictionary's hash, whose unsigned order fixes shards and codes. It finds a string and never
@@ -11,6 +12,7 @@ import dev.permacode.core.Digests;
 public final class KeyedHash {
   private final Hasher64 hasher;
   private final long mask;
+  private volatile Kernels.@Nullable Hashing hashing;
 
   /** Keeps the top {@code bits} bits: 64, except in tests that want collisions. */
   public KeyedHash(long seed, int bits) {
@@ -31,6 +33,15 @@ public final class KeyedHash {
   }
 
   public void ofRange(Strings strings, int from, int to, long[] into, int at) {
+    Kernels kernels = KernelSwitch.forStrings(to - from);
+    if (kernels != null && mask == -1 && !strings.hasLabels()) {
+      Kernels.Hashing made = hashing;
+      if (made == null) {
+        hashing = made = kernels.hashing(hasher);
+      }
+      made.ofRange(strings, from, to, into, at);
+      return;
+    }
     for (int index = from; index < to; index++) {
       into[at + index - from] = of(strings, index);
     }

@@ -22,6 +22,11 @@ public record Keys(Shapes shapes, Strings list) {
 
   /** Adds all of the strings to a list. */
   public void unpack(Strings into) {
-    new KeyUnpacker(this).unpackAll(into);
+    Kernels.Packing kernel = shapes.packingFor(list.count());
+    if (kernel != null) {
+      kernel.unpack(list, into);
+    } else {
+      new KeyUnpacker(this).unpackAll(into);
+    }
   }
 }

@@ -97,6 +97,23 @@ final class Shape {
         (upper ? 'A' : 'a') - '9' - 1);
   }
 
+  Kernels.Routes routes() {
+    BytePattern pattern = BytePattern.ofLength(length);
+    int[] nibbles = new int[length];
+    for (int at = 0, free = digitBytes; at < length; at++) {
+      nibbles[at] = alphabets[at] == FREE ? 2 * free++ : -1;
+      if (alphabets[at] == FIXED) {
+        pattern.allowOnly(at, template[at]);
+      } else if (alphabets[at] != FREE) {
+        pattern.allowHex(at, alphabets[at] == UPPER_HEX);
+      }
+    }
+    for (ShapeStep step : steps) {
+      step.route(nibbles);
+    }
+    return new Kernels.Routes(pattern, nibbles, packedLength);
+  }
+
   /** The words that hold the packed digits. */
   int digitWords() {
     return (digitBytes + Long.BYTES - 1) / Long.BYTES;

@@ -39,6 +39,15 @@ record ShapeStep(
     }
   }
 
+  /** Fills in its digits' part of {@link Kernels.Routes#nibbles}. */
+  void route(int[] nibbles) {
+    int half = halfBits / Byte.SIZE;
+    for (int digit = 0; digit < Long.bitCount(digitMask) / Byte.SIZE; digit++) {
+      nibbles[position + digitShift / Byte.SIZE + digit] =
+          2 * (packedPosition + digit % half) + digit / half;
+    }
+  }
+
   private void checkFixed(long[] words, long[] wrong, int count) {
     for (int i = 0; i < count; i++) {
       wrong[i] |= (words[i] & fixedMask) ^ fixedBytes;

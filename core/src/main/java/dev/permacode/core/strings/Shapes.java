@@ -6,8 +6,11 @@ import dev.permacode.core.wire.ByteReader;
 import dev.permacode.core.wire.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table of shapes, which turns each string into a <em>key</em>: a tag, then the packed string. A
@@ -31,16 +34,21 @@ public final class Shapes {
 
   private final byte[] firstOfLength;
   private final byte[] nextOfSameLength;
+  private final int mostPacked;
+  private volatile Kernels.@Nullable Packing packing;
 
   Shapes(Shape... shapes) {
     this.shapes = shapes;
     ByteWriter out = new ByteWriter(64);
     out.writeCount(shapes.length);
     int longest = 0;
+    int packed = 0;
     for (Shape shape : shapes) {
       shape.write(out);
       longest = Math.max(longest, shape.length);
+      packed = Math.max(packed, shape.packedLength);
     }
+    this.mostPacked = packed;
     this.encoded = out.toArray();
     this.firstOfLength = new byte[longest + 1];
     this.nextOfSameLength = new byte[shapes.length];
@@ -75,6 +83,40 @@ public final class Shapes {
     return parsed;
   }
 
+  public List<Kernels.Routes> routes() {
+    return Stream.of(shapes).map(Shape::routes).toList();
+  }
+
+  /** The kernel for so many strings, if there is one. */
+  Kernels.@Nullable Packing packingFor(int strings) {
+    Kernels kernels = KernelSwitch.forStrings(strings);
+    if (kernels == null || mostPacked >= Kernels.LONGEST_KEY) {
+      return null;
+    }
+    if (packing == null) {
+      packing = kernels.packing(routes());
+    }
+    return packing;
+  }
+
+  /** Adds the key of a string that has no shape to a list. */
+  public static void addPlainKey(Strings strings, int index, Strings keys) {
+    int length = strings.length(index);
+    int at = keys.extend(headerLength(plainTag(length)) + length);
+    writePlainKey(strings, index, keys.bytes(), at);
+  }
+
+  static void writePlainKey(Strings strings, int index, byte[] target, int at) {
+    int length = strings.length(index);
+    int tag = plainTag(length);
+    target[at] = (byte) tag;
+    if (tag == LONG_TAG) {
+      target[at + 1] = (byte) length;
+      target[at + 2] = (byte) (length >>> 8);
+    }
+    Bytes.copy(strings.bytes(), strings.start(index), target, at + headerLength(tag), length);
+  }
+
   int firstOfLength(int length) {
     return length < firstOfLength.length ? firstOfLength[length] : NO_SHAPE;
   }
@@ -103,11 +145,11 @@ public final class Shapes {
     return tag == LONG_TAG ? (Bytes.getInt(keys, at) >>> 8) & 0xFFFF : tag - FIRST_PLAIN_TAG;
   }
 
-  static int plainTag(int length) {
+  public static int plainTag(int length) {
     return Math.min(FIRST_PLAIN_TAG + length, LONG_TAG);
   }
 
-  static int headerLength(int tag) {
+  public static int headerLength(int tag) {
     return tag == LONG_TAG ? 3 : 1;
   }
 

@@ -16,7 +16,7 @@ import dev.permacode.core.Bytes;
 public final class Slots {
   public static final int WORDS = 3;
 
-  private static final int LONGEST_SHORT_KEY = 20;
+  public static final int LONGEST_SHORT_KEY = 20;
   private static final int LONG = 0xFF;
 
   /** For each length of key, the bits that it has in each word, and then all bits if it is long. */
@@ -37,7 +37,7 @@ public final class Slots {
   /**
    * Makes each key's slot, and says if any is long. Whoever stores that one sets its third word.
    */
-  public static boolean of(Strings keys, long[] hashes, int shards, long[] into) {
+  static boolean of(Strings keys, long[] hashes, int shards, long[] into) {
     byte[] bytes = keys.bytes();
     int[] offsets = keys.offsets();
     long anyLong = 0;
@@ -54,6 +54,22 @@ public final class Slots {
       anyLong |= ifLong;
     }
     return anyLong != 0;
+  }
+
+  /** With a vector to spare. */
+  public static long[] roomFor(int count) {
+    return new long[WORDS * count + Strings.SLACK / Long.BYTES];
+  }
+
+  /** Where among a slot's bytes one of a short key's lies. */
+  public static int placeOfPackedByte(int index) {
+    return index < 2 * Long.BYTES ? Long.BYTES + index : 1 + index - 2 * Long.BYTES;
+  }
+
+  static void completeOfFirstShape(long[] slots, int count, long[] hashes, int shards) {
+    for (int i = 0; i < count; i++) {
+      slots[WORDS * i] |= KeyedHash.placeInRange(hashes[i], shards) << 32 | 1;
+    }
   }
 
   public static long place(long head) {

@@ -193,6 +193,10 @@ public final class Strings {
    * stopped. It stops before a value that is too long, passes {@code end}, or needs more room.
    */
   public int addPrefixed(byte[] source, int start, int end, int most) {
+    Kernels kernels = KernelSwitch.current();
+    if (kernels != null) {
+      return kernels.addPrefixed(source, start, end, most, this);
+    }
     reserve(most, 0);
     int limit = (int) Math.min(end, (long) start + bytes.length - SLACK - offsets[count]);
     byte[] target = bytes;
@@ -284,8 +288,13 @@ public final class Strings {
   }
 
   /** Where each value starts, and then where the last one ends. Adding a value may replace it. */
-  int[] offsets() {
+  public int[] offsets() {
     return offsets;
+  }
+
+  /** Takes in values that the caller has written, with their offsets, into reserved room. */
+  public void countAdded(int added) {
+    count += added;
   }
 
   /** Makes room for more values. */

@@ -1,6 +1,7 @@
 package dev.permacode.core.values;
 
 import dev.permacode.core.Bytes;
+import dev.permacode.core.strings.BytePattern;
 import dev.permacode.core.strings.Strings;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +25,9 @@ public final class Canonizer {
   /** Each as it was given, and in canonical text if it is of the kind. */
   private final byte[][] nulls;
 
+  /** Of some values that need no change. */
+  private final @Nullable BytePattern finalOnes;
+
   public Canonizer(Rule rule) {
     this.rule = rule;
     this.kind = rule.kind();
@@ -37,6 +41,9 @@ public final class Canonizer {
             .distinct()
             .map(Cells::bytes)
             .toArray(byte[][]::new);
+    boolean hasNullUuid =
+        Stream.of(nulls).anyMatch(text -> Uuids.isText(text, 0, text.length, capitals));
+    this.finalOnes = plainUuids && !hasNullUuid ? Uuids.textPattern(capitals) : null;
   }
 
   /**
@@ -101,7 +108,7 @@ public final class Canonizer {
     int row = from;
     while (row < cells.count()
         && (isFinal(bytes, cells.start(row), cells.length(row)) || cells.isNull(row))) {
-      row++;
+      row = finalOnes == null ? row + 1 : finalOnes.skipSome(cells, row + 1);
     }
     return row;
   }
@@ -112,7 +119,10 @@ public final class Canonizer {
         switch (kind) {
           case BYTES -> true;
           case UUID -> plainUuids && Uuids.isText(bytes, start, length, capitals);
-          case INTEGER -> standard && Integers.isPlain(bytes, start, length);
+          case INTEGER ->
+              standard
+                  && (Integers.isPlainPositive(bytes, start, length)
+                      || Integers.isPlain(bytes, start, length));
         };
     return canonical && !isNull(bytes, start, length);
   }

@@ -1,5 +1,6 @@
 package dev.permacode.core.values;
 
+import dev.permacode.core.Bytes;
 import dev.permacode.core.strings.Strings;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -33,6 +34,8 @@ public final class Integers {
   /** Tools print a double with at least this many digits, and by default this many decimals. */
   private static final int PRINTED_DIGITS = 6;
 
+  private static final long ONES = 0x0101010101010101L;
+
   private Integers() {}
 
   public static void addUnsigned(long number, Strings into) {
@@ -58,6 +61,17 @@ public final class Integers {
     for (; tens != 0; tens /= 10) {
       text[--to] = (byte) ('0' + tens % 10);
     }
+  }
+
+  /** For a value in {@link Strings}. Every row is asked, so by words. */
+  static boolean isPlainPositive(byte[] bytes, int start, int length) {
+    long wrong = 0;
+    for (int at = 0; at < length; at += Long.BYTES) {
+      long digits = Bytes.getLong(bytes, start + at) ^ '0' * ONES;
+      int beyond = Math.max(0, at + Long.BYTES - length);
+      wrong |= (digits | (digits + 6 * ONES)) << (beyond * Byte.SIZE);
+    }
+    return (wrong & 0xF0F0F0F0F0F0F0F0L) == 0 && length > 0 && bytes[start] != '0';
   }
 
   static boolean isPlain(byte[] bytes, int start, int length) {

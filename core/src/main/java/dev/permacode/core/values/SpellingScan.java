@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.Bytes;
+import dev.permacode.core.strings.BytePattern;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Spelling.Family;
 import dev.permacode.core.values.Spelling.Style;
@@ -107,6 +108,12 @@ public final class SpellingScan {
 
   private boolean knowsUpperUuids;
 
+  /** Of some UUIDs that can tell nothing new. It is made again after any news. */
+  private @Nullable BytePattern knownUuids;
+
+  /** A bit for each length of which a positive integer in plain digits has been seen. */
+  private int knownIntegers;
+
   /** Tells of each spelling that no earlier value had, with the first row that has it. */
   public void scan(Strings values, ObjIntConsumer<Spelling> found) {
     bytes = values.bytes();
@@ -119,6 +126,7 @@ public final class SpellingScan {
       for (int i = 0; i < news.size(); i++) {
         found.accept(news.get(i), row);
       }
+      knownUuids = news.isEmpty() ? knownUuids : null;
       news.clear();
     }
     for (Variety variety : recounted) {
@@ -138,13 +146,34 @@ public final class SpellingScan {
   /** Passes over the commonest ids a word at a time. */
   private int nextUnknown(Strings values, int from) {
     int row = from;
-    while ((knowsLowerUuids || knowsUpperUuids)
-        && row < values.count()
-        && Uuids.isText(values.bytes(), values.start(row), values.length(row), !knowsLowerUuids)
-        && !isNews(orderInText(values.start(row), true))) {
-      row++;
+    while (row < values.count()) {
+      int start = values.start(row);
+      int length = values.length(row);
+      if (length <= DIGITS_OF_A_LONG && Integers.isPlainPositive(bytes, start, length)) {
+        if ((knownIntegers >> length & 1) == 0) {
+          knownIntegers |= 1 << length;
+          break;
+        }
+        row++;
+      } else if ((knowsLowerUuids || knowsUpperUuids)
+          && Uuids.isText(bytes, start, length, !knowsLowerUuids)
+          && !isNews(orderInText(start, true))) {
+        row = knownUuids().skipSome(values, row + 1);
+      } else {
+        break;
+      }
     }
     return row;
+  }
+
+  private BytePattern knownUuids() {
+    if (knownUuids == null) {
+      knownUuids =
+          Stream.of(ByteOrder.values()).anyMatch(this::isNews)
+              ? Uuids.versionedPattern(!knowsLowerUuids, !isNews(ByteOrder.STANDARD))
+              : Uuids.textPattern(!knowsLowerUuids);
+    }
+    return knownUuids;
   }
 
   private void spell(int start, int end) {

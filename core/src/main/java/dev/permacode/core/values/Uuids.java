@@ -3,6 +3,7 @@ package dev.permacode.core.values;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.permacode.core.Bytes;
+import dev.permacode.core.strings.BytePattern;
 import dev.permacode.core.strings.Strings;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -52,6 +53,27 @@ public final class Uuids {
             | wrongAt(bytes, start + 24, 0, a)
             | wrongAt(bytes, start + 28, 0, a);
     return wrong == 0;
+  }
+
+  /** What {@link #isText} takes. */
+  static BytePattern textPattern(boolean capitals) {
+    BytePattern pattern = BytePattern.ofLength(CHARACTERS);
+    for (int at = 0; at < CHARACTERS; at++) {
+      if ((HYPHENS >> at & 1) == 0) {
+        pattern.allowHex(at, capitals);
+      } else {
+        pattern.allowOnly(at, '-');
+      }
+    }
+    return pattern;
+  }
+
+  /** Those of them that have the usual variant and a version, which may be 4 or must not. */
+  static BytePattern versionedPattern(boolean capitals, boolean withRandom) {
+    BytePattern pattern = textPattern(capitals);
+    pattern.allow(14, '1', withRandom ? '4' : '3', '5', '8');
+    pattern.allow(19, '8', '9', capitals ? 'A' : 'a', capitals ? 'B' : 'b');
+    return pattern;
   }
 
   /** Not 0 unless eight bytes are hyphens where the mask has them, and hex digits elsewhere. */

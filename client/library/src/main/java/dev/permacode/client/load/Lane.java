@@ -70,7 +70,7 @@ final class Lane {
     this.nextSlots = new int[geometry.partitions()];
     this.recent = new long[Math.min(MOST_RECENT, geometry.pageLength())];
     this.hashes = new long[geometry.stepRows()];
-    this.words = new long[WORDS * geometry.stepRows()];
+    this.words = Slots.roomFor(geometry.stepRows());
     this.repeats = new int[geometry.stepRows()];
     this.fresh = new int[geometry.stepRows()];
     this.slotOfRow = new int[geometry.stepRows()];
@@ -95,9 +95,7 @@ final class Lane {
       to = from + (to - from) / 2;
     }
     geometry.hash().ofRange(batch, from, to, hashes, 0);
-    keys.clear();
-    packer.pack(batch, from, to, keys);
-    boolean hasLongKeys = Slots.of(keys, hashes, geometry.shards(), words);
+    boolean hasLongKeys = packer.packSlots(batch, from, to, hashes, geometry.shards(), keys, words);
     int doubted = 0;
     freshCount = 0;
     for (int row = from, end; row < to; row = end + 1) {

@@ -1,5 +1,6 @@
 package dev.permacode.formats.parquet;
 
+import dev.permacode.core.strings.Kernels;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
@@ -8,8 +9,8 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * for each would cost a good part of the time that decoding takes.
  */
 final class Buffer implements AutoCloseable {
-  /** Spare bytes after any size asked for, so that the last bytes can be moved in whole words. */
-  static final int SLACK = 64;
+  /** Spare bytes after any size asked for: for moves of whole words, and for Snappy. */
+  static final int SLACK = Kernels.SNAPPY_SLACK;
 
   /** A file can ask for any size, so one that would endanger the heap is refused. */
   private static final long MOST_BYTES = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);

@@ -2,6 +2,8 @@ package dev.permacode.formats.parquet;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import dev.permacode.core.strings.KernelSwitch;
+import dev.permacode.core.strings.Kernels;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,6 +35,12 @@ final class Decompression {
       return stored.takeSlice(size);
     }
     byte[] content = buffer.atLeast(size);
+    Kernels kernels = codec == CompressionCodec.SNAPPY ? KernelSwitch.current() : null;
+    if (kernels != null
+        && kernels.expandSnappy(
+            stored.bytes(), stored.position(), stored.remaining(), content, size)) {
+      return new Slice(content, 0, size);
+    }
     try {
       if (expand(codec, stored.bytes(), stored.position(), stored.remaining(), content, size)
           != size) {

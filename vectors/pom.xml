@@ -1,0 +1,45 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.permacode</groupId>
+    <artifactId>permacode</artifactId>
+    <version>0.5.0-dev</version>
+  </parent>
+  <artifactId>permacode-vectors</artifactId>
+  <description>Hashing, packing and Snappy for processors with AVX-512.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.permacode</groupId>
+      <artifactId>permacode-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.xerial.snappy</groupId>
+      <artifactId>snappy-java</artifactId>
+      <version>1.1.10.12</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <compilerArgs>
+            <arg>--add-modules=jdk.incubator.vector</arg>
+            <arg>-Xlint:-incubating</arg>
+          </compilerArgs>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>--enable-native-access=ALL-UNNAMED @${maven.multiModuleProjectDirectory}/bin/lib/vectors.flags</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

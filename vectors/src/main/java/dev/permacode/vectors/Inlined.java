@@ -1,0 +1,60 @@
+package dev.permacode.vectors;
+
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/** The only methods that may take or return a vector: see bin/lib/vectors.flags. */
+final class Inlined {
+  static final int WIDTH = 64;
+  static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
+  static final VectorSpecies<Integer> INTS = IntVector.SPECIES_512;
+  static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
+
+  private static final long LOW_HALF = 0xFFFF_FFFFL;
+  private static final long PRIME = (1L << 61) - 1;
+
+  private Inlined() {}
+
+  static ByteVector load(byte[] array, int at) {
+    return ByteVector.fromArray(BYTES, array, at);
+  }
+
+  static IntVector load(int[] array, int at) {
+    return IntVector.fromArray(INTS, array, at);
+  }
+
+  static LongVector load(long[] array, int at) {
+    return LongVector.fromArray(LONGS, array, at);
+  }
+
+  /** The high half of a product. Both factors are under 2^63, so the middle sum can't overflow. */
+  static LongVector high(LongVector a, LongVector b) {
+    LongVector a0 = a.and(LOW_HALF);
+    LongVector a1 = a.lanewise(LSHR, 32);
+    LongVector b0 = b.and(LOW_HALF);
+    LongVector b1 = b.lanewise(LSHR, 32);
+    LongVector middle = a0.mul(b1).add(a1.mul(b0)).add(a0.mul(b0).lanewise(LSHR, 32));
+    return a1.mul(b1).add(middle.lanewise(LSHR, 32));
+  }
+
+  /** One step of reducing 128 bits modulo 2^61 - 1. */
+  static LongVector reduce(LongVector high, LongVector low) {
+    return low.and(PRIME).add(low.lanewise(LSHR, 61).or(high.lanewise(LSHL, 3)));
+  }
+
+  /** Each byte of the result takes one of the values whole, and one as its high half. */
+  static ByteVector join(ByteVector values, ByteVector lows, ByteVector highs) {
+    IntVector raised = highs.selectFrom(values).reinterpretAsInts().lanewise(LSHL, 4);
+    return lows.selectFrom(values).or(raised.reinterpretAsBytes());
+  }
+
+  /** Leaves the next byte's bits at the top of each. The processor has no shift of bytes. */
+  static ByteVector lower(ByteVector bytes, int bits) {
+    return bytes.reinterpretAsInts().lanewise(LSHR, bits).reinterpretAsBytes();
+  }
+}

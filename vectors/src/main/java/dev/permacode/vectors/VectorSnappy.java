@@ -1,0 +1,289 @@
+package dev.permacode.vectors;
+
+import static dev.permacode.vectors.Inlined.BYTES;
+import static dev.permacode.vectors.Inlined.INTS;
+import static dev.permacode.vectors.Inlined.WIDTH;
+import static dev.permacode.vectors.Inlined.load;
+import static dev.permacode.vectors.Inlined.lower;
+import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.NE;
+import static jdk.incubator.vector.VectorOperators.ULT;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+
+/**
+ * Expands Snappy a few kilobytes at a time, in passes that have no chain from one tag to the next:
+ * find the tags, turn each into a move, and make the moves. The input in hand is copied behind the
+ * output, so that a literal is a move like any other. Every access is checked. For one thread.
+ */
+final class VectorSnappy {
+  /** A tag that starts in a window has its first three bytes in the window's vector. */
+  private static final int WINDOW = WIDTH - 2;
+
+  private static final int MOST_WINDOWS = 40;
+
+  /** For what the last window's last tag may need. */
+  private static final int MARGIN = 2 * WIDTH;
+
+  private static final int MOVE = 32;
+  private static final int LANES = 16;
+  private static final int MOST_TAGS = MOST_WINDOWS * WIDTH / 2 + 4 * LANES;
+  private static final int JUMPS = 6 * WIDTH;
+  private static final int LONGEST_SHORT_LITERAL = 60;
+
+  /** Long literals come in crowds, so this many short tags must pass before vectors are tried. */
+  private static final int CALM = 8;
+
+  private static final byte[] COUNTING = new byte[WIDTH];
+
+  /** For each period, the lanes that repeat so many bytes. */
+  private static final byte[] REPEATS = new byte[(WIDTH + 1) * WIDTH];
+
+  /** Each lane's neighbour 1, 2, 4 and 8 to the left; negative where it has none. */
+  private static final int[] LEFT = new int[4 * LANES];
+
+  static {
+    for (int i = WIDTH; i < REPEATS.length; i++) {
+      REPEATS[i] = (byte) (i % WIDTH % (i / WIDTH));
+      COUNTING[i % WIDTH] = (byte) (i % WIDTH);
+    }
+    for (int i = 0; i < LEFT.length; i++) {
+      LEFT[i] = i % LANES - (1 << (i / LANES));
+    }
+  }
+
+  private final byte[] jumps = new byte[MOST_WINDOWS * JUMPS];
+  private final int[] tags = new int[MOST_TAGS];
+  private final int[] sources = new int[MOST_TAGS];
+  private final int[] targets = new int[MOST_TAGS];
+  private int in;
+  private int out;
+
+  boolean expand(byte[] block, int start, int length, byte[] area, int size) {
+    int end = start + length;
+    in = start;
+    out = 0;
+    if (!takeSize(block, end, size)) {
+      return false;
+    }
+    while (in < end) {
+      int windows = Math.min(MOST_WINDOWS, (end - in - MARGIN) / WINDOW);
+      boolean isGood =
+          windows > 0 && !isLongLiteral(block[in])
+              ? takeWindows(block, windows, area, size)
+              : takePlainly(block, end, area, size);
+      if (!isGood) {
+        return false;
+      }
+    }
+    return out == size;
+  }
+
+  private boolean takeSize(byte[] block, int end, int size) {
+    for (int rest = size; in < end; rest >>>= 7) {
+      if (block[in++] != (byte) (rest < 0x80 ? rest : rest | 0x80)) {
+        return false;
+      } else if (rest < 0x80) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isLongLiteral(int tag) {
+    return (tag & 0xF3) == 0xF0;
+  }
+
+  private boolean takeWindows(byte[] block, int windows, byte[] area, int size) {
+    int input = size + WIDTH;
+    System.arraycopy(block, in, area, input, windows * WINDOW + MARGIN);
+    findJumps(area, input, windows, jumps);
+    int count = findTags(area, input, windows, jumps, tags);
+    // One more literal, whose move says where the input and the output have got to.
+    tags[count] = 0;
+    measure(tags, count, sources, targets);
+    place(count, input, out, sources, targets);
+    in += sources[count] - 1 - input;
+    out = targets[count];
+    if (out > size) {
+      return false;
+    }
+    for (int tag = 0; (tag = move(area, sources, targets, tag, count)) < count; tag++) {
+      if (!moveOdd(area, tags[tag] & 3, sources[tag] & Integer.MAX_VALUE, targets[tag])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * For each byte of each window, taken as a tag's start: where the next tag is, and then those 1,
+   * 2, 4, 8 and 16 on within the window, whose last tag leads to itself.
+   */
+  private static void findJumps(byte[] area, int input, int windows, byte[] jumps) {
+    ByteVector lanes = load(COUNTING, 0);
+    for (int window = 0; window < windows; window++) {
+      int at = window * JUMPS;
+      ByteVector bytes = load(area, input + window * WINDOW);
+      ByteVector kind = bytes.and((byte) 3);
+      ByteVector literal = lower(bytes, 2).and((byte) 63).add((byte) 1);
+      ByteVector next = kind.blend(literal, kind.eq((byte) 0)).add(lanes.add((byte) 1));
+      ByteVector on1 = lanes.blend(next, next.compare(ULT, (byte) WINDOW));
+      ByteVector on2 = on1.selectFrom(on1);
+      ByteVector on4 = on2.selectFrom(on2);
+      ByteVector on8 = on4.selectFrom(on4);
+      next.intoArray(jumps, at);
+      on1.intoArray(jumps, at + WIDTH);
+      on2.intoArray(jumps, at + 2 * WIDTH);
+      on4.intoArray(jumps, at + 3 * WIDTH);
+      on8.intoArray(jumps, at + 4 * WIDTH);
+      on8.selectFrom(on8).intoArray(jumps, at + 5 * WIDTH);
+    }
+  }
+
+  /**
+   * Lists the first bytes of each tag, up to a long literal, and returns how many tags there are.
+   */
+  private static int findTags(byte[] area, int input, int windows, byte[] jumps, int[] tags) {
+    ByteVector lanes = load(COUNTING, 0);
+    ByteVector inWord = lanes.and((byte) 3);
+    VectorMask<Byte> by1 = lanes.and((byte) 4).compare(NE, (byte) 0);
+    VectorMask<Byte> by2 = lanes.and((byte) 8).compare(NE, (byte) 0);
+    VectorMask<Byte> by4 = lanes.and((byte) 16).compare(NE, (byte) 0);
+    VectorMask<Byte> by8 = lanes.and((byte) 32).compare(NE, (byte) 0);
+    ByteVector entry = ByteVector.zero(BYTES);
+    int count = 0;
+    for (int window = 0; window < windows; window++) {
+      int at = window * JUMPS;
+      ByteVector bytes = load(area, input + window * WINDOW);
+      ByteVector on16 = load(jumps, at + 5 * WIDTH);
+      ByteVector low = entry.blend(entry.selectFrom(load(jumps, at + WIDTH)), by1);
+      low = low.blend(low.selectFrom(load(jumps, at + 2 * WIDTH)), by2);
+      low = low.blend(low.selectFrom(load(jumps, at + 3 * WIDTH)), by4);
+      low = low.blend(low.selectFrom(load(jumps, at + 4 * WIDTH)), by8);
+      ByteVector high = low.selectFrom(on16);
+      ByteVector toLast = on16.selectFrom(on16);
+      ByteVector last = entry.selectFrom(toLast);
+      low.add(inWord).selectFrom(bytes).reinterpretAsInts().intoArray(tags, count);
+      high.add(inWord).selectFrom(bytes).reinterpretAsInts().intoArray(tags, count + LANES);
+      count += (low.lt(last).trueCount() + high.lt(last).trueCount()) >> 2;
+      if ((tags[count] & 0xF3) == 0xF0) {
+        break;
+      }
+      count++;
+      entry = entry.selectFrom(toLast.selectFrom(load(jumps, at)).sub((byte) WINDOW));
+    }
+    return count;
+  }
+
+  /**
+   * Finds how far back each tag copies from: -1 for a literal, and 0, which is invalid, if it needs
+   * four bytes to say. Its size has its bytes of input in the high half, and of output in the low.
+   */
+  private static void measure(int[] tags, int count, int[] distances, int[] sizes) {
+    for (int at = 0; at <= count; at += LANES) {
+      IntVector tag = load(tags, at);
+      IntVector kind = tag.and(3);
+      IntVector rest = tag.lanewise(LSHR, 8);
+      IntVector number = tag.lanewise(LSHR, 2);
+      VectorMask<Integer> isLiteral = kind.eq(0);
+      VectorMask<Integer> isNear = kind.eq(1);
+      IntVector length = number.and(63).add(1).blend(number.and(7).add(4), isNear);
+      IntVector near = rest.and(0xFF).or(tag.and(0xE0).lanewise(LSHL, 3));
+      IntVector distance = rest.and(0xFFFF).blend(near, isNear).blend(0, kind.eq(3));
+      distance.blend(-1, isLiteral).intoArray(distances, at);
+      kind.blend(length, isLiteral).add(1).lanewise(LSHL, 16).or(length).intoArray(sizes, at);
+    }
+  }
+
+  /**
+   * Turns distances into sources, and sizes into targets. A source gets a sign if one plain move
+   * won't do: the tag is long, overlaps itself, or is invalid.
+   */
+  private static void place(int count, int input, int output, int[] sources, int[] targets) {
+    IntVector ins = IntVector.broadcast(INTS, input + 1);
+    IntVector outs = IntVector.broadcast(INTS, output);
+    IntVector top = IntVector.broadcast(INTS, LANES - 1);
+    IntVector by1 = load(LEFT, 0);
+    IntVector by2 = load(LEFT, LANES);
+    IntVector by4 = load(LEFT, 2 * LANES);
+    IntVector by8 = load(LEFT, 3 * LANES);
+    for (int at = 0; at <= count; at += LANES) {
+      IntVector distance = load(sources, at);
+      IntVector size = load(targets, at);
+      IntVector length = size.and(0xFFFF);
+      VectorMask<Integer> isLiteral = distance.lt(0);
+      IntVector sum = size.add(by1.selectFrom(size), by1.compare(GE, 0));
+      sum = sum.add(by2.selectFrom(sum), by2.compare(GE, 0));
+      sum = sum.add(by4.selectFrom(sum), by4.compare(GE, 0));
+      sum = sum.add(by8.selectFrom(sum), by8.compare(GE, 0));
+      IntVector before = sum.sub(size);
+      IntVector target = outs.add(before.and(0xFFFF));
+      IntVector source = target.sub(distance);
+      IntVector odd =
+          distance.sub(length).blend(0, isLiteral).or(length.add(Integer.MAX_VALUE - MOVE));
+      source = source.blend(ins.add(before.lanewise(LSHR, 16)), isLiteral);
+      source.or(odd.and(Integer.MIN_VALUE)).intoArray(sources, at);
+      target.intoArray(targets, at);
+      IntVector all = top.selectFrom(sum);
+      outs = outs.add(all.and(0xFFFF));
+      ins = ins.add(all.lanewise(LSHR, 16));
+    }
+  }
+
+  /** Each move writes too much, and the next writes over that. Returns the first odd tag. */
+  private static int move(byte[] area, int[] sources, int[] targets, int from, int count) {
+    int tag = from;
+    for (; tag < count && sources[tag] >= 0; tag++) {
+      ByteVector.fromArray(ByteVector.SPECIES_256, area, sources[tag])
+          .intoArray(area, targets[tag]);
+    }
+    return tag;
+  }
+
+  /** A source before the start has lost its sign, and so lies after the target. */
+  private static boolean moveOdd(byte[] area, int kind, int source, int target) {
+    int period = kind == 0 ? WIDTH : Math.min(WIDTH, target - source);
+    if (period > 0) {
+      load(REPEATS, period * WIDTH).selectFrom(load(area, source)).intoArray(area, target);
+    }
+    return period > 0;
+  }
+
+  private boolean takePlainly(byte[] block, int end, byte[] area, int size) {
+    for (int calm = 0; calm < CALM && in < end; calm++) {
+      int tag = block[in++] & 0xFF;
+      int kind = tag & 3;
+      long length = (tag >> 2) + 1;
+      int extra = kind == 0 ? (int) Math.max(0, length - LONGEST_SHORT_LITERAL) : 1 << (kind - 1);
+      if (extra > end - in) {
+        return false;
+      }
+      long number = 0;
+      for (int i = 0; i < extra; i++) {
+        number |= (block[in++] & 0xFFL) << (i * Byte.SIZE);
+      }
+      if (kind == 1) {
+        length = ((tag >> 2) & 7) + 4;
+        number |= (tag & 0xE0L) << 3;
+      } else if (kind == 0 && extra > 0) {
+        length = number + 1;
+        calm = 0;
+      }
+      if (length > size - out || (kind == 0 ? length > end - in : number > out)) {
+        return false;
+      } else if (kind == 0) {
+        System.arraycopy(block, in, area, out, (int) length);
+        in += (int) length;
+      } else if (!moveOdd(area, kind, out - (int) number, out)) {
+        return false;
+      }
+      out += (int) length;
+    }
+    return true;
+  }
+}

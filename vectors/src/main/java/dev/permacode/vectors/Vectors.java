@@ -1,0 +1,128 @@
+package dev.permacode.vectors;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.sun.management.ThreadMXBean;
+import dev.permacode.core.strings.KernelSwitch;
+import dev.permacode.core.strings.Kernels;
+import dev.permacode.core.strings.Shapes;
+import dev.permacode.core.strings.Slots;
+import dev.permacode.core.strings.Strings;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+
+/** Loads the vector kernels, and runs them on made-up input until the JIT has compiled them. */
+public final class Vectors {
+  private static final Duration MOST_PROCESSOR_TIME = Duration.ofSeconds(10);
+  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(1);
+  private static final int ROWS = 200;
+  private static final int SNAPPY_BYTES = 20_000;
+
+  private Vectors() {}
+
+  /**
+   * Has the process change to the kernels, if it can, soon after it has handled so many strings.
+   */
+  public static void useAfter(long strings) {
+    Runnable change = () -> prepare().ifPresent(KernelSwitch::use);
+    KernelSwitch.after(strings, () -> Thread.ofPlatform().name("vectors").daemon().start(change));
+  }
+
+  /** Whether the processor has AVX-512 with permutations of bytes, and this JVM can use it. */
+  static boolean areSupported() {
+    try {
+      if (!Files.readString(Path.of("/proc/cpuinfo")).contains("avx512vbmi")) {
+        return false;
+      }
+      Class.forName("jdk.internal.module.Modules")
+          .getMethod("loadModule", String.class)
+          .invoke(null, "jdk.incubator.vector");
+    } catch (IOException | ReflectiveOperationException notHere) {
+      return false;
+    }
+    return VectorKernels.fitProcessor();
+  }
+
+  /**
+   * A kernel is ready when it allocates nothing: until it is compiled, each vector is an object.
+   */
+  static Optional<Kernels> prepare() {
+    if (!areSupported()) {
+      return Optional.empty();
+    }
+    Kernels kernels = new VectorKernels();
+    List<Runnable> exercises = exercisesOf(kernels);
+    ThreadMXBean thread = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long giveUp = thread.getCurrentThreadCpuTime() + MOST_PROCESSOR_TIME.toNanos();
+    while (thread.getCurrentThreadCpuTime() < giveUp) {
+      long before = thread.getCurrentThreadAllocatedBytes();
+      exercises.forEach(Runnable::run);
+      if (thread.getCurrentThreadAllocatedBytes() == before) {
+        return Optional.of(kernels);
+      }
+      LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
+    }
+    return Optional.empty();
+  }
+
+  /** A branch that is first taken later would throw a kernel's compiled code away. */
+  private static List<Runnable> exercisesOf(Kernels kernels) {
+    RandomGenerator random = new SplittableRandom(1);
+    List<Runnable> exercises = new ArrayList<>();
+    Strings even = Samples.strings(random, ROWS, Samples.UUID);
+    String[] shaped = {
+      Samples.UUID, Samples.UUID, Samples.UUID, "X".repeat(36), "x".repeat(70), "xxx"
+    };
+    Strings mixed = Samples.strings(random, ROWS, shaped);
+    List<Kernels.Routes> shapes = Shapes.learn(mixed, ROWS).routes();
+    String[] plain = {"", "?".repeat(36), "?".repeat(70), "?" + "x".repeat(69), "?".repeat(200)};
+    mixed.addAll(Samples.strings(random, ROWS / 4, plain), 0, ROWS / 4);
+    Strings sparse = new Strings();
+    sparse.addNull();
+    sparse.addNull();
+    for (Strings strings : List.of(even, mixed, sparse, Samples.strings(random, 1, Samples.UUID))) {
+      exercises.add(exerciseOf(kernels, shapes, strings));
+    }
+    byte[] expanded = new byte[SNAPPY_BYTES + Kernels.SNAPPY_SLACK];
+    for (int longOneIn : new int[] {10, 1000}) {
+      byte[] block = Samples.snappy(random, SNAPPY_BYTES, longOneIn);
+      exercises.add(() -> kernels.expandSnappy(block, 0, block.length, expanded, SNAPPY_BYTES));
+    }
+    return exercises;
+  }
+
+  private static Runnable exerciseOf(
+      Kernels kernels, List<Kernels.Routes> shapes, Strings strings) {
+    Kernels.Hashing hashing = kernels.hashing(Hashing.polymurHash2_0(0, 0));
+    Kernels.Packing packing = Objects.requireNonNull(kernels.packing(shapes));
+    int count = strings.count();
+    byte[] prefixed = Samples.prefixed(strings);
+    long[] words = Slots.roomFor(count);
+    Strings keys = new Strings();
+    Strings copy = new Strings(count, 2 * prefixed.length);
+    return () -> {
+      keys.clear();
+      copy.clear();
+      hashing.ofRange(strings, 0, count, words, 0);
+      packing.packSlots(strings, 0, count, words);
+      packing.pack(strings, 0, count, keys);
+      packing.unpack(keys, copy);
+      kernels.skipMatching(shapes.getFirst().pattern(), strings, 0);
+      kernels.skipMatching(shapes.getFirst().pattern(), strings, count);
+      for (int less = -1; less <= 1; less++) {
+        copy.clear();
+        kernels.addPrefixed(prefixed, 0, prefixed.length - (less == 0 ? 1 : 0), count - less, copy);
+      }
+      kernels.addPrefixed(prefixed, 0, 0, count, copy);
+    };
+  }
+}

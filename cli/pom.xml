@@ -32,6 +32,11 @@
     </dependency>
     <dependency>
       <groupId>dev.permacode</groupId>
+      <artifactId>permacode-vectors</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.permacode</groupId>
       <artifactId>permacode-pipeline</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -37,7 +37,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED @${maven.multiModuleProjectDirectory}/bin/lib/vectors.flags</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.module=ALL-UNNAMED @${maven.multiModuleProjectDirectory}/bin/lib/vectors.flags</argLine>
         </configuration>
       </plugin>
     </plugins>

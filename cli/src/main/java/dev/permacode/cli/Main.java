@@ -3,8 +3,10 @@ package dev.permacode.cli;
 import dev.permacode.cli.commands.Commands;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
+import dev.permacode.vectors.Vectors;
 import java.security.Security;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -21,6 +23,7 @@ public final class Main {
     // Java keeps a name's address for 30 s and a failure for 10, and a node may move in less.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Optional.ofNullable(Long.getLong("permacode.vectorsAfter")).ifPresent(Vectors::useAfter);
     Invocation invocation = Invocation.ofThisProcess(args);
     Exit exit = new Exit(invocation.caller());
     IntSupplier command = () -> Commands.run(invocation, exit);

@@ -17,7 +17,8 @@ final class Samples {
     while (strings.count() < count) {
       String template = templates[random.nextInt(templates.length)];
       int at = strings.append(template.length());
-      for (char wanted : template.toCharArray()) {
+      for (int i = 0; i < template.length(); i++) {
+        char wanted = template.charAt(i);
         strings.bytes()[at++] =
             (byte)
                 switch (wanted) {

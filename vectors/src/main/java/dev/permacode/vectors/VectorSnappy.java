@@ -73,7 +73,7 @@ final class VectorSnappy {
     while (in < end) {
       int windows = Math.min(MOST_WINDOWS, (end - in - MARGIN) / WINDOW);
       boolean isGood =
-          windows > 0 && !isLongLiteral(block[in])
+          (windows > 0 && !isLongLiteral(block[in]))
               ? takeWindows(block, windows, area, size)
               : takePlainly(block, end, area, size);
       if (!isGood) {
@@ -258,7 +258,7 @@ final class VectorSnappy {
     for (int calm = 0; calm < CALM && in < end; calm++) {
       int tag = block[in++] & 0xFF;
       int kind = tag & 3;
-      long length = (tag >> 2) + 1;
+      long length = (tag >> 2) + 1L;
       int extra = kind == 0 ? (int) Math.max(0, length - LONGEST_SHORT_LITERAL) : 1 << (kind - 1);
       if (extra > end - in) {
         return false;
@@ -268,7 +268,7 @@ final class VectorSnappy {
         number |= (block[in++] & 0xFFL) << (i * Byte.SIZE);
       }
       if (kind == 1) {
-        length = ((tag >> 2) & 7) + 4;
+        length = ((tag >> 2) & 7) + 4L;
         number |= (tag & 0xE0L) << 3;
       } else if (kind == 0 && extra > 0) {
         length = number + 1;

@@ -8,6 +8,7 @@ import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Slots;
 import dev.permacode.core.strings.Strings;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.random.RandomGenerator;
 
 /** Loads the vector kernels, and runs them on made-up input until the JIT has compiled them. */
 public final class Vectors {
+  private static final System.Logger LOG = System.getLogger(Vectors.class.getName());
   private static final Duration MOST_PROCESSOR_TIME = Duration.ofSeconds(10);
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(1);
   private static final int ROWS = 200;
@@ -33,7 +35,13 @@ public final class Vectors {
    * Has the process change to the kernels, if it can, soon after it has handled so many strings.
    */
   public static void useAfter(long strings) {
-    Runnable change = () -> prepare().ifPresent(KernelSwitch::use);
+    Runnable change =
+        () -> {
+          prepare().ifPresent(KernelSwitch::use);
+          LOG.log(
+              Level.INFO,
+              KernelSwitch.current() == null ? "Carrying on without vectors." : "Using vectors.");
+        };
     KernelSwitch.after(strings, () -> Thread.ofPlatform().name("vectors").daemon().start(change));
   }
 

@@ -1,5 +1,6 @@
 package dev.permacode.core.values;
 
+import dev.permacode.core.strings.BytePattern;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayList;
@@ -15,6 +16,13 @@ import java.util.function.ObjIntConsumer;
  */
 public final class Twins {
   private static final int MOST_LOOKED_UP = 64;
+
+  /** Random UUIDs in the standard order. */
+  private static final BytePattern USUAL = Uuids.textPattern(false);
+
+  static {
+    USUAL.allowOnly(14, '0' + ByteOrder.RANDOM);
+  }
 
   private final boolean showsStandard;
   private final boolean showsMicrosofts;
@@ -36,7 +44,9 @@ public final class Twins {
   public void scan(Strings values, ObjIntConsumer<Spelling> found) {
     List<Integer> rows = new ArrayList<>();
     Strings pairs = new Strings();
-    for (int row = 0; row < values.count() && left > 0; row++) {
+    for (int row = 0;
+        row < values.count() && left > 0;
+        row = showsStandard ? USUAL.skipSome(values, row + 1) : row + 1) {
       if (!values.isNull(row) && mayBeOfANewOrder(values, row)) {
         left--;
         String cell = Cells.of(values, row);

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 /** The slot of each row that went into one lane, in pages, and after the commit the row's code. */
 final class LaneRows {
   private static final long[][] NO_CODES = {};
+  private static final int ROWS_TO_FIND_A_NEW_BLOCK = 64;
 
   private final Geometry geometry;
   private final List<Chunk> chunks = new ArrayList<>();
@@ -123,6 +124,7 @@ final class LaneRows {
   private void gather(int[] slotOfRow, int first, int rows, long[] into) {
     int[] positions = positionsOfBlocks.get();
     int blockBits = geometry.blockBits();
+    fetchNewBlocks(slotOfRow, first, rows, into);
     for (int i = 0; i < rows; i++) {
       int slot = slotOfRow[first + i];
       into[i] = positions[slot >>> blockBits] + (slot & ((1L << blockBits) - 1));
@@ -133,6 +135,26 @@ final class LaneRows {
       int position = (int) into[i];
       into[i] = codes[position >>> pageBits][position & ((1 << pageBits) - 1)];
     }
+  }
+
+  /** Brings the codes of the blocks that these rows began into the cache. The sum means nothing. */
+  private void fetchNewBlocks(int[] slotOfRow, int first, int rows, long[] sink) {
+    int oldest = 0;
+    int newest = 0;
+    for (int i = 0; i < Math.min(rows, ROWS_TO_FIND_A_NEW_BLOCK); i++) {
+      oldest = Math.max(oldest, slotOfRow[first + i] >>> geometry.blockBits());
+      newest = Math.max(newest, slotOfRow[first + rows - 1 - i] >>> geometry.blockBits());
+    }
+    int[] positions = positionsOfBlocks.get();
+    long sum = 0;
+    for (int block = Math.max(oldest, newest - rows / 8); block < newest; block++) {
+      long[] page = codesOfSlots[positions[block] >>> geometry.pageBits()];
+      int at = positions[block];
+      int last = page.length - 1;
+      sum += page[at & last] + page[(at + 8) & last] + page[(at + 16) & last];
+      sum += page[(at + 24) & last] + page[(at + 31) & last];
+    }
+    sink[0] = sum;
   }
 
   int rowsLeftInPage(int row) {

@@ -8,8 +8,8 @@ import java.nio.LongBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pages of codes, plain and not compressed. Delta packing halves them, but one well-known reader
- * then returns wrong codes without an error (journal/parquet.md).
+ * Pages of codes: plain, in a {@link CodeFrame}. Delta packing is as small, but one well-known
+ * reader then returns wrong codes without an error (journal/parquet.md).
  */
 final class CodeEncoder implements PageEncoder {
   /** Rows are looked over for nulls, and copied, this many at a time. */
@@ -21,6 +21,7 @@ final class CodeEncoder implements PageEncoder {
 
   private final NullFlags flags = new NullFlags();
   private final Buffer buffer = new Buffer();
+  private final Buffer frame = new Buffer();
   private long least;
   private long greatest;
 
@@ -56,7 +57,7 @@ final class CodeEncoder implements PageEncoder {
     int start = flags.prependTo(page, rows);
     int length = NullFlags.MOST_BYTES + codes.position() * Long.BYTES - start;
     return Page.of(
-        new Slice(page, start, length),
+        CodeFrame.of(new Slice(page, start, length), codes.position(), least ^ greatest, frame),
         length,
         new Page.Summary(rows, flags.nulls(), least, greatest, true));
   }
@@ -106,6 +107,7 @@ final class CodeEncoder implements PageEncoder {
   @Override
   public void close() {
     buffer.close();
+    frame.close();
     batches.close();
   }
 }

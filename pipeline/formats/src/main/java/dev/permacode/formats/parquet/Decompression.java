@@ -35,10 +35,7 @@ final class Decompression {
       return stored.takeSlice(size);
     }
     byte[] content = buffer.atLeast(size);
-    Kernels kernels = codec == CompressionCodec.SNAPPY ? KernelSwitch.current() : null;
-    if (kernels != null
-        && kernels.expandSnappy(
-            stored.bytes(), stored.position(), stored.remaining(), content, size)) {
+    if (expandQuickly(codec, stored, content, size)) {
       return new Slice(content, 0, size);
     }
     try {
@@ -50,6 +47,17 @@ final class Decompression {
       throw BadData.damaged("a page can't be decompressed", e);
     }
     return new Slice(content, 0, size);
+  }
+
+  /** Whatever this doesn't take is for the codec's library to judge. */
+  private static boolean expandQuickly(
+      CompressionCodec codec, Slice stored, byte[] content, int size) {
+    Kernels kernels = KernelSwitch.current();
+    if (codec == CompressionCodec.SNAPPY && kernels != null) {
+      return kernels.expandSnappy(
+          stored.bytes(), stored.position(), stored.remaining(), content, size);
+    }
+    return codec == CompressionCodec.ZSTD && CodeFrame.expand(stored, content, size);
   }
 
   private static long expand(

@@ -130,7 +130,7 @@ final class TableWriter {
               element.type,
               List.of(Encoding.RLE, Encoding.PLAIN),
               List.of(element.name),
-              codes ? CompressionCodec.UNCOMPRESSED : CompressionCodec.SNAPPY,
+              codes ? CompressionCodec.ZSTD : CompressionCodec.SNAPPY,
               summary.rows(),
               expandedBytes,
               position - chunkStart,

@@ -10,15 +10,24 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.Snappy;
 
-/** Pages of values, plain and compressed with Snappy. */
+/**
+ * Pages of values, plain and in Snappy. Compressing random ids takes longer than all else and saves
+ * little, so after a page like that the next ones are each stored as one literal.
+ */
 final class ValueEncoder implements PageEncoder {
   /** A page ends once it has this many bytes. */
   private static final int FULL_BYTES = 512 << 10;
+
+  private static final int PAGES_BETWEEN_TRIES = 63;
+
+  /** With four bytes of length. */
+  private static final int LONG_LITERAL = 63 << 2;
 
   private final Cursor<Strings> cursor;
   private final NullFlags flags = new NullFlags();
   private final Buffer content = new Buffer();
   private final Buffer compressed = new Buffer();
+  private int pagesUntilTry;
 
   // The page that is being made.
   private int rows;

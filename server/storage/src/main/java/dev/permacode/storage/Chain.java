@@ -1,4 +1,6 @@
 package dev.permacode.storage;
+import java.util.stream.IntStream;
+import java.util.Optional;
 
 import dev.permacode.core.protocol.Head;
 import java.util.ArrayList;
@@ -13,7 +15,7 @@ public final class Chain {
   private final List<Link> links;
   private final Head through;
   private final long seal;
-  private volatile long soundAtMarkings = -1;
+  private volatile long soundAtMarkings = -1; private volatile long checkedAtMarkings = -1; private volatile @Nullable Ranks secondRanks;
 
   Chain(List<Link> links, Head through) {
     this(links, through, Link.sealOf(digestOf(links), through));
@@ -67,14 +69,17 @@ public final class Chain {
         && link.parentDigest() == (index == 0 ? 0 : links.get(index - 1).digest());
   }
 
-  /** Whether this list is as it was made. Both searches for a string go by it. */
-  boolean isIntact() {
-    for (int index = 0; index < links.size(); index++) {
-      if (!isInPlace(index)) {
-        return false;
+  /** A {@link SecondSearch}'s own copy of this list, taken while that was as it was made. */
+  Optional<Ranks> intactRanks() {
+    Ranks copy = secondRanks;
+    if (copy == null) {
+      copy = new Ranks(this);
+      if (!IntStream.range(0, links.size()).allMatch(this::isInPlace)) {
+        return Optional.empty();
       }
+      secondRanks = copy;
     }
-    return seal == Link.sealOf(digest(), through);
+    return seal == Link.sealOf(digest(), through) ? Optional.of(copy) : Optional.empty();
   }
 
   /** Every request asks, so the links are looked at only when some slab has been marked since. */
@@ -91,7 +96,14 @@ public final class Chain {
 
   /** Whether every slab has passed its check, so that it can prove a miss (R4). */
   public boolean isChecked() {
-    return links.stream().allMatch(link -> link.slab().isChecked());
+    long markings = Slab.markings();
+    if (checkedAtMarkings != markings) {
+      if (!links.stream().allMatch(link -> link.slab().isChecked())) {
+        return false;
+      }
+      checkedAtMarkings = markings;
+    }
+    return true;
   }
 
   Chain with(Link link) {
@@ -102,15 +114,19 @@ public final class Chain {
 
   /** The only link that may hold the code. */
   @Nullable Link linkReaching(long code) {
-    for (Link link : links) {
-      if (link.last().size() >= code) {
-        return link;
+    int low = 0;
+    for (int high = links.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (links.get(middle).last().size() < code) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
     }
-    return null;
+    return low < links.size() ? links.get(low) : null;
   }
 
-  /** The links that may hold a code above {@code after} and up to {@code size}. */
+/** The links that may hold a code above {@code after} and up to {@code size}. */
   List<Link> between(long after, long size) {
     int from = 0;
     while (from < links.size() && links.get(from).last().size() <= after) {

@@ -4,8 +4,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Chooses pack files to merge. Eight neighbours of about one size become one, so files and probes
- * grow with the logarithm of the history, and so do the times that a string is rewritten.
+ * Chooses pack files to merge. Eight neighbours of about one size become one, until a file is
+ * <em>full</em>. No search gains by a merge, which only keeps the files and slabs few (R12), so no
+ * hour has a large one.
  */
 final class MergePolicy {
   private static final int FAN_IN = 8;
@@ -16,6 +17,11 @@ final class MergePolicy {
 
   private static final long SMALLEST_SIZE = 256 << 10;
 
+  /** No merge writes more than this, or than one of so many parts of all the files if that is more. */
+  private static final long MERGE_BYTES = 256 << 20;
+
+  private static final int PARTS = 256;
+
   /** A file, with the bytes in it that are still in use. */
   record Candidate<F>(F file, long bytes, long liveBytes) {}
 
@@ -23,13 +29,17 @@ final class MergePolicy {
 
   /** From files in version order, those to merge now; the cheapest merge comes first. */
   static <F> List<Candidate<F>> choose(List<Candidate<F>> files, long maxBytes) {
+    long all = files.stream().mapToLong(Candidate::liveBytes).sum();
+    long cap = Math.max(MERGE_BYTES, all / PARTS);
     List<Candidate<F>> chosen = List.of();
-    for (int start = 0, end; start < files.size(); start = end) {
-      end = endOfTier(files, start);
-      List<Candidate<F>> due = dueIn(files.subList(start, end), maxBytes);
-      chosen = due.isEmpty() ? chosen : due;
+    for (int start = 0, end = 0; end <= files.size(); end++) {
+      if (end == files.size() || files.get(end).liveBytes() > cap / 2) {
+        List<Candidate<F>> due = dueAmong(files.subList(start, end), end < files.size(), cap, maxBytes);
+        chosen = due.isEmpty() ? chosen : due;
+        start = end + 1;
+      }
     }
-    if (!chosen.isEmpty()) {
+if (!chosen.isEmpty()) {
       return chosen;
     }
     return files.stream()
@@ -37,6 +47,21 @@ final class MergePolicy {
         .filter(file -> file.liveBytes() <= maxBytes)
         .limit(1)
         .toList();
+  }
+
+  /** Among neighbours that are not full. No more can join those that come before a full file. */
+  private static <F> List<Candidate<F>> dueAmong(List<Candidate<F>> files, boolean closed, long cap, long maxBytes) {
+    List<Candidate<F>> oldest = within(files.reversed(), cap).reversed();
+    if (oldest.size() > 1 && (closed || oldest.size() < files.size()) && within(oldest, maxBytes).size() == oldest.size()) {
+      return oldest;
+    }
+    List<Candidate<F>> chosen = List.of();
+    for (int start = 0, end; start < files.size(); start = end) {
+      end = endOfTier(files, start);
+      List<Candidate<F>> due = dueIn(files.subList(start, end), Math.min(cap, maxBytes));
+      chosen = due.isEmpty() ? chosen : due;
+    }
+    return chosen;
   }
 
   /** For a disk that is short of room: the largest of these wasteful files that fits. */
@@ -53,7 +78,9 @@ final class MergePolicy {
     return file.bytes() > SMALLEST_SIZE + file.liveBytes();
   }
 
-  /** Whether a quarter of it is unused. */
+  static boolean mayBeFull(Candidate<?> file) { return file.liveBytes() > MERGE_BYTES / 2; }
+
+/** Whether a quarter of it is unused. */
   static boolean isWasteful(Candidate<?> file) {
     return file.bytes() > SMALLEST_SIZE + file.liveBytes() + file.liveBytes() / 3;
   }

@@ -1,4 +1,5 @@
 package dev.permacode.storage;
+import java.util.ArrayList;
 
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
@@ -22,6 +23,9 @@ final class Ranks {
   /** The rank of each link's first string, and then the chain's count. */
   private final long[] starts;
 
+/** The highest code of each link's last version. */
+private final long[] sizes;
+
   /** One link, whose strings have the ranks {@code start} to {@code end}. */
   record Place(Ranks ranks, Link link, long start, long end, boolean hasDrops) {
     Slab slab() {
@@ -43,7 +47,7 @@ final class Ranks {
 
   Ranks(Chain chain) {
     this.chain = chain;
-    this.links = chain.links();
+    this.links = new ArrayList<>(chain.links()); this.sizes = links.stream().mapToLong(link -> link.last().size()).toArray();
     this.starts = new long[links.size() + 1];
     for (int i = 0; i < links.size(); i++) {
       starts[i + 1] = starts[i] + links.get(i).countThrough(Long.MAX_VALUE);
@@ -60,11 +64,7 @@ final class Ranks {
 
   /** How many strings have a code up to {@code size}. */
   long countThrough(long size) {
-    int whole = links.size();
-    while (whole > 0 && links.get(whole - 1).last().size() > size) {
-      whole--;
-    }
-    return starts[whole] + (whole < links.size() ? links.get(whole).countThrough(size) : 0);
+    int whole = Math.abs(Arrays.binarySearch(sizes, size) + 1);return starts[whole] + (whole < links.size() ? links.get(whole).countThrough(size) : 0);
   }
 
   Place placeOf(long rank) {

@@ -33,12 +33,11 @@ final class SecondSearch {
     if (chain.through().size() < size) {
       throw PermacodeException.unavailable("Shard " + holding.shard() + " is still catching up.");
     }
-    if (!chain.isIntact()) {
-      throw doubt("The list of slabs of shard %d of '%s' has changed in memory.");
+    this.ranks = chain.intactRanks().orElseThrow(() -> doubt("The list of slabs of shard %d of '%s' has changed in memory."));
+    if (!chain.isChecked()) {
+      chain.between(0, size).forEach(link -> SlabCheck.require(spec, link));
     }
-    chain.between(0, size).forEach(link -> SlabCheck.require(spec, link));
-    this.ranks = new Ranks(chain);
-    this.size = size;
+this.size = size;
     this.count = ranks.countThrough(size);
   }
 

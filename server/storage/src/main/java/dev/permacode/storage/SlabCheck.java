@@ -79,7 +79,7 @@ final class SlabCheck {
 
   /** Checks a link from a boundary on, and gives its strings to a builder on the way. */
   static void index(DictionarySpec spec, Ranks.Place place, Boundary start, RunBuilder index) {
-    if (start.rank() == place.start()) {
+    if (start.equals(new Boundary(place.start(), place.link().parentDigest()))) {
       check(spec, place.link(), index);
     } else if (!proves(spec, place.link(), place.ordinalOf(start.rank()), start.digest(), index)) {
       throw blame(spec, place.link());

@@ -1,10 +1,10 @@
 package dev.permacode.storage;
-import java.util.stream.IntStream;
-import java.util.Optional;
 
 import dev.permacode.core.protocol.Head;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,9 @@ public final class Chain {
   private final List<Link> links;
   private final Head through;
   private final long seal;
-  private volatile long soundAtMarkings = -1; private volatile long checkedAtMarkings = -1; private volatile @Nullable Ranks secondRanks;
+  private volatile long soundAtMarkings = -1;
+  private volatile long checkedAtMarkings = -1;
+  private volatile @Nullable Ranks secondRanks;
 
   Chain(List<Link> links, Head through) {
     this(links, through, Link.sealOf(digestOf(links), through));
@@ -126,7 +128,7 @@ public final class Chain {
     return low < links.size() ? links.get(low) : null;
   }
 
-/** The links that may hold a code above {@code after} and up to {@code size}. */
+  /** The links that may hold a code above {@code after} and up to {@code size}. */
   List<Link> between(long after, long size) {
     int from = 0;
     while (from < links.size() && links.get(from).last().size() <= after) {

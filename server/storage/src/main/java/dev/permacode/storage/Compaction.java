@@ -47,7 +47,8 @@ public final class Compaction {
               .takeWhile(file -> !holdings.merging.contains(file.file()))
               .toList()
               .reversed();
-      List<MergePolicy.Candidate<PackFile>> chosen = choose(chains, files, Math.min(maxBytes, free / 2));
+      List<MergePolicy.Candidate<PackFile>> chosen =
+          choose(chains, files, Math.min(maxBytes, free / 2));
       if (chosen.isEmpty() && (needsRoom || free < holdings.bytes())) {
         Predicate<MergePolicy.Candidate<PackFile>> wasteful =
             needsRoom ? wastefulWhenFull(holdings) : MergePolicy::isWasteful;
@@ -147,8 +148,19 @@ public final class Compaction {
     }
   }
 
-  /** A file with a damaged slab goes first: a restart would forget the damage, and might use it. So does a full one whose rebase every start would work out again. */
-  private static List<MergePolicy.Candidate<PackFile>> choose(List<Chain> chains, List<MergePolicy.Candidate<PackFile>> files, long room) { Set<PackFile> rebased = withRebases(chains); return files.stream() .filter(file -> file.liveBytes() <= room) .filter(file -> file.file().hasDamagedSlab() || (MergePolicy.mayBeFull(file) && rebased.contains(file.file())))
+  /**
+   * A file with a damaged slab goes first: a restart would forget the damage, and might use it. So
+   * does a full one whose rebase every start would work out again.
+   */
+  private static List<MergePolicy.Candidate<PackFile>> choose(
+      List<Chain> chains, List<MergePolicy.Candidate<PackFile>> files, long room) {
+    Set<PackFile> rebased = withRebases(chains);
+    return files.stream()
+        .filter(file -> file.liveBytes() <= room)
+        .filter(
+            file ->
+                file.file().hasDamagedSlab()
+                    || (MergePolicy.mayBeFull(file) && rebased.contains(file.file())))
         .findFirst()
         .map(List::of)
         .orElseGet(() -> MergePolicy.choose(files, room));
@@ -159,7 +171,8 @@ public final class Compaction {
     for (Chain chain : chains) {
       long size = 0;
       for (Link link : chain.links()) {
-        if (link.slab().header().origin() instanceof SlabHeader.Staged staged && staged.checkedSize() < size) {
+        if (link.slab().header().origin() instanceof SlabHeader.Staged staged
+            && staged.checkedSize() < size) {
           files.add(link.slab().file());
         }
         size = link.last().size();

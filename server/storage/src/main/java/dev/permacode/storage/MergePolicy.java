@@ -17,7 +17,9 @@ final class MergePolicy {
 
   private static final long SMALLEST_SIZE = 256 << 10;
 
-  /** No merge writes more than this, or than one of so many parts of all the files if that is more. */
+  /**
+   * No merge writes more than this, or than one of so many parts of all the files if that is more.
+   */
   private static final long MERGE_BYTES = 256 << 20;
 
   private static final int PARTS = 256;
@@ -34,12 +36,13 @@ final class MergePolicy {
     List<Candidate<F>> chosen = List.of();
     for (int start = 0, end = 0; end <= files.size(); end++) {
       if (end == files.size() || files.get(end).liveBytes() > cap / 2) {
-        List<Candidate<F>> due = dueAmong(files.subList(start, end), end < files.size(), cap, maxBytes);
+        List<Candidate<F>> due =
+            dueAmong(files.subList(start, end), end < files.size(), cap, maxBytes);
         chosen = due.isEmpty() ? chosen : due;
         start = end + 1;
       }
     }
-if (!chosen.isEmpty()) {
+    if (!chosen.isEmpty()) {
       return chosen;
     }
     return files.stream()
@@ -50,9 +53,12 @@ if (!chosen.isEmpty()) {
   }
 
   /** Among neighbours that are not full. No more can join those that come before a full file. */
-  private static <F> List<Candidate<F>> dueAmong(List<Candidate<F>> files, boolean closed, long cap, long maxBytes) {
+  private static <F> List<Candidate<F>> dueAmong(
+      List<Candidate<F>> files, boolean closed, long cap, long maxBytes) {
     List<Candidate<F>> oldest = within(files.reversed(), cap).reversed();
-    if (oldest.size() > 1 && (closed || oldest.size() < files.size()) && within(oldest, maxBytes).size() == oldest.size()) {
+    if (oldest.size() > 1
+        && (closed || oldest.size() < files.size())
+        && within(oldest, maxBytes).size() == oldest.size()) {
       return oldest;
     }
     List<Candidate<F>> chosen = List.of();
@@ -78,9 +84,11 @@ if (!chosen.isEmpty()) {
     return file.bytes() > SMALLEST_SIZE + file.liveBytes();
   }
 
-  static boolean mayBeFull(Candidate<?> file) { return file.liveBytes() > MERGE_BYTES / 2; }
+  static boolean mayBeFull(Candidate<?> file) {
+    return file.liveBytes() > MERGE_BYTES / 2;
+  }
 
-/** Whether a quarter of it is unused. */
+  /** Whether a quarter of it is unused. */
   static boolean isWasteful(Candidate<?> file) {
     return file.bytes() > SMALLEST_SIZE + file.liveBytes() + file.liveBytes() / 3;
   }

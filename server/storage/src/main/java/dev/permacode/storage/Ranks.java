@@ -1,9 +1,9 @@
 package dev.permacode.storage;
-import java.util.ArrayList;
 
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -23,8 +23,8 @@ final class Ranks {
   /** The rank of each link's first string, and then the chain's count. */
   private final long[] starts;
 
-/** The highest code of each link's last version. */
-private final long[] sizes;
+  /** The highest code of each link's last version. */
+  private final long[] sizes;
 
   /** One link, whose strings have the ranks {@code start} to {@code end}. */
   record Place(Ranks ranks, Link link, long start, long end, boolean hasDrops) {
@@ -47,7 +47,8 @@ private final long[] sizes;
 
   Ranks(Chain chain) {
     this.chain = chain;
-    this.links = new ArrayList<>(chain.links()); this.sizes = links.stream().mapToLong(link -> link.last().size()).toArray();
+    this.links = new ArrayList<>(chain.links());
+    this.sizes = links.stream().mapToLong(link -> link.last().size()).toArray();
     this.starts = new long[links.size() + 1];
     for (int i = 0; i < links.size(); i++) {
       starts[i + 1] = starts[i] + links.get(i).countThrough(Long.MAX_VALUE);
@@ -64,7 +65,8 @@ private final long[] sizes;
 
   /** How many strings have a code up to {@code size}. */
   long countThrough(long size) {
-    int whole = Math.abs(Arrays.binarySearch(sizes, size) + 1);return starts[whole] + (whole < links.size() ? links.get(whole).countThrough(size) : 0);
+    int whole = Math.abs(Arrays.binarySearch(sizes, size) + 1);
+    return starts[whole] + (whole < links.size() ? links.get(whole).countThrough(size) : 0);
   }
 
   Place placeOf(long rank) {

@@ -53,7 +53,7 @@ public final class RepairWriter {
     long[] hashes = spec.hash().ofAll(strings);
     for (int i = 0; i < hashes.length; i++) {
       slab.add(strings, i);
-      proof.add(strings, i, hashes[i]);
+      proof.add(strings, hashes, i, i + 1);
       Change.Segment segment = gap.steps().get(step).segment();
       if (proof.count() == segment.count()) {
         endSegment(segment);

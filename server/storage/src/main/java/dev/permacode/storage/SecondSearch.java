@@ -33,11 +33,15 @@ final class SecondSearch {
     if (chain.through().size() < size) {
       throw PermacodeException.unavailable("Shard " + holding.shard() + " is still catching up.");
     }
-    this.ranks = chain.intactRanks().orElseThrow(() -> doubt("The list of slabs of shard %d of '%s' has changed in memory."));
+    this.ranks =
+        chain
+            .intactRanks()
+            .orElseThrow(
+                () -> doubt("The list of slabs of shard %d of '%s' has changed in memory."));
     if (!chain.isChecked()) {
       chain.between(0, size).forEach(link -> SlabCheck.require(spec, link));
     }
-this.size = size;
+    this.size = size;
     this.count = ranks.countThrough(size);
   }
 

@@ -24,16 +24,23 @@ final class SegmentProof {
     this.shardDigest = parentDigest;
   }
 
-  void add(Strings strings, int index, long stringHash) {
+  /** Adds the strings {@code from} to {@code to}, which are at least one. */
+  void add(Strings strings, long[] hashes, int from, int to) {
+    int last = to - 1;
+    boolean inOrder =
+        count == 0 || KeyedHash.compare(previousHash, previous, 0, hashes[from], strings, from) < 0;
+    long digest = hash.digestTerm(strings, last, hashes[last]);
+    for (int i = from; i < last; i++) {
+      inOrder &= KeyedHash.compare(hashes[i], strings, i, hashes[i + 1], strings, i + 1) < 0;
+      digest += hash.digestTerm(strings, i, hashes[i]);
+    }
     wellFormed &=
-        spec.shardOf(stringHash) == shard
-            && (count == 0
-                || KeyedHash.compare(previousHash, previous, 0, stringHash, strings, index) < 0);
+        inOrder && spec.shardOf(hashes[from]) == shard && spec.shardOf(hashes[last]) == shard;
     previous.clear();
-    previous.add(strings, index);
-    previousHash = stringHash;
-    segmentDigest += hash.digestTerm(strings, index, stringHash);
-    count++;
+    previous.add(strings, last);
+    previousHash = hashes[last];
+    segmentDigest += digest;
+    count += to - from;
   }
 
   /** The strings in the segment so far. */

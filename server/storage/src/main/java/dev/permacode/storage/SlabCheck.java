@@ -4,7 +4,6 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
-import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.Outline.Boundary;
@@ -127,26 +126,43 @@ final class SlabCheck {
   }
 
   private void addStrings(Strings strings, long[] hashes, int from, int to, int firstOrdinal) {
-    boolean hasDrops = link.count() != slab.header().count();
-    for (int i = from; i < to && segment < segments.count(); i++) {
-      int ordinal = firstOrdinal + i;
-      if (hasDrops ? link.codeOf(ordinal) != Codes.NONE : ordinal >= segments.ordinals()[segment]) {
-        add(strings, i, hashes[i]);
-        if (ordinal + 1 == segments.ordinals()[segment] + segments.lengths()[segment]) {
-          endSegment();
-        }
+    for (int start = from, end; start < to && segment < segments.count(); start = end) {
+      int endOfSegment = segments.ordinals()[segment] + segments.lengths()[segment] - firstOrdinal;
+      end =
+          endOfNumbered(firstOrdinal + start, firstOrdinal + Math.min(to, endOfSegment))
+              - firstOrdinal;
+      if (end <= start) {
+        end = start + 1;
+        continue;
+      }
+      add(strings, hashes, start, end);
+      if (end == endOfSegment) {
+        endSegment();
       }
     }
   }
 
-  private void add(Strings strings, int i, long hash) {
+  /** The first ordinal from this one on that has no code, or the limit. */
+  private int endOfNumbered(int ordinal, int limit) {
+    if (link.count() == slab.header().count()) {
+      return ordinal < segments.ordinals()[segment] ? ordinal : limit;
+    }
+    int end = ordinal;
+    while (end < limit && link.codeOf(end) != Codes.NONE) {
+      end++;
+    }
+    return end;
+  }
+
+  /** The proof reads the hashes last, so it vouches for those that were indexed. */
+  private void add(Strings strings, long[] hashes, int from, int to) {
     if (index != null) {
       if (proof.count() == 0) {
         index.beginSegment(link.adopted() == null ? segments.lengths()[segment] : link.count());
       }
-      index.add(KeyedHash.placeInRange(hash, spec.shards()));
+      index.add(hashes, from, to, spec.shards());
     }
-    proof.add(strings, i, hash);
+    proof.add(strings, hashes, from, to);
   }
 
   private void endSegment() {

@@ -21,7 +21,8 @@ class MergePolicyTest {
       case "any size" -> 600L << random.nextInt(16);
       case "backfill first" -> version == 0 ? 8L << 30 : 100_000;
       case "hours among trickles" -> version % 60 == 0 ? 50 << 20 : 5_000;
-      case "large hours" -> version % 4 == 0 ? 400 << 20 : 5_000; case "growing" -> 600 + 100L * version;
+      case "large hours" -> version % 4 == 0 ? 400 << 20 : 5_000;
+      case "growing" -> 600 + 100L * version;
       default -> 600 + 100L * (VERSIONS - version);
     };
   }
@@ -48,7 +49,9 @@ class MergePolicyTest {
         "any size",
         "backfill first",
         "hours among trickles",
-        "large hours", "growing", "shrinking"
+        "large hours",
+        "growing",
+        "shrinking"
       })
   void aLongHistoryHasFewFilesAndFewRewrites(String pattern) {
     Random random = new Random(1);
@@ -66,7 +69,8 @@ class MergePolicyTest {
         int at = files.indexOf(chosen.getFirst());
         assertThat(chosen).hasSizeGreaterThan(1).isEqualTo(files.subList(at, at + chosen.size()));
         long merged = chosen.stream().mapToLong(Candidate::liveBytes).sum();
-        assertThat(merged).isLessThanOrEqualTo(Math.max(256 << 20, loaded / 256)); files.removeAll(chosen);
+        assertThat(merged).isLessThanOrEqualTo(Math.max(256 << 20, loaded / 256));
+        files.removeAll(chosen);
         files.add(at, new Candidate<>(chosen.getLast().file(), merged, merged));
         rewritten += merged;
       }

@@ -33,6 +33,15 @@ public final class Pairs {
     pairs[count++] = pair;
   }
 
+  /** Adds so many for the caller to set, and returns the array that they are the last of. */
+  long[] extend(int added) {
+    count += added;
+    if (count > pairs.length) {
+      pairs = Arrays.copyOf(pairs, 2 * count);
+    }
+    return pairs;
+  }
+
   public long get(int index) {
     return pairs[index];
   }

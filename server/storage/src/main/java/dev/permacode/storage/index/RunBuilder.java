@@ -1,6 +1,7 @@
 package dev.permacode.storage.index;
 
 import dev.permacode.core.Digests;
+import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.records.StoredRun.Target;
 import dev.permacode.storage.index.Outline.Boundary;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class RunBuilder {
 
   private static final int MOST_TO_SORT = 1 << 16;
-  private static final int STREAMED_AT_ONCE = 1 << 10;
 
   private final RunOutput output;
   private final int shard;
@@ -45,16 +45,32 @@ public final class RunBuilder {
     segments++;
   }
 
-  public void add(long fingerprint) {
-    if (((start.rank() + count) & (Outline.FENCE_GAP - 1)) == 0) {
-      outline.addFence((int) fingerprint);
-      if (streaming != null && entries.count() >= STREAMED_AT_ONCE) {
+  /** Adds the next strings of the segment, by their hashes. */
+  public void add(long[] hashes, int from, int to, int shards) {
+    for (int next = from, end; next < to; next = end) {
+      int sinceFence = (int) (start.rank() + count) & (Outline.FENCE_GAP - 1);
+      if (sinceFence == 0) {
+        outline.addFence((int) KeyedHash.placeInRange(hashes[next], shards));
+      }
+      end = Math.min(to, next + Outline.FENCE_GAP - sinceFence);
+      addEntries(hashes, next, end, shards);
+      if (streaming != null) {
         streaming.drain(entries);
       }
     }
-    long entry = Pairs.of(fingerprint, count++);
-    sum += Digests.mix(entry);
-    entries.add(entry);
+  }
+
+  private void addEntries(long[] hashes, int from, int to, int shards) {
+    int shift = entries.count() - from;
+    long[] into = entries.extend(to - from);
+    long added = 0;
+    for (int i = from, rank = count; i < to; i++, rank++) {
+      long entry = Pairs.of(KeyedHash.placeInRange(hashes[i], shards), rank);
+      into[shift + i] = entry;
+      added += Digests.mix(entry);
+    }
+    sum += added;
+    count += to - from;
   }
 
   public void endSegment(long shardDigest) {

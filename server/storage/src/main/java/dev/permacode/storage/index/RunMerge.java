@@ -72,12 +72,18 @@ public final class RunMerge {
     return input;
   }
 
+  /** An entry that has changed since its input summed it leaves a sum that no run has. */
   private void takeBelow(long limit, Input input) {
-    for (long taken; (taken = input.scan.takeBelow(limit)) != RunScan.END; ) {
+    int from = slice.count();
+    long change = input.scan.takeBelow(limit, slice);
+    long[] entries = slice.extend(0);
+    for (int i = from, to = slice.count(); i < to; i++) {
+      long taken = entries[i];
       long entry = exact ? taken + input.firstPlace : inStretch(taken, input);
-      sum += Digests.mix(entry);
-      slice.add(entry);
+      change += Digests.mix(entry) - Digests.mix(taken);
+      entries[i] = entry;
     }
+    sum += change;
   }
 
   private static long inStretch(long entry, Input input) {

@@ -40,6 +40,7 @@ final class RunPage {
   int buckets;
   int lowsAt;
   private int valuesAt;
+  private int lowBits;
   private int valueBits;
   private boolean inPlace;
 
@@ -64,7 +65,8 @@ final class RunPage {
     count = (int) (counts >>> 32) & 0xFFFF;
     buckets = (int) (counts >>> 48);
     lowsAt = lowsAt(buckets, count);
-    valuesAt = lowsAt + count * run.header.lowBits();
+    lowBits = run.header.lowBits();
+    valuesAt = lowsAt + count * lowBits;
     valueBits = run.header.valueBits();
     inPlace = run.isInPlace();
   }
@@ -87,6 +89,16 @@ final class RunPage {
     return inPlace
         ? firstEntry + entry
         : (int) (bitsAt(valuesAt + entry * valueBits) & ((1L << valueBits) - 1));
+  }
+
+  /** Turns each entry's bucket into its pair of fingerprint and value. */
+  void completeEntries(long[] entries) {
+    long firstBucket = lowest >>> lowBits;
+    long lowMask = (1L << lowBits) - 1;
+    for (int i = 0, at = lowsAt; i < count; i++, at += lowBits) {
+      entries[i] =
+          Pairs.of((firstBucket + entries[i]) << lowBits | (bitsAt(at) & lowMask), valueOf(i));
+    }
   }
 
   /** Whether the checksum that follows the first {@code length} bytes is theirs. */

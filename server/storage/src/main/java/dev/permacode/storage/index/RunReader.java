@@ -30,11 +30,20 @@ public final class RunReader {
 
   /** Adds the pages that {@link #probe} will read. */
   public void want(Run run, long[] hashes, int[] keys, int from, int to, Ranges ranges) {
-    if (run.header.pages() <= (long) DENSE_PAGES * (to - from)) {
-      run.want(ranges, 0, run.header.pages());
-      return;
+    long lowest = RunPage.MAX_FINGERPRINT;
+    long highest = 0;
+    for (int i = from; i < to; i++) {
+      long fingerprint = KeyedHash.placeInRange(hashes[keys[i]], shards);
+      lowest = Math.min(lowest, fingerprint);
+      highest = Math.max(highest, fingerprint);
     }
     Outline outline = run.outline(copy);
+    if (((highest - lowest) * run.header.pages()) >> Integer.SIZE
+        < (long) DENSE_PAGES * (to - from - 1)) {
+      int first = outline.pageOf(lowest);
+      run.want(ranges, first, outline.pageOf(highest) + 1 - first);
+      return;
+    }
     for (int i = from; i < to; i++) {
       run.want(ranges, outline.pageOf(KeyedHash.placeInRange(hashes[keys[i]], shards)), 1);
     }
@@ -53,7 +62,7 @@ public final class RunReader {
           throw run.damaged("has changed in memory");
         }
         // Equal fingerprints may run on into the next pages.
-        for (; fingerprint == page.highest && number + 1 < run.header.pages(); ) {
+        while (fingerprint == page.highest && number + 1 < run.header.pages()) {
           probePage(hashes, keys, next, next + 1, matches);
           page.read(run, ++number);
         }

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  */
 public final class RunScan {
 
-  /** Follows the last entry, and sorts after all. */
+  /** Above every entry. */
   static final long END = Long.MAX_VALUE;
 
   private static final int PAGES_PER_READ = 512;
@@ -37,8 +37,8 @@ public final class RunScan {
 
   public static void check(Run run) {
     RunScan scan = new RunScan(run);
-    while (scan.takeBelow(END) != END) {
-      // The taking checks them.
+    while (scan.turnPage()) {
+      scan.take(scan.page.count);
     }
     scan.requireSound();
   }
@@ -60,19 +60,31 @@ public final class RunScan {
     return output.endRun(run.header);
   }
 
-  /** The next entry if it is below the limit, and otherwise {@link #END}. */
-  long takeBelow(long limit) {
-    if (next == page.count && !turnPage()) {
-      return END;
+  /** Adds the next entries to a list, as far as they are below the limit. Returns their sum. */
+  long takeBelow(long limit, Pairs into) {
+    long before = sum;
+    while (turnPage() && entries[next] < limit) {
+      int end = page.count;
+      while (entries[end - 1] >= limit) {
+        end--;
+      }
+      int at = into.count();
+      System.arraycopy(entries, next, into.extend(end - next), at, end - next);
+      take(end);
     }
-    long entry = entries[next];
-    if (entry >= limit) {
-      return END;
+    return sum - before;
+  }
+
+  private void take(int end) {
+    long mixed = 0;
+    long values = 0;
+    for (int i = next; i < end; i++) {
+      mixed += Digests.mix(entries[i]);
+      values += Pairs.second(entries[i]);
     }
-    next++;
-    sum += Digests.mix(entry);
-    valueSum += Pairs.second(entry);
-    return entry;
+    sum += mixed;
+    valueSum += values;
+    next = end;
   }
 
   private boolean turnPage() {
@@ -105,6 +117,20 @@ public final class RunScan {
   }
 
   private void decodePage() {
+    int count = decodeBuckets();
+    sound &= count == page.count && page.buckets == (count == 0 ? 0 : entries[count - 1] + 1);
+    page.completeEntries(entries);
+    long previous = Math.max(last, Pairs.of(page.lowest, 0));
+    long falls = 0;
+    for (int i = 0; i < count; i++) {
+      falls |= entries[i] - previous;
+      previous = entries[i];
+    }
+    sound &= falls >= 0 && Pairs.first(previous) <= page.highest;
+    last = previous;
+  }
+
+  private int decodeBuckets() {
     int count = 0;
     for (int at = RunPage.BUCKETS_AT; at < page.lowsAt; at += Long.SIZE) {
       long ones = page.bitsAt(at) & (-1L >>> Math.max(0, at + Long.SIZE - page.lowsAt));
@@ -112,20 +138,7 @@ public final class RunScan {
         entries[count] = at - RunPage.BUCKETS_AT + Long.numberOfTrailingZeros(ones) - 1L - count;
       }
     }
-    sound &= count == page.count && page.buckets == (count == 0 ? 0 : entries[count - 1] + 1);
-    int lowBits = run.header.lowBits();
-    long firstBucket = page.lowest >>> lowBits;
-    long previous = Math.max(last, Pairs.of(page.lowest, 0));
-    long falls = 0;
-    for (int i = 0; i < count; i++) {
-      long low = page.bitsAt(page.lowsAt + i * lowBits) & ((1L << lowBits) - 1);
-      long entry = Pairs.of((firstBucket + entries[i]) << lowBits | low, page.valueOf(i));
-      falls |= entry - previous;
-      entries[i] = entry;
-      previous = entry;
-    }
-    sound &= falls >= 0 && Pairs.first(previous) <= page.highest;
-    last = previous;
+    return count;
   }
 
   /** For when every entry has been taken, and the outline has been used. */

@@ -41,17 +41,29 @@ final class RunWriter {
   /** Takes entries, in any order, that all come after the earlier ones. */
   void drain(Pairs entries) {
     entries.sortFrom(0);
-    int entryBits = 1 + lowBits + valueBits;
-    for (int i = 0; i < entries.count(); i++) {
-      long entry = entries.get(i);
-      long buckets = bucketOf(entry) + 1;
-      // Only damaged strings are out of order, and their check is about to fail.
-      if (buckets <= 0 || buckets + (waitingCount + 1L) * entryBits > RunPage.ROOM_BITS) {
-        writePage(Pairs.first(entry));
-      }
-      waiting[waitingCount++] = entry;
+    for (int next = 0; (next = fillPage(entries, next)) < entries.count(); ) {
+      writePage(Pairs.first(entries.get(next)));
     }
     entries.clear();
+  }
+
+  /** Returns the first entry that doesn't fit. */
+  private int fillPage(Pairs entries, int from) {
+    int entryBits = 1 + lowBits + valueBits;
+    int count = waitingCount;
+    int next = from;
+    for (int room = RunPage.ROOM_BITS - (count + 1) * entryBits;
+        next < entries.count();
+        room -= entryBits, next++) {
+      long entry = entries.get(next);
+      // Only damaged strings are out of order, and their check is about to fail.
+      if (bucketOf(entry) < 0 || bucketOf(entry) >= room) {
+        break;
+      }
+      waiting[count++] = entry;
+    }
+    waitingCount = count;
+    return next;
   }
 
   private long bucketOf(long entry) {

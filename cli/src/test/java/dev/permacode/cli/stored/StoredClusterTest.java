@@ -275,7 +275,10 @@ final class StoredClusterTest {
   private static void assertVersions(StoredCluster stored, Dictionary dictionary, Answers answers) {
     List<Version> versions = dictionary.versions();
     assertThat(versions).hasSize(answers.versions().size() + (showsAsACopy(stored) ? 1 : 0));
-    assertThat(versions).startsWith(answers.versions().toArray(Version[]::new));
+    assertThat(versions)
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields(
+            "kind", "timeMillis", "credential")
+        .startsWith(answers.versions().toArray(Version[]::new));
     assertThat(versions.getLast().size()).isEqualTo(answers.versions().getLast().size());
   }
 

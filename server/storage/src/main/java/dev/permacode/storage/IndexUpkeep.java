@@ -40,6 +40,9 @@ public final class IndexUpkeep {
 
   private static final int MOST_SMALL_FILES = 16;
 
+  /** Beside longer strings any index is small, and each guess in a stretch reads much. */
+  private static final long SHORT_STRING_BYTES = 128;
+
   /** What goes into one file together, and about how many bytes that is. */
   private record Job(long bytes, Function<RunOutput, List<Run>> writing) {}
 
@@ -184,7 +187,7 @@ public final class IndexUpkeep {
         runs.stream()
             .filter(run -> !due.contains(run) && run.file().map(wasteful::contains).orElse(true))
             .map(List::of);
-    boolean compact = indexes.hasOutgrownCache();
+    boolean compact = indexes.hasOutgrownCache() && hasShortStrings(shard.chain());
     return Stream.concat(Stream.of(due), moved)
         .filter(inputs -> !inputs.isEmpty())
         .map(
@@ -192,6 +195,14 @@ public final class IndexUpkeep {
                 new Job(
                     inputs.stream().mapToLong(Run::bytes).sum(),
                     output -> List.of(RunMerge.merge(inputs, compact, output, pace))));
+  }
+
+  private static boolean hasShortStrings(Chain chain) {
+    return chain.links().stream()
+            .mapToLong(
+                link -> link.liveBytes() - SHORT_STRING_BYTES * link.count() - Pages.STORED_BYTES)
+            .sum()
+        <= 0;
   }
 
   /** Those that are mostly unused, and the smallest if there are many. */

@@ -138,7 +138,11 @@ final class Lookup {
   private void compareCells(Group group, Strings strings, long[] hashes, Outcome outcome) {
     for (int match = group.from; match < group.to; match++) {
       int key = keyOf(match);
-      outcome.accept(key, codeIn(group.ranks, cellOf(group, match, hashes), strings, hashes, key));
+      // Strings of one stretch that share a fingerprint have equal entries.
+      if (match == group.from || matches.get(match) != matches.get(match - 1)) {
+        outcome.accept(
+            key, codeIn(group.ranks, cellOf(group, match, hashes), strings, hashes, key));
+      }
     }
   }
 

@@ -20,7 +20,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -196,9 +195,12 @@ final class ShardBenchmark {
   }
 
   private void merge() {
-    for (Optional<Compaction> due;
-        (due = holdings.claimMerge(Compaction.MAX_FILE_BYTES, false)).isPresent(); ) {
-      due.get().run(scheduler, _ -> {});
-    }
+    holdings
+        .claimMerge(Compaction.MAX_FILE_BYTES, false)
+        .ifPresent(
+            due -> {
+              due.run(scheduler, _ -> {});
+              merge();
+            });
   }
 }

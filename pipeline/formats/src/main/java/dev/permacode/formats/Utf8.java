@@ -11,6 +11,15 @@ public final class Utf8 {
   /** Follows table 3-7 of the Unicode standard. The JDK's decoder would allocate for each value. */
   public static boolean isValid(byte[] bytes, int start, int length) {
     int end = start + length;
+    if (length >= Long.BYTES) {
+      long all = Bytes.getLong(bytes, end - Long.BYTES);
+      for (int at = start; at < end - Long.BYTES; at += Long.BYTES) {
+        all |= Bytes.getLong(bytes, at);
+      }
+      if ((all & HIGH_BITS) == 0) {
+        return true;
+      }
+    }
     for (int at = start; at < end; ) {
       if (at <= end - Long.BYTES && (Bytes.getLong(bytes, at) & HIGH_BITS) == 0) {
         at += Long.BYTES;

@@ -3,6 +3,7 @@ package dev.permacode.formats.parquet;
 import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.core.wire.ByteWriter;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Cursor;
 import dev.permacode.formats.Utf8;
@@ -12,13 +13,16 @@ import org.xerial.snappy.Snappy;
 
 /**
  * Pages of values, plain and in Snappy. Compressing random ids takes longer than all else and saves
- * little, so after a page like that the next ones are each stored as one literal.
+ * little, so unless a sample shrinks by a third, a page is stored as one literal.
  */
 final class ValueEncoder implements PageEncoder {
   /** A page ends once it has this many bytes. */
   private static final int FULL_BYTES = 512 << 10;
 
-  private static final int PAGES_BETWEEN_TRIES = 63;
+  private static final int PAGES_BETWEEN_TRIES = 15;
+
+  /** Snappy compresses this much at a time. */
+  private static final int SAMPLE_BYTES = 64 << 10;
 
   /** With four bytes of length. */
   private static final int LONG_LITERAL = 63 << 2;
@@ -28,6 +32,7 @@ final class ValueEncoder implements PageEncoder {
   private final Buffer content = new Buffer();
   private final Buffer compressed = new Buffer();
   private int pagesUntilTry;
+  private boolean pays = true;
 
   // The page that is being made.
   private int rows;
@@ -54,7 +59,7 @@ final class ValueEncoder implements PageEncoder {
     }
     int start = flags.prependTo(page, rows);
     return Page.of(
-        compress(page, start, end - start, compressed),
+        store(page, start, end - start),
         end - start,
         Page.Summary.ofValues(rows, flags.nulls(), text));
   }
@@ -78,6 +83,26 @@ final class ValueEncoder implements PageEncoder {
       end += Integer.BYTES + length;
     }
     return true;
+  }
+
+  private Slice store(byte[] page, int start, int length) {
+    if (length > SAMPLE_BYTES && pagesUntilTry-- == 0) {
+      pays = compress(page, start, SAMPLE_BYTES, compressed).remaining() < SAMPLE_BYTES * 2 / 3;
+      pagesUntilTry = PAGES_BETWEEN_TRIES;
+    }
+    return pays ? compress(page, start, length, compressed) : asLiteral(page, start, length);
+  }
+
+  private Slice asLiteral(byte[] page, int start, int length) {
+    ByteWriter header = new ByteWriter(16);
+    header.writeCount(length);
+    header.writeByte(LONG_LITERAL);
+    header.writeInt(length - 1);
+    byte[] first = header.toArray();
+    byte[] stored = compressed.atLeast(first.length + length);
+    System.arraycopy(first, 0, stored, 0, first.length);
+    System.arraycopy(page, start, stored, first.length, length);
+    return new Slice(stored, 0, first.length + length);
   }
 
   static Slice compress(byte[] page, int start, int length, Buffer room) {

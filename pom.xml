@@ -26,6 +26,7 @@
     <module>server/monitor</module>
     <module>pipeline/formats</module>
     <module>pipeline/files</module>
+    <module>pipeline/backup</module>
     <module>connectors/gateway</module>
     <module>cli</module>
     <module>client/shaded</module>

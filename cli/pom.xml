@@ -42,6 +42,11 @@
     </dependency>
     <dependency>
       <groupId>dev.permacode</groupId>
+      <artifactId>permacode-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.permacode</groupId>
       <artifactId>permacode-authority</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -31,6 +31,11 @@
     </dependency>
     <dependency>
       <groupId>dev.permacode</groupId>
+      <artifactId>permacode-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.permacode</groupId>
       <artifactId>permacode-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -67,6 +67,21 @@ final class S3Test extends Workbench {
   }
 
   @Test
+  void aBackupIsKeptThere() throws Exception {
+    List<String> values = users(5000, 0, 3000);
+    loadAndCheck(values);
+    run("backup", "--to", lake + "/backup").succeeded();
+    loadAndCheck(List.of("later"));
+    run("backup", "--to", lake + "/backup").succeeded();
+    run("restore", "--from", lake + "/backup", "--check-only").succeeded();
+    run("drop", "--confirm", dictionary).succeeded();
+
+    run("restore", "--from", lake + "/backup").succeeded();
+    run("resume").succeeded();
+    assertThat(loadAndCheck(values).get("new").asLong()).isZero();
+  }
+
+  @Test
   void cutConnectionsChangeNoCode() throws Exception {
     List<String> plain = users(500_000, 0, 100_000);
     List<String> packed = users(100_000, 0, 200_000);

@@ -46,11 +46,19 @@ abstract class ClientCommand implements Callable<Integer> {
     return () -> {};
   }
 
+  /** Does what was asked if that needs no cluster, and returns whether it did. */
+  boolean runOffline() throws IOException {
+    return false;
+  }
+
   abstract void run(Permacode permacode) throws IOException, InterruptedException;
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
     checkUsage();
+    if (runOffline()) {
+      return Exit.DONE;
+    }
     try (Closeable _ = beginOutput();
         Permacode permacode = connect()) {
       run(permacode);

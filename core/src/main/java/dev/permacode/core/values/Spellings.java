@@ -68,6 +68,12 @@ public record Spellings(@Tag(1) List<Spelling> all) {
     return strings > scanned() ? plus(List.of(Spelling.scanOf(strings))) : this;
   }
 
+  public Spellings scannedAtMost(long strings) {
+    return scanned() <= strings
+        ? this
+        : new Spellings(all.stream().filter(it -> it.scanned() == 0).toList()).withScanned(strings);
+  }
+
   /** Without the varieties that are only junk among so many strings. */
   Spellings withoutRare(long strings) {
     List<Variety> rare =

@@ -26,4 +26,5 @@ public record CatalogSnapshot(
     @Tag(20) long witness,
     @Tag(55) List<RuleRecord> rules,
     @Tag(31) StoredPosition lastResumeAt,
-    @Tag(400) List<Hold> holds) {}
+    @Tag(400) List<Hold> holds,
+    @Tag(600) List<UnfinishedRestore> restores) {}

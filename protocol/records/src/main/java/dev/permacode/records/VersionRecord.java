@@ -2,7 +2,9 @@ package dev.permacode.records;
 
 import dev.permacode.core.Digests;
 import dev.permacode.core.protocol.Change;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.protocol.Version;
@@ -10,6 +12,7 @@ import dev.permacode.core.wire.Tag;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One committed version: the only thing that turns positions in segments into codes. It lists only
@@ -46,7 +49,7 @@ public record VersionRecord(
   }
 
   /** An operator's word: the codes after the parent's, up to the word's, are never given out. */
-  public static VersionRecord resume(Head parent, Command.Resume word) {
+  public static VersionRecord resume(Head parent, Command.Resume word, long era) {
     return new VersionRecord(
         Kind.RESUME,
         StoredHead.of(parent),
@@ -58,11 +61,25 @@ public record VersionRecord(
         new int[0],
         new int[0],
         new long[0],
-        word.era(),
+        era,
         Math.max(0, word.after() - parent.size()),
         new long[0],
         word.timeMillis(),
         word.credential());
+  }
+
+  /** For one from outside the catalog. */
+  public boolean fits(DictionarySpec spec) {
+    return counts.length == shards.length
+        && shardDigests.length == shards.length
+        && retired >= 0
+        && retired < Lineage.CODE_LIMIT
+        && IntStream.range(0, shards.length)
+            .allMatch(
+                i ->
+                    counts[i] > 0
+                        && shards[i] > (i == 0 ? -1 : shards[i - 1])
+                        && shards[i] < spec.shards());
   }
 
   public Version version() {

@@ -26,6 +26,7 @@ class SchemaTest {
           SeenVersionsRecord.class,
           MilestoneRecord.class,
           WitnessEntry.class,
+          BackupManifest.class,
           CheckTimes.class,
           PackDirectory.class,
           IndexDirectory.class,

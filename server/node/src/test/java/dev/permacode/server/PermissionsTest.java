@@ -14,6 +14,7 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.NodeRequest.Forward;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
+import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.core.wire.Codec;
@@ -39,12 +40,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class PermissionsTest {
   private static final String READS =
-      "Describe ListDictionaries Revision Latest ListVersions Locate Status Probe Encode Decode";
+      "Describe ListDictionaries Revision Latest ListVersions Locate Status Probe Encode Decode ReadLabels";
   private static final String LOADS =
       READS + " Begin Report Queue Survey Withdraw Offer Resolve Bundle";
   private static final String ADMINISTERS =
       LOADS
-          + " Create Alter Rename Drop PlanImport Drain Init GiveUp Resume Upgrade Verify ListFiles CheckFile";
+          + " Create Alter Rename Drop PlanImport Drain Init GiveUp Resume Upgrade Verify ListFiles CheckFile"
+          + " ReadRecords BeginRestore ContinueRestore Salvage Feed";
 
   private static final Map<Class<?>, Object> PLAIN_VALUES =
       Map.of(
@@ -86,7 +88,8 @@ class PermissionsTest {
       }
       assertThat(letThrough).containsExactlyInAnyOrder(allowed.split(" ", -1));
 
-      var large = new NodeRequest.Salvage(1, 1, new long[100_000], new int[100_000], false);
+      var large =
+          new NodeRequest.Copy(1, new StagingId(1, 1), new int[200_000], new int[200_000], 1);
       assertThat(isDenied(client, at, large)).isTrue();
       for (byte service : new byte[] {RaftConsensus.SERVICE, 99}) {
         assertThatThrownBy(client.call(at, new byte[] {service, 0, 0})::get)

@@ -6,7 +6,7 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
 
 /** Works out a shard's digest from its strings and codes alone, trusting nothing else. */
-final class SegmentProof {
+public final class SegmentProof {
   private final DictionarySpec spec;
   private final KeyedHash hash;
   private final int shard;
@@ -17,7 +17,7 @@ final class SegmentProof {
   private int count;
   private boolean wellFormed = true;
 
-  SegmentProof(DictionarySpec spec, int shard, long parentDigest) {
+  public SegmentProof(DictionarySpec spec, int shard, long parentDigest) {
     this.spec = spec;
     this.hash = spec.hash();
     this.shard = shard;
@@ -25,7 +25,7 @@ final class SegmentProof {
   }
 
   /** Adds the strings {@code from} to {@code to}, which are at least one. */
-  void add(Strings strings, long[] hashes, int from, int to) {
+  public void add(Strings strings, long[] hashes, int from, int to) {
     int last = to - 1;
     boolean inOrder =
         count == 0 || KeyedHash.compare(previousHash, previous, 0, hashes[from], strings, from) < 0;
@@ -44,7 +44,7 @@ final class SegmentProof {
   }
 
   /** The strings in the segment so far. */
-  int count() {
+  public int count() {
     return count;
   }
 
@@ -52,14 +52,14 @@ final class SegmentProof {
     return shardDigest;
   }
 
-  void endSegment(long firstCode) {
+  public void endSegment(long firstCode) {
     shardDigest = Digests.extendShard(shardDigest, firstCode, count, segmentDigest);
     segmentDigest = 0;
     count = 0;
   }
 
   /** Whether every segment was in order, in its shard, and ended at this digest. */
-  boolean proves(long expectedDigest) {
+  public boolean proves(long expectedDigest) {
     return wellFormed && count == 0 && shardDigest == expectedDigest;
   }
 }

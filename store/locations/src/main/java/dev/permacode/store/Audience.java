@@ -9,6 +9,7 @@ package dev.permacode.store;
 public record Audience(int mode, int group) {
   private static final int ANY_GROUP = -1;
   public static final Audience EVERYONE = new Audience(0666, ANY_GROUP);
+  public static final Audience OWNER = new Audience(0600, ANY_GROUP);
 
   /** Those who are certainly in both. */
   public Audience and(Audience other) {

@@ -70,6 +70,18 @@ final class WitnessPlants {
               "test HousekeepingTest aDropInAnOldCatalogDeletesNothingWhileTheNewestCanBePutBack",
               new Edit("server.replica.Drops", "isFinal || !it.wasStopped()", "true")),
           new Plant(
+              "a restore goes on in its original's era",
+              "test BackupTest aRestoreGoesOnAboveItsOriginalsCodesInAHistoryOfItsOwn",
+              new Edit("server.catalog.VersionLog", "spec.isRestored()", "false")),
+          new Plant(
+              "a restore is resumed below another cluster's codes",
+              "test BackupTest aNewClusterLearnsTheHighestCodeFromTheOldOnesWitness",
+              new Edit(KEEPER, "spec.isRestored()", "false")),
+          new Plant(
+              "a restore ends without a majority",
+              "test BackupTest aRestoreWithoutAMajorityIsOfNoUseUntilItIsRunAgain",
+              new Edit("server.leader.Restores", "!hasMajority || isWell(node)", "isWell(node)")),
+          new Plant(
               "the word on a missing witness opens every dictionary",
               "test WitnessTest theWordOnOneDictionaryDoesNotVouchForAnother",
               new Edit(

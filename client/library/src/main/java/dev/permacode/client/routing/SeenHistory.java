@@ -56,12 +56,17 @@ public final class SeenHistory {
   /** The version with the highest code that the state folder tells of, and this history lacks. */
   public static Optional<Head> highestLost(
       ClientContext context, DictionarySpec spec, Lineage history) {
-    Map<String, Sighting> stored =
-        context
-            .state()
-            .map(disk -> new StateFile(context.scheduler(), disk, spec.identity()).read())
-            .orElse(Map.of());
-    return history.highestLostOf(headsAt(context, stored).filter(it -> it.version() > 0).toList());
+    // A restored dictionary answers for its original's codes too.
+    return history.highestLostOf(
+        Stream.of(spec.identity(), spec.originalIdentity())
+            .distinct()
+            .flatMap(
+                identity ->
+                    context.state().stream()
+                        .map(disk -> new StateFile(context.scheduler(), disk, identity).read()))
+            .flatMap(stored -> headsAt(context, stored))
+            .filter(it -> it.version() > 0)
+            .toList());
   }
 
   private static Stream<Head> headsAt(ClientContext context, Map<String, Sighting> stored) {

@@ -33,7 +33,10 @@ public record DictionaryInfo(
     HELD,
     /** It may have lost versions. */
     @Tag(2)
-    STOPPED;
+    STOPPED,
+    /** It can be neither read nor loaded until its restore has finished. */
+    @Tag(3)
+    RESTORING;
 
     @Override
     public String toString() {

@@ -70,6 +70,16 @@ public record DictionarySpec(
         id, name, seed, count, replicas, hashBits, firstCode, origin, formerNames);
   }
 
+  /** The same numbering, for a restore. */
+  public DictionarySpec restoredAs(long newId, String newName, int newReplicas) {
+    return new DictionarySpec(
+        newId, newName, seed, shards, newReplicas, hashBits, firstCode, origin, List.of());
+  }
+
+  public boolean isRestored() {
+    return id != origin;
+  }
+
   public DictionarySpec renamed(String next) {
     List<String> former = Stream.concat(formerNames.stream(), Stream.of(name)).toList();
     return new DictionarySpec(

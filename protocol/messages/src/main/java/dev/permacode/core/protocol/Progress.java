@@ -13,10 +13,15 @@ public record Progress(
     @Tag(2) Head head,
     @Tag(3) long lastAttempt,
     @Tag(4) long[] openAttempts,
-    @Tag(5) boolean inDoubt) {
+    @Tag(5) boolean inDoubt,
+    @Tag(600) boolean isRestoring) {
+  public Progress(
+      long dictionary, Head head, long lastAttempt, long[] openAttempts, boolean inDoubt) {
+    this(dictionary, head, lastAttempt, openAttempts, inDoubt, false);
+  }
 
   public Progress doubted() {
-    return new Progress(dictionary, head, lastAttempt, openAttempts, true);
+    return new Progress(dictionary, head, lastAttempt, openAttempts, true, isRestoring);
   }
 
   public boolean isClosedThrough(long attempt) {

@@ -12,6 +12,8 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.records.Frame;
+import dev.permacode.records.RuleRecord;
 import dev.permacode.records.VersionRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -91,7 +93,9 @@ public final class Facts {
   }
 
   private DictionaryInfo.State stateOf(long dictionary) {
-    if (catalog.closure(dictionary).isPresent()) {
+    if (catalog.isRestoring(dictionary)) {
+      return DictionaryInfo.State.RESTORING;
+    } else if (catalog.closure(dictionary).isPresent()) {
       return DictionaryInfo.State.STOPPED;
     }
     return catalog.hold(dictionary).isPresent()
@@ -105,6 +109,7 @@ public final class Facts {
     return catalog.read(
         dictionary,
         log -> {
+          catalog.refuseIfRestoring(dictionary);
           if (!evenIfStopped) {
             catalog.refuseIfClosed(dictionary);
           }
@@ -134,6 +139,7 @@ public final class Facts {
 
   public Reply.Versions versions(CatalogRequest.ListVersions request) {
     catalog.requireNamed(request.dictionary(), request.name());
+    catalog.refuseIfRestoring(request.dictionary());
     List<Version> versions = new ArrayList<>();
     int entries = 0;
     for (long version = request.from();
@@ -179,6 +185,23 @@ public final class Facts {
     Lineage lineage = catalog.lineage(request.dictionary());
     return new Reply.Changes(
         changes, changes.isEmpty() ? lineage : lineage.through(changes.getLast().head()));
+  }
+
+  public Reply.Records records(CatalogRequest.ReadRecords request) {
+    RuleRecord rules = catalog.read(request.dictionary(), log -> log.rules.saved());
+    if (!catalog.knows(request.dictionary(), request.through())) {
+      throw request.through().notInThisHistory();
+    }
+    List<byte[]> frames = new ArrayList<>();
+    int entries = 0;
+    for (long version = request.from();
+        version <= request.through().version() && hasRoom(frames, entries);
+        version++) {
+      VersionRecord record = record(request.dictionary(), version);
+      frames.add(Frame.encode(VersionRecord.class, record));
+      entries += record.shards().length;
+    }
+    return new Reply.Records(Frame.encode(RuleRecord.class, rules), frames);
   }
 
   private static boolean hasRoom(List<?> versions, int entries) {

@@ -18,6 +18,9 @@ public final class LostHistory {
   public static final String WITNESS_REPLACED =
       "The cluster has done without the witness that it had, on an operator's word. If no disk was restored, run 'permacode resume --nothing-lost'.";
 
+  static final String RESTORED =
+      "It was restored from a backup, and more codes may have been given since that.";
+
   static final String ON_COPIES =
       "The catalog runs on copies of its folders, which may be old. If nothing was loaded since, run 'permacode resume --nothing-lost'.";
 

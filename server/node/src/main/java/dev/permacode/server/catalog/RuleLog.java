@@ -86,6 +86,22 @@ final class RuleLog {
         mostlyKnownLoads);
   }
 
+  /** Later rules hold from that version on, since under an older one an id could get two codes. */
+  void restoreThrough(RuleRecord saved, long version) {
+    restore(saved);
+    Rule newest = now().rule();
+    if (rules.lastKey() > version) {
+      rules.tailMap(version).clear();
+      put(version, newest);
+    }
+  }
+
+  /** The strings that follow these will be others than were surveyed. */
+  void limitSurveyTo(long count) {
+    surveyed = Math.min(surveyed, count);
+    spellings = spellings.scannedAtMost(count);
+  }
+
   void restore(RuleRecord saved) {
     saved.terms().forEach(term -> put(term.after(), term.rule().toRule()));
     revision = saved.revision();

@@ -96,7 +96,7 @@ final class VersionLog {
             commit.shards(),
             commit.counts(),
             extended,
-            commit.era(),
+            ownEra(commit.era()),
             plan.map(Hold.Plan::retired).orElse(0L),
             plan.map(Hold.Plan::lastListed).orElse(new long[0]),
             commit.timeMillis(),
@@ -105,6 +105,15 @@ final class VersionLog {
     if (commit.values().spelled()) {
       rules.survey(count(commit.parent()), count(head()), commit.values().spellings());
     }
+  }
+
+  void append(Command.Resume word) {
+    append(VersionRecord.resume(head(), word, ownEra(word.era())));
+  }
+
+  /** One leader may commit to a dictionary, and then to a restore of its earlier version. */
+  private long ownEra(long leaders) {
+    return spec.isRestored() ? Digests.fold(leaders, spec.id()) | 1 : leaders;
   }
 
   void append(VersionRecord record) {

@@ -5,7 +5,6 @@ import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.protocol.AlteredRule;
-import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
@@ -13,7 +12,6 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
-import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.records.Closure;
 import dev.permacode.records.Command;
@@ -44,8 +42,14 @@ final class Resumptions {
 
   /**
    * The catalog must be current, and the nodes heard. A witness that is missing is given up too.
+   *
+   * @param highestElsewhere the highest code of its original, or of any other restore of that
    */
-  Reply.Resumed resume(Layout layout, CatalogRequest.Resume request, boolean witnessIsMissing) {
+  Reply.Resumed resume(
+      Layout layout,
+      CatalogRequest.Resume request,
+      boolean witnessIsMissing,
+      long highestElsewhere) {
     if (request.nothingLost()) {
       pulses.sightings.refuseIfChangesAreLost();
     }
@@ -63,7 +67,7 @@ final class Resumptions {
           Math.max(
               closure.map(Closure::highestCode).orElse(0L),
               pulses.sightings.highestLostCode(dictionary));
-      LostHistory.requireAbove(highest, request.name(), after);
+      LostHistory.requireAbove(Math.max(highest, highestElsewhere), request.name(), after);
       LostHistory.requireSizeCovered(request, layout.spec(), before.head());
       Optional<AlteredRule> lostRule = catalog.lostRule(dictionary);
       if (lostRule.isPresent() && !request.oldRule()) {
@@ -155,21 +159,8 @@ final class Resumptions {
   }
 
   private BitSet prove(IntStream nodes, IntFunction<NodeRequest<Reply.Proved>> request) {
-    Topology topology = catalog.topology();
-    List<Call<Reply.Proved>> calls =
-        nodes
-            .filter(pulses::isUp)
-            .mapToObj(node -> office.call(topology, node, request.apply(node)))
-            .toList();
-    Deadline deadline = new Deadline(office.scheduler, PATIENCE);
     BitSet proved = new BitSet();
-    for (Call<Reply.Proved> call : calls) {
-      try {
-        Arrays.stream(call.await(deadline.left()).shards()).forEach(proved::set);
-      } catch (PermacodeException anotherNodeMayHaveIt) {
-        // A shard that none has is named.
-      }
-    }
+    Proofs.gather(office, pulses, nodes, request).values().forEach(proved::or);
     return proved;
   }
 

@@ -5,11 +5,14 @@ import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.WitnessState;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Dropped;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.Fork;
 import dev.permacode.server.witness.Standing;
 import dev.permacode.server.witness.Witness;
+import dev.permacode.server.witness.WitnessFiles;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * Keeps the witness up with the catalog, and holds back what may not be told until it is. One task
@@ -274,6 +278,25 @@ final class WitnessKeeper {
   /** By the last check. */
   void refuseNameOfALostOne(String name, long origin) {
     round.refuseNameOfALostOne(name, origin);
+  }
+
+  /**
+   * Of the other dictionaries with its origin: dropped, lost, or before its restore in any cluster.
+   */
+  long highestCodeOfTwins(DictionarySpec spec) {
+    List<Reached> seen =
+        spec.isRestored() && catalog.hold(spec.id()).isPresent()
+            ? witness.files().map(WitnessFiles::ofEveryCluster).orElse(List.of())
+            : round.carried();
+    return LongStream.concat(
+            seen.stream()
+                .filter(it -> it.origin() == spec.origin() && it.dictionary() != spec.id())
+                .mapToLong(it -> it.head().size()),
+            catalog.topology().dropped().stream()
+                .filter(it -> it.origin() == spec.origin())
+                .mapToLong(Dropped::highestCode))
+        .max()
+        .orElse(0);
   }
 
   /** Tries the witness first, since an idle leader doesn't. */

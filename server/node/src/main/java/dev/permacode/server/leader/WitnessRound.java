@@ -203,6 +203,10 @@ final class WitnessRound {
         .formatted(witness, what, lost.name(), lost.head().size());
   }
 
+  List<Reached> carried() {
+    return gone;
+  }
+
   /** A dictionary that has codes already can't go on above the lost one's. */
   void refuseNameOfALostOne(String name, long origin) {
     for (Reached lost : gone) {

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -174,7 +175,13 @@ final class Repair {
     List<Integer> sources = sourcesOf(gap.shard());
     try {
       for (int source = 0, misses = 0; !writer.isComplete(); ) {
-        Strings strings = read(sources.get(source), gap.shard(), writer, false);
+        Strings strings =
+            misses == 0 && readsBackup(gap.shard())
+                ? shards.backup.read(gap.shard(), writer)
+                : new Strings();
+        if (strings.count() == 0) {
+          strings = read(sources.get(source), gap.shard(), writer, false);
+        }
         if (strings.count() == 0 && misses + 1 == sources.size()) {
           strings = readUnconfirmed(sources, gap.shard(), writer);
         }
@@ -192,9 +199,12 @@ final class Repair {
           writer.add(strings);
           machine.throttle().rest(shards.layout(), gap.shard(), code, start);
           fetched.addAndGet(strings.count());
+          shards.backup.copied.addAndGet(strings.count());
           misses = 0;
         } else if (++misses < sources.size()) {
           source = (source + 1) % sources.size();
+        } else if (shards.backup.isRestoring) {
+          return;
         } else {
           trouble =
               "It can't repair shard %d of '%s': no running node has code %d. Start the shard's other nodes."
@@ -211,6 +221,15 @@ final class Repair {
     } finally {
       underWay.remove(gap.shard());
     }
+  }
+
+  /** Only one holder does, and the others copy from it, so that the backup is read once. */
+  private boolean readsBackup(int shard) {
+    return shards.backup.isRestoring
+        && Arrays.stream(shards.layout().holdersOf(shard))
+            .filter(node -> !machine.membership().isFailing(node))
+            .findFirst()
+            .equals(OptionalInt.of(machine.membership().id()));
   }
 
   /** The disk may have yet to see the file's last blocks, and loads write beside it. */

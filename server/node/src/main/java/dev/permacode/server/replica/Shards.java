@@ -46,6 +46,7 @@ final class Shards {
   final DictionarySpec spec;
   final Holdings holdings;
   final History history;
+  final BackupFeed backup;
 
   /** Raised when shards that were behind may have got further. */
   final Signal advanced;
@@ -79,6 +80,7 @@ final class Shards {
     this.spec = layout.spec();
     this.history = new History(machine, spec);
 
+    this.backup = new BackupFeed(machine.scheduler());
     this.advanced = new Signal(machine.scheduler());
     this.following = new Permits(machine.scheduler(), 1);
     int[] placed = placed(layout, machine.membership().id());
@@ -170,6 +172,7 @@ final class Shards {
   /** Notes a version that the leader says is committed, for shards that are behind to aim at. */
   synchronized void aimAt(Progress progress) {
     announced = progress.head().version();
+    backup.isRestoring = progress.isRestoring();
     if (progress.inDoubt()) {
       // That catalog may lack the later ones, and a repair that asked for them would get nothing.
       confirmed = Math.min(confirmed, announced);

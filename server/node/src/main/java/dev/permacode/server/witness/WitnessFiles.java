@@ -109,6 +109,15 @@ public final class WitnessFiles {
     }
   }
 
+  public List<Reached> ofEveryCluster() {
+    return store.names().stream()
+        .filter(WitnessFiles::isOne)
+        .map(WitnessFiles::clusterOf)
+        .distinct()
+        .flatMap(cluster -> read(cluster, 0).reached().stream())
+        .toList();
+  }
+
   /** Returns false if the file has gone. One that is damaged is left out. */
   private boolean fetch(String name, Map<String, WitnessEntry> into) {
     WitnessEntry entry = known.get(name);

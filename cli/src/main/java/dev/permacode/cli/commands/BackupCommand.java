@@ -1,0 +1,43 @@
+package dev.permacode.cli.commands;
+
+import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.Summary;
+import dev.permacode.cli.support.ProgressLine;
+import dev.permacode.cli.support.Words;
+import dev.permacode.client.Permacode;
+import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(description = "Back up a dictionary's latest version, while loads go on.")
+final class BackupCommand extends DictionaryCommand {
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "DIR|URL",
+      description = "An empty folder, or this dictionary's backup, which gets only what is new.")
+  String to = "";
+
+  @Override
+  void checkUsage() {
+    UsageException.check(!to.isEmpty(), "--to is empty.");
+  }
+
+  @Override
+  void run(Permacode permacode) throws IOException {
+    Location folder = invocation.location(to);
+    cluster.firstAnswer(permacode::list);
+    Summary done;
+    try (ProgressLine progress = new ProgressLine()) {
+      done =
+          BackupRun.backUp(
+              permacode, name, folder, (count, total) -> progress.show("Backing up", count, total));
+    }
+    printer.print(
+        done,
+        "%s has version %d of %s. This run added %s."
+            .formatted(to, done.version(), name, Words.counted(done.strings(), "string")));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.permacode.cli.commands;
+
+import dev.permacode.backup.Backup;
+import dev.permacode.backup.RestoreRun;
+import dev.permacode.backup.Summary;
+import dev.permacode.cli.support.ProgressLine;
+import dev.permacode.cli.support.Words;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.pipeline.support.UsageException;
+import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    description =
+        "Make a dictionary from a backup. It serves reads at once, and takes loads after 'permacode resume DICT'.")
+final class RestoreCommand extends DictionaryCommand {
+  @Option(names = "--from", required = true, paramLabel = "DIR|URL", description = "The backup.")
+  String from = "";
+
+  @Option(names = "--version", paramLabel = "V", description = "Default: the backup's newest.")
+  @Nullable Long version;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "R",
+      description = "Default: as many as it had, or as the cluster has nodes if that is fewer.")
+  @Nullable Integer replicas;
+
+  @Option(
+      names = "--check-only",
+      description = "Only read and check the whole backup. It needs no cluster.")
+  boolean checkOnly;
+
+  @Override
+  void checkUsage() {
+    UsageException.check(!from.isEmpty(), "--from is empty.");
+    UsageException.check(version == null || version >= 0, "Versions count from 0.");
+    UsageException.check(replicas == null || replicas > 0, "--replicas must be at least 1.");
+  }
+
+  private Backup open() throws IOException {
+    return Backup.open(
+        invocation.location(from),
+        version == null ? OptionalLong.empty() : OptionalLong.of(version));
+  }
+
+  @Override
+  boolean runOffline() throws IOException {
+    if (checkOnly) {
+      Summary found;
+      try (ProgressLine progress = new ProgressLine()) {
+        found =
+            open()
+                .check(
+                    new SystemScheduler(),
+                    (count, total) -> progress.show("Checking", count, total));
+      }
+      printer.print(
+          found,
+          "The backup is whole. It has version %d of %s, with %s."
+              .formatted(
+                  found.version(), found.dictionary(), Words.counted(found.strings(), "string")));
+    }
+    return checkOnly;
+  }
+
+  @Override
+  void run(Permacode permacode) throws IOException {
+    Backup backup = open();
+    cluster.firstAnswer(permacode::list);
+    int copies = replicas != null ? replicas : fitting(backup.replicas(), permacode.status());
+    Summary done;
+    try (ProgressLine progress = new ProgressLine()) {
+      done =
+          RestoreRun.restore(
+              permacode,
+              backup,
+              name,
+              copies,
+              (count, total) -> progress.show("Restoring", count, total));
+    }
+    printer.print(
+        done,
+        "Restored version %1$d of %2$s (highest code: %3$d, replicas: %4$d). Import any codes that were given since, and then run 'permacode resume %2$s'."
+            .formatted(done.version(), name, done.size(), permacode.dictionary(name).replicas()));
+  }
+
+  /**
+   * A voter that has yet to join counts, so that a cluster which is starting is not taken as small.
+   */
+  private static int fitting(int wanted, ClusterStatus status) {
+    long nodes =
+        Stream.concat(
+                status.nodes().stream()
+                    .filter(node -> !node.draining())
+                    .map(ClusterStatus.NodeStatus::address),
+                status.absentVoters().stream())
+            .distinct()
+            .count();
+    return nodes == 0 ? wanted : (int) Math.min(wanted, nodes);
+  }
+}

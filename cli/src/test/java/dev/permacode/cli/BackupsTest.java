@@ -1,0 +1,101 @@
+package dev.permacode.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Backups and restores, as docs/backups.md tells of them. */
+final class BackupsTest extends Workbench {
+  @Test
+  void aDestroyedClustersDictionaryGoesOnInASmallerOne() throws Exception {
+    List<String> first = users(300_000, 0, 200_000);
+    long backedUp;
+    try (TestCluster old = TestCluster.of(3)) {
+      create(old, new Model(), "--shards", 2);
+      loadAndCheck(first);
+      cli.run("bitmap", "load-1", "--out", "monday").succeeded();
+      assertThat(run("backup", "--to", "b", "--json").json().get("strings").asLong())
+          .isEqualTo(model.size());
+      long added = loadAndCheck(users(1000, 199_000, 201_000)).get("new").asLong();
+      assertThat(run("backup", "--to", "b", "--json").json().get("strings").asLong())
+          .isEqualTo(added);
+      assertThat(run("backup", "--to", "b", "--json").json().get("bytes").asLong()).isZero();
+      backedUp = model.size();
+      loadAndCheck(List.of("late"));
+    }
+    assertThat(
+            Cli.in(folder)
+                .run("restore", dictionary, "--from", "b", "--check-only", "--json")
+                .json()
+                .get("strings")
+                .asLong())
+        .isEqualTo(backedUp);
+
+    try (TestCluster next = TestCluster.of(1)) {
+      cli = next.cli(folder);
+      assertThat(run("restore", "--from", "b").succeeded().out()).contains("replicas: 1");
+      run("decode", "load-1", "--out", "back").succeeded();
+      assertThat(lines("back/load-1.txt")).isEqualTo(first);
+      run("verify").succeeded();
+      run("load", "load-3.txt").failed(1, "restored", "permacode resume");
+
+      run("resume", "--after", model.size()).succeeded();
+      run("load", write("next.txt", List.of("late", first.getFirst())), "--out", "tuesday")
+          .succeeded();
+      assertThat(lines("tuesday/next.txt"))
+          .containsExactly(Long.toString(model.size() + 1), model.code(first.getFirst()));
+      cli.run("bitmap", "tuesday", "--out", "bits").succeeded();
+      assertThat(cli.run("count", "monday", "bits").succeeded().out().strip())
+          .isEqualTo(Long.toString(first.stream().distinct().count() + 1));
+      run("decode", "load-3", "--out", "wrong").failed(1, "different histories");
+    }
+  }
+
+  @Test
+  void aBackupThatIsUnfinishedOrDamagedIsNeverTakenForWhole(TestCluster cluster) throws Exception {
+    create(cluster, new Model(), "--shards", 1);
+    loadAndCheck(List.of("ann", "bob"));
+    run("backup", "--to", "load-1").failed(1, "has other files");
+    run("backup", "--to", "b").succeeded();
+    Files.delete(folder.resolve("b/00000001.manifest"));
+    run("restore", "--from", "b", "--check-only").failed(1, "no finished backup");
+    run("backup", "--to", "b").succeeded();
+    assertThat(filesIn("b")).hasSize(3);
+    run("restore", "--from", "b").failed(1, "exists already");
+    run("restore", "--from", "b", "--version", 2).failed(1, "no version 2");
+
+    Path part = folder.resolve("b").resolve(filesIn("b").getFirst());
+    byte[] sound = Files.readAllBytes(part);
+    Files.delete(part);
+    run("backup", "--to", "b").failed(1, "files have gone");
+    byte[] damaged = sound.clone();
+    damaged[damaged.length - 1] ^= 1;
+    Files.write(part, damaged);
+    run("restore", "--from", "b", "--check-only").failed(1, "is damaged");
+    run("drop", "--confirm", dictionary).succeeded();
+    run("restore", "--from", "b").failed(1, "is damaged");
+    run("decode", "load-1", "--out", "early").failed(1, "being restored");
+
+    Files.write(part, sound);
+    run("restore", "--from", "b").succeeded();
+    run("resume").succeeded();
+    loadAndCheck(List.of("bob", "cy"));
+    run("backup", "--to", "b").succeeded();
+
+    run("drop", "--confirm", dictionary).succeeded();
+    run("restore", "--from", "b", "--version", 1).succeeded();
+    run("backup", "--to", "b").failed(1, "another history");
+    create(cluster, new Model());
+    run("backup", "--to", "b").failed(1, "another dictionary");
+    run("backup", "--to", "empty").succeeded();
+    run("drop", "--confirm", dictionary).succeeded();
+    run("restore", "--from", "empty").succeeded();
+  }
+}

@@ -1,0 +1,158 @@
+package dev.permacode.backup;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.records.BackupManifest;
+import dev.permacode.records.RuleRecord;
+import dev.permacode.records.VersionRecord;
+import dev.permacode.store.Location;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** A finished backup, as far as one of its versions. It needs no cluster. */
+public final class Backup {
+  /** Where a block is, and the rank in its shard of its first string. */
+  private record Placed(String part, long offset, BackupManifest.Block block, long rank) {}
+
+  final DictionarySpec spec;
+  final RuleRecord rules;
+  final List<VersionRecord> versions;
+  final Head head;
+
+  private final BackupFolder folder;
+  private final List<Segments> shards;
+  private final List<NavigableMap<Long, Placed>> blocks;
+
+  private Backup(BackupFolder folder, List<BackupManifest> runs, OptionalLong wanted) {
+    this.folder = folder;
+    this.spec = runs.getLast().spec().toSpec();
+    this.rules = runs.getLast().rules();
+    long newest = runs.getLast().head().version();
+    long version = wanted.orElse(newest);
+    if (version < 0 || version > newest) {
+      throw new PermacodeException(
+          Kind.NOT_FOUND,
+          "The backup has no version %d; its newest is %d.".formatted(version, newest));
+    }
+    List<VersionRecord> all = runs.stream().flatMap(run -> run.versions().stream()).toList();
+    if (!headAfter(all).equals(runs.getLast().head().toHead())) {
+      throw folder.damaged("some of its versions have gone");
+    }
+    this.versions = all.subList(0, (int) version);
+    this.head = headAfter(versions);
+    this.shards = Segments.byShard(spec, versions);
+    this.blocks =
+        Stream.<NavigableMap<Long, Placed>>generate(TreeMap::new).limit(spec.shards()).toList();
+    runs.forEach(run -> run.parts().forEach(this::place));
+  }
+
+  /** Reads its manifests. With no version, it takes the newest. */
+  public static Backup open(Location from, OptionalLong version) {
+    BackupFolder folder = new BackupFolder(from);
+    if (folder.lastRun() == 0) {
+      throw new PermacodeException(Kind.NOT_FOUND, from + " has no finished backup.");
+    }
+    List<BackupManifest> runs = new ArrayList<>();
+    for (int run = folder.lastRun();
+        runs.isEmpty() || runs.getLast().versions().size() < runs.getLast().head().version();
+        run--) {
+      runs.add(folder.manifest(run));
+    }
+    return new Backup(folder, runs.reversed(), version);
+  }
+
+  private Head headAfter(List<VersionRecord> records) {
+    Head reached = spec.emptyHead();
+    for (VersionRecord record : records) {
+      if (!record.parent().toHead().equals(reached) || !record.fits(spec)) {
+        throw folder.damaged(
+            "what follows version " + reached.version() + " is from another backup");
+      }
+      reached = record.version().head();
+    }
+    return reached;
+  }
+
+  private void place(BackupManifest.Part part) {
+    long offset = 0;
+    for (BackupManifest.Block block : part.blocks()) {
+      NavigableMap<Long, Placed> shard = blocks.get(block.shard());
+      long rank =
+          shard.isEmpty() ? 0 : shard.lastKey() + shard.lastEntry().getValue().block().count();
+      shard.put(rank, new Placed(part.name(), offset, block, rank));
+      offset += block.length();
+    }
+  }
+
+  /** As many as the dictionary had. */
+  public int replicas() {
+    return spec.replicas();
+  }
+
+  long strings() {
+    return shards.stream().mapToLong(Segments::count).sum();
+  }
+
+  private byte[] read(Placed placed) {
+    return folder.block(placed.part(), placed.offset(), placed.block());
+  }
+
+  /** The block that has this code's string. */
+  NodeRequest.Supply supply(int shard, long code) {
+    long rank = shards.get(shard).rankOf(code);
+    Placed placed =
+        Optional.ofNullable(blocks.get(shard).floorEntry(rank))
+            .map(Map.Entry::getValue)
+            .filter(it -> rank < it.rank() + it.block().count())
+            .orElseThrow(() -> wrongStringsIn(shard));
+    return new NodeRequest.Supply(code, (int) (rank - placed.rank()), read(placed));
+  }
+
+  /** Reads every string, and holds it and its code against the versions' digests. */
+  public Summary check(Scheduler scheduler, Watcher watcher) {
+    long total = strings();
+    AtomicLong done = new AtomicLong();
+    AtomicLong bytes = new AtomicLong();
+    watcher.watch(() -> Math.min(done.get(), total), total);
+    scheduler.parallel(
+        spec.shards(),
+        2 * scheduler.parallelism(),
+        shard -> {
+          Segments.Check check = shards.get(shard).new Check(0);
+          Strings strings = new Strings();
+          for (Iterator<Placed> rest = blocks.get(shard).values().iterator();
+              !check.isComplete(); ) {
+            if (!rest.hasNext()) {
+              throw wrongStringsIn(shard);
+            }
+            Placed placed = rest.next();
+            strings.clear();
+            PackedBlock.unpack(read(placed), strings);
+            if (strings.count() != placed.block().count() || !check.add(strings)) {
+              throw wrongStringsIn(shard);
+            }
+            done.addAndGet(strings.count());
+            bytes.addAndGet(placed.block().length());
+          }
+        });
+    return Summary.of(spec, head, total, bytes.get());
+  }
+
+  private PermacodeException wrongStringsIn(int shard) {
+    return folder.damaged("the strings of shard " + shard + " are not those that were committed");
+  }
+}

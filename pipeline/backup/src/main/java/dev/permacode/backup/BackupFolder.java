@@ -1,0 +1,170 @@
+package dev.permacode.backup;
+
+import dev.permacode.core.Bytes;
+import dev.permacode.core.FileErrors;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.records.BackupManifest;
+import dev.permacode.records.Frame;
+import dev.permacode.store.Audience;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The files of a backup, none of which ever changes. Run N writes N-RANDOM.strings, as many as it
+ * needs, and then N.manifest.
+ */
+final class BackupFolder {
+  private static final String LABEL = "permacode-backup";
+  private static final String MANIFEST = ".manifest";
+  private static final String PART = ".strings";
+  private static final Pattern OWN_FILE =
+      Pattern.compile("([0-9]{8})(\\.manifest|-[0-9a-f]{16}\\.strings)");
+
+  /** They hold every value, and the seed. */
+  private static final Audience READERS = Audience.OWNER;
+
+  private interface Access<T> {
+    T call() throws IOException;
+  }
+
+  private final Location folder;
+  private final Set<String> names;
+
+  BackupFolder(Location folder) {
+    this.folder = folder;
+    this.names = access(folder::names);
+  }
+
+  private <T> T access(Access<T> work) {
+    try {
+      return work.call();
+    } catch (IOException e) {
+      throw new PermacodeException(
+          Kind.UNAVAILABLE,
+          "Can't use the backup %s: %s.".formatted(folder, FileErrors.reason(e)),
+          e);
+    }
+  }
+
+  /** 0 if no run has finished. */
+  int lastRun() {
+    return names.stream()
+        .filter(name -> name.endsWith(MANIFEST))
+        .mapToInt(BackupFolder::runOf)
+        .max()
+        .orElse(0);
+  }
+
+  private static int runOf(String name) {
+    Matcher own = OWN_FILE.matcher(name);
+    return own.matches() ? Integer.parseInt(own.group(1)) : 0;
+  }
+
+  long fileCount() {
+    return names.stream().filter(name -> runOf(name) > 0).count();
+  }
+
+  private static String nameOf(int run, String ending) {
+    return String.format(Locale.ROOT, "%08d%s", run, ending);
+  }
+
+  BackupManifest manifest(int run) {
+    Location file = folder.resolve(nameOf(run, MANIFEST));
+    byte[] frame =
+        access(
+            () -> {
+              try (InputStream in = Channels.newInputStream(file.open())) {
+                return in.readAllBytes();
+              }
+            });
+    return Frame.decode(BackupManifest.class, frame, file.toString());
+  }
+
+  byte[] block(String part, long offset, BackupManifest.Block block) {
+    if (runOf(part) == 0) {
+      throw damaged("a manifest names a file that is not its own");
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(block.length());
+    boolean isWhole =
+        access(
+            () -> {
+              try (SeekableByteChannel in = folder.resolve(part).open().position(offset)) {
+                while (bytes.hasRemaining() && in.read(bytes) >= 0) {}
+                return !bytes.hasRemaining();
+              }
+            });
+    if (!isWhole || Bytes.checksum(bytes.array(), 0, block.length()) != block.checksum()) {
+      throw damaged(part + " has changed, or is cut short");
+    }
+    return bytes.array();
+  }
+
+  PermacodeException damaged(String how) {
+    return PermacodeException.damaged("The backup %s is damaged: %s.".formatted(folder, how));
+  }
+
+  /** Makes an empty folder a backup's. */
+  void claim() {
+    if (names.contains(LABEL)) {
+      return;
+    } else if (names.stream()
+        .anyMatch(
+            name -> runOf(name) == 0 && !name.startsWith(".") && !name.equals("lost+found"))) {
+      throw PermacodeException.invalid(
+          folder + " has other files. Give each dictionary's backup a folder of its own.");
+    }
+    access(() -> folder.resolve(LABEL).create(READERS, new byte[0]));
+  }
+
+  /** Returns its name. */
+  String addPart(int run, long random, byte[] blocks) {
+    String name = nameOf(run, "-%016x%s".formatted(random, PART));
+    access(() -> folder.resolve(name).create(READERS, blocks));
+    return name;
+  }
+
+  /** Returns false if another run has taken the number. */
+  boolean addManifest(int run, BackupManifest manifest) {
+    byte[] frame = Frame.encode(BackupManifest.class, manifest);
+    boolean isNew =
+        access(
+            () -> {
+              folder.flush();
+              boolean created = folder.resolve(nameOf(run, MANIFEST)).create(READERS, frame);
+              folder.flush();
+              return created;
+            });
+    return isNew || Arrays.equals(frame, Frame.encode(BackupManifest.class, manifest(run)));
+  }
+
+  /** Deletes what other tries at that run have left, none of which can finish now. */
+  void deleteLeftovers(int run, BackupManifest finished) {
+    Set<String> kept =
+        finished.parts().stream().map(BackupManifest.Part::name).collect(Collectors.toSet());
+    for (String name : names) {
+      if (runOf(name) == run && name.endsWith(PART) && !kept.contains(name)) {
+        access(
+            () -> {
+              folder.resolve(name).delete();
+              return name;
+            });
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return folder.toString();
+  }
+}

@@ -1,0 +1,160 @@
+package dev.permacode.backup;
+
+import dev.permacode.client.Permacode;
+import dev.permacode.client.routing.ClientContext;
+import dev.permacode.client.routing.ShardMap;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Topology;
+import dev.permacode.records.Frame;
+import dev.permacode.records.RuleRecord;
+import dev.permacode.records.VersionRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** Gives a cluster a backup's version records, and then whichever blocks its nodes ask for. */
+public final class RestoreRun {
+  private static final int PAGE_BYTES = 256 << 10;
+  private static final int MOST_FEEDS_PER_NODE = 16;
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  private final ClientContext context;
+  private final Scheduler scheduler;
+  private final ShardMap shardMap;
+  private final Backup backup;
+  private final Deadline stalled;
+  private final AtomicLong bytes = new AtomicLong();
+
+  /** By each node that is being fed, how many strings it has stored. */
+  private final Map<Integer, Long> copied = new ConcurrentHashMap<>();
+
+  /** Fails if the backup can't be read. */
+  private final CompletableFuture<Boolean> over = new CompletableFuture<>();
+
+  private RestoreRun(ShardMap shardMap, Backup backup) {
+    this.context = shardMap.context;
+    this.scheduler = context.scheduler();
+    this.shardMap = shardMap;
+    this.backup = backup;
+    this.stalled = context.newDeadline();
+  }
+
+  /**
+   * Returns once the dictionary serves reads. Its loads are then held. After a failure nobody can
+   * use it, and the same call carries on from where that one stopped.
+   */
+  public static Summary restore(
+      Permacode cluster, Backup backup, String name, int replicas, Watcher watcher) {
+    ClientContext context = cluster.context();
+    DictionarySpec spec = backup.spec.restoredAs(context.scheduler().randomLong(), name, replicas);
+    byte[] rules = Frame.encode(RuleRecord.class, backup.rules);
+    Topology topology = context.ask(new CatalogRequest.BeginRestore(spec, backup.head, rules));
+    RestoreRun run = new RestoreRun(new ShardMap(context, topology), backup);
+    try {
+      return run.run(watcher);
+    } catch (PermacodeException e) {
+      throw e.kind() == Kind.NOT_FOUND
+          ? e
+          : new PermacodeException(
+              e.kind(),
+              "%s Run the restore again to carry on, or drop '%s'.".formatted(e.getMessage(), name),
+              e);
+    } finally {
+      run.over.complete(true);
+    }
+  }
+
+  private Summary run(Watcher watcher) {
+    long total = backup.strings() * shardMap.spec.replicas();
+    watcher.watch(() -> Math.min(total, copied.values().stream().mapToLong(it -> it).sum()), total);
+    for (Reply.Restoring state = proceed(List.of()); !state.waitingFor().isEmpty(); ) {
+      feedNewHolders();
+      List<byte[]> page = recordsAfter(state.version());
+      if (page.isEmpty()) {
+        pause(state);
+      } else {
+        stalled.restart();
+      }
+      state = proceed(page);
+    }
+    return Summary.of(shardMap.spec, backup.head, backup.strings(), bytes.get());
+  }
+
+  private Reply.Restoring proceed(List<byte[]> records) {
+    return context.ask(new CatalogRequest.ContinueRestore(shardMap.spec.id(), records));
+  }
+
+  private List<byte[]> recordsAfter(long version) {
+    List<byte[]> page = new ArrayList<>();
+    for (int next = (int) version, size = 0;
+        next < backup.versions.size() && size < PAGE_BYTES;
+        next++) {
+      page.add(Frame.encode(VersionRecord.class, backup.versions.get(next)));
+      size += page.getLast().length;
+    }
+    return page;
+  }
+
+  private void pause(Reply.Restoring state) {
+    if (scheduler.await(over, PAUSE)) {
+      scheduler.join(over);
+    } else if (stalled.passed()) {
+      throw PermacodeException.unavailable(
+          "The restore makes no progress. " + state.waitingFor() + " See 'permacode status'.");
+    }
+    shardMap.refreshSoon();
+  }
+
+  private void feedNewHolders() {
+    int[] nodes = shardMap.layout().nodes();
+    int feeds = Math.clamp(2L * scheduler.parallelism() / nodes.length, 2, MOST_FEEDS_PER_NODE);
+    for (int node : nodes) {
+      if (copied.putIfAbsent(node, 0L) == null) {
+        IntStream.range(0, feeds).forEach(_ -> scheduler.execute(() -> feed(node)));
+      }
+    }
+  }
+
+  private void feed(int node) {
+    try {
+      for (Optional<NodeRequest.Supply> supply = Optional.empty(); !over.isDone(); ) {
+        supply =
+            handOver(node, supply)
+                .filter(it -> it.code() != 0)
+                .map(it -> backup.supply(it.shard(), it.code()));
+        supply.ifPresent(it -> bytes.addAndGet(it.block().length));
+      }
+    } catch (RuntimeException unreadable) {
+      over.completeExceptionally(unreadable);
+    }
+  }
+
+  private Optional<Reply.Wanted> handOver(int node, Optional<NodeRequest.Supply> supply) {
+    try {
+      Reply.Wanted next =
+          shardMap.call(node, new NodeRequest.Feed(shardMap.spec.id(), supply)).await(PATIENCE);
+      if (!Objects.equals(copied.put(node, next.copied()), next.copied())) {
+        stalled.restart();
+      }
+      return Optional.of(next);
+    } catch (PermacodeException anotherHolderTakesOver) {
+      scheduler.sleep(PAUSE);
+      return Optional.empty();
+    }
+  }
+}

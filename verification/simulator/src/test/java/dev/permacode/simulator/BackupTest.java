@@ -1,0 +1,208 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.backup.Backup;
+import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.RestoreRun;
+import dev.permacode.backup.Summary;
+import dev.permacode.backup.Watcher;
+import dev.permacode.client.Loaded;
+import dev.permacode.client.Mark;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.DictionaryInfo;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.ValueKind;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.world.Drive;
+import dev.permacode.store.LocalFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups and restores, beside loads and faults. */
+class BackupTest extends ScriptedCluster {
+  @TempDir Path folder;
+
+  BackupTest() {
+    super(new Scene(1, 4, 3, 5, 1 << 30, true));
+  }
+
+  private Summary backUp(Permacode client) {
+    return BackupRun.backUp(client, IDS, new LocalFile(folder), Watcher.NONE);
+  }
+
+  private Summary restoreAs(Permacode client, String name, OptionalLong version) {
+    return RestoreRun.restore(
+        client, Backup.open(new LocalFile(folder), version), name, 3, Watcher.NONE);
+  }
+
+  private Summary restoreNewest(Permacode client) {
+    return restoreAs(client, IDS, OptionalLong.empty());
+  }
+
+  private Mark mark() {
+    return call(it -> it.dictionary(IDS).latest().mark());
+  }
+
+  /** Loads new strings, and notes their codes. */
+  private static long loadInto(Permacode client, String prefix, Map<String, Long> codes) {
+    List<String> rows = IntStream.range(0, 30).mapToObj(row -> prefix + "-" + row).toList();
+    Loaded loaded = client.dictionary(IDS).load(Strings.of(rows));
+    IntStream.range(0, rows.size()).forEach(i -> codes.put(rows.get(i), loaded.codes().get(i)));
+    return loaded.result().size();
+  }
+
+  private void crashOneSoon(Random random, int millis) {
+    scene.world.runFor(Duration.ofMillis(random.nextInt(millis)));
+    Host victim = scene.host(random.nextInt(4));
+    victim.losePower();
+    scene.world.runFor(Duration.ofMillis(random.nextInt(3000)));
+    victim.startIfDown();
+  }
+
+  @Test
+  void everyCodeSurvivesBackupsAndRestoresAmongLoadsAndCrashes() {
+    scene.world.allowLoggedErrors(false);
+    Random random = new Random(1);
+    Map<String, Long> codes = new TreeMap<>();
+    create("other");
+    for (int round = 0; round < 15; round++) {
+      String prefix = "round-" + round;
+      List<CompletableFuture<Long>> loads =
+          IntStream.range(0, 3)
+              .mapToObj(
+                  each -> scene.new Client().start(it -> loadInto(it, prefix + "-" + each, codes)))
+              .toList();
+      scene.world.runFor(Duration.ofMillis(random.nextInt(60)));
+      CompletableFuture<Summary> backup = scene.new Client().start(this::backUp);
+      crashOneSoon(random, 20);
+      long kept = scene.finish(backup).join().size();
+      long highest = loads.stream().mapToLong(it -> scene.finish(it).join()).max().orElseThrow();
+      scene.awaitStatus(status -> status.problems().isEmpty());
+      call(it -> it.drop(IDS));
+
+      CompletableFuture<Summary> restore = scene.new Client().start(this::restoreNewest);
+      CompletableFuture<Long> beside = scene.new Client().start(it -> load(it, "other", prefix));
+      crashOneSoon(random, 600);
+      assertThat(scene.finish(restore).join().size()).isEqualTo(kept);
+      assertThat(scene.finish(beside)).isCompletedWithValue(round + 1L);
+
+      List<String> values = List.copyOf(codes.keySet());
+      Codes found = call(it -> it.dictionary(IDS).latest().find(Strings.of(values)));
+      assertThat(IntStream.range(0, values.size()).mapToObj(i -> found.array()[i]))
+          .containsExactlyElementsOf(
+              codes.values().stream().map(code -> code <= kept ? code : 0).toList());
+      codes.values().removeIf(code -> code > kept);
+      call(it -> it.resume(IDS, highest));
+      scene.awaitStatus(status -> status.problems().isEmpty());
+    }
+    assertThat(codes).hasSizeBetween(30, 15 * 90 - 30);
+  }
+
+  @Test
+  void aRestoreGoesOnAboveItsOriginalsCodesInAHistoryOfItsOwn() {
+    call(it -> it.dictionary(IDS).load("first", Strings.of(List.of("apple"))));
+    Mark backedUp = mark();
+    call(this::backUp);
+    load(IDS, "banana");
+    Mark later = mark();
+    assertThat(failure(Kind.EXISTS, it -> restoreAs(it, "twin", OptionalLong.empty())))
+        .contains("already, as 'ids'");
+    call(it -> it.drop(IDS));
+
+    call(this::restoreNewest);
+    call(this::restoreNewest);
+    assertThat(mark()).isEqualTo(backedUp);
+    assertThat(failure(Kind.HALTED, it -> load(it, IDS, "cherry"))).contains("restored");
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS))).contains("up to 2");
+    call(it -> it.resume(IDS, 2));
+
+    assertThat(load(IDS, "banana")).isEqualTo(3);
+    assertThat(mark().mixesWith(backedUp)).isTrue();
+    assertThat(mark().mixesWith(later)).isFalse();
+    assertThat(
+            call(it -> it.dictionary(IDS).load("first", Strings.of(List.of("apple"))))
+                .result()
+                .version())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void aNewClusterLearnsTheHighestCodeFromTheOldOnesWitness() {
+    load(IDS, "apple");
+    call(this::backUp);
+    load(IDS, "banana");
+    restore(cluster.hosts().stream().map(_ -> Drive.Image.EMPTY).toList());
+    call(
+        it -> {
+          it.init(it.initUnlessKnown().orElseThrow());
+          return true;
+        });
+
+    call(this::restoreNewest);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS))).contains("up to 2");
+  }
+
+  @Test
+  void anOriginalThatComesBackIsHeldToItsRestoresCodes() {
+    load(IDS, "apple");
+    call(this::backUp);
+    List<Drive.Image> old = scene.copyDisks();
+    call(it -> it.drop(IDS));
+    call(this::restoreNewest);
+    call(it -> it.resume(IDS));
+    assertThat(load(IDS, "banana")).isEqualTo(2);
+    restore(old);
+
+    failure(Kind.HALTED, it -> load(it, IDS, "cherry"));
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 1))).contains("up to 2");
+  }
+
+  @Test
+  void aRestoreWithoutAMajorityIsOfNoUseUntilItIsRunAgain() {
+    call(it -> scene.load(it.dictionary(IDS)));
+    call(this::backUp);
+    call(it -> it.drop(IDS));
+    Backup backup = Backup.open(new LocalFile(folder), OptionalLong.empty());
+    Function<Permacode, Summary> onAllFour =
+        it -> RestoreRun.restore(it, backup, IDS, 4, Watcher.NONE);
+    scene.host(2).losePower();
+    scene.host(3).losePower();
+
+    assertThat(failure(Kind.UNAVAILABLE, onAllFour)).contains("n3:7000", "again");
+    assertThat(call(Permacode::list).getFirst().state()).isEqualTo(DictionaryInfo.State.RESTORING);
+    failure(Kind.HALTED, it -> it.dictionary(IDS).latest());
+    failure(Kind.HALTED, it -> it.dictionary(IDS).at(1));
+    failure(Kind.HALTED, it -> it.resume(IDS, 1000));
+    failure(Kind.HALTED, it -> load(it, IDS, "apple"));
+
+    restore(scene.copyDisks());
+    call(onAllFour);
+    assertThat(call(it -> it.dictionary(IDS).verify(1)).problems()).isEmpty();
+  }
+
+  @Test
+  void anEarlierVersionIsRestoredUnderTheNewestRule() {
+    load(IDS, "7");
+    load(IDS, "8");
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.INTEGER)));
+    call(this::backUp);
+    call(it -> it.drop(IDS));
+
+    assertThat(call(it -> restoreAs(it, IDS, OptionalLong.of(1))).size()).isEqualTo(1);
+    call(it -> it.resume(IDS, 2));
+    assertThat(load(IDS, "007")).isEqualTo(1);
+  }
+}

@@ -72,6 +72,11 @@ public final class Checks {
     return PackCheck.findDamage(holdings, chain);
   }
 
+  /** The same for the index files. A damaged one is built again, so there is nothing to report. */
+  public void renewDamagedIndexes(LongConsumer pace) {
+    holdings.indexes().checkOnDisk(pace);
+  }
+
   /** For when there is no other copy: the error may have passed, or the file been put back. */
   public void reconsiderDamage() {
     PackCheck.reconsider(holdings);

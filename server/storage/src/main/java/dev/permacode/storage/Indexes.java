@@ -19,9 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -139,6 +141,27 @@ final class Indexes {
           run -> run.equals(bad) || (bad.file().isPresent() && run.file().equals(bad.file())));
     }
     noteChange();
+  }
+
+  /** Gives up the files that have rotted on the disk, before a search needs them. */
+  void checkOnDisk(LongConsumer pace) {
+    for (IndexFile file : usage().keySet()) {
+      List<Run> inUse = runsIn(file);
+      try {
+        if (!inUse.isEmpty()) {
+          file.checkOnDisk(cache, inUse, pace);
+        }
+      } catch (DamagedRun e) {
+        // One that a merge has replaced meanwhile is gone for a good reason.
+        if (!runsIn(file).isEmpty()) {
+          drop(e);
+        }
+      }
+    }
+  }
+
+  private List<Run> runsIn(IndexFile file) {
+    return runs().filter(run -> run.file().equals(Optional.of(file))).toList();
   }
 
   /** For a search of so many keys. It first builds any missing runs that are worth their time. */

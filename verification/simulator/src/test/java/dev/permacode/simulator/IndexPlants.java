@@ -13,16 +13,31 @@ final class IndexPlants {
               new Edit("storage.SlabReader", "readOne(ordinal).equal(0, strings, index)", "true")),
           new Plant(
               "R4 a miss is worked out once",
+              "test WrongIndexTest aBitFlipsInOneSearch",
               new Edit("storage.SecondSearch", "if (found) {", "if (false) {")),
           new Plant(
               "R4 a new index is let out whatever its check says",
+              "test WrongIndexTest aBitFlipsAsItIsWritten",
               new Edit("storage.index.IndexFileWriter", "kept.forEach(RunScan::check);", "")),
           new Plant(
               "R4 an index that was found on disk proves a miss unchecked",
+              "test WrongIndexTest everyStoredCopyIsWrongUnderItsChecksum",
               new Edit(
                   "storage.index.IndexFile",
                   "!name.endsWith(ending(cache.disk().modified(name)))",
                   "false")),
+          new Plant(
+              "R4 an index's pages are read unchecked",
+              "test WrongIndexTest bothSearchesWouldReadOneBadPage",
+              new Edit(
+                  "storage.index.RunPage",
+                  "Bytes.getInt(bytes, length) == checksum(bytes, length, salt, number)",
+                  "true")),
+          new Plant(
+              "R4 the index of another history is used",
+              "test WrongIndexTest everyStoredCopyIsOfAnotherHistory",
+              new Edit(
+                  "storage.ShardIndex", "SlabCheck.passesThrough(spec, ranks, shared)", "true")),
           new Plant(
               "a restart puts the scrub off",
               new Edit(

@@ -122,8 +122,7 @@ final class Scrub {
   }
 
   private List<Item> allItems() {
-    return Stream.concat(sharedItems().stream(), holdings().flatMap(h -> itemsOf(h, _ -> true)))
-        .toList();
+    return Stream.concat(sharedItems().stream(), holdings().flatMap(Scrub::allItemsOf)).toList();
   }
 
   private List<Item> sharedItems() {
@@ -142,12 +141,25 @@ final class Scrub {
   }
 
   private Stream<Item> itemsOf(Replica replica) {
-    return Stream.concat(sharedItems().stream(), itemsOf(replica.shards.holdings, _ -> true));
+    return Stream.concat(sharedItems().stream(), allItemsOf(replica.shards.holdings));
   }
 
   private static Stream<Item> itemsOf(Holdings holdings, Predicate<PackFile> chosen) {
     return holdings.files().stream()
         .filter(chosen)
         .map(p -> new Item(p.name(), p.size(), pace -> holdings.checks().findDamage(p, pace)));
+  }
+
+  private static Stream<Item> allItemsOf(Holdings holdings) {
+    long packBytes = holdings.files().stream().mapToLong(PackFile::size).sum();
+    Item indexes =
+        new Item(
+            holdings.spec().identity() + "-indexes",
+            holdings.bytes() - packBytes,
+            pace -> {
+              holdings.checks().renewDamagedIndexes(pace);
+              return Optional.empty();
+            });
+    return Stream.concat(itemsOf(holdings, _ -> true), Stream.of(indexes));
   }
 }

@@ -1,12 +1,16 @@
 package dev.permacode.storage.index;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Disk;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.Frame;
 import dev.permacode.records.IndexDirectory;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.CachedFile;
+import dev.permacode.storage.cache.Priority;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * An immutable file of runs, of any of one dictionary's shards, and then a {@link Frame} that holds
@@ -16,6 +20,8 @@ import java.util.List;
 public final class IndexFile {
 
   public static final String SUFFIX = ".index";
+
+  private static final int PAGES_PER_CHECK = 2048;
 
   final CachedFile bytes;
 
@@ -57,6 +63,38 @@ public final class IndexFile {
 
   void noteRenamed(String to) {
     name = to;
+  }
+
+  /** Reads the pages of some of its runs as a restart would: by its name, and from the disk. */
+  public void checkOnDisk(Cache cache, List<Run> runs, LongConsumer pace) {
+    try (Disk.File stored = cache.disk().openUncached(name)) {
+      for (Run run : runs) {
+        for (int first = 0; first < run.header.pages(); first += PAGES_PER_CHECK) {
+          byte[] pages =
+              new byte[Math.min(PAGES_PER_CHECK, run.header.pages() - first) * RunPage.BYTES];
+          long position = run.position() + (long) first * RunPage.BYTES;
+          pace.accept(pages.length);
+          cache.inTurn(
+              Priority.UPKEEP, pages.length, () -> stored.read(position, pages, 0, pages.length));
+          requireSound(run, first, pages);
+        }
+      }
+    } catch (PermacodeException e) {
+      if (e.kind() != PermacodeException.Kind.DAMAGED && cache.disk().list().contains(name)) {
+        throw e;
+      }
+      throw runs.getFirst().damaged("can't be read");
+    }
+  }
+
+  private static void requireSound(Run run, int first, byte[] pages) {
+    for (int at = 0; at < pages.length; at += RunPage.BYTES) {
+      byte[] page = Arrays.copyOfRange(pages, at, at + RunPage.BYTES);
+      if (!RunPage.isSound(
+          page, RunPage.CHECKSUM_AT, run.header.salt(), first + at / RunPage.BYTES)) {
+        throw run.damaged("has a bad page");
+      }
+    }
   }
 
   public long size() {

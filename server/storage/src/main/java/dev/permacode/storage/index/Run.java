@@ -155,14 +155,10 @@ public final class Run {
 
   /** For bytes that have failed their checksum, which may be right on the disk. */
   void readAgain(long offset, byte[] into, int length) {
-    forget(offset, length);
-    read(offset, into, 0, length);
-  }
-
-  void forget(long offset, long length) {
     if (file != null) {
       file.bytes.forget(position + offset, length);
     }
+    read(offset, into, 0, length);
   }
 
   public DamagedRun damaged(String fault) {

@@ -43,11 +43,6 @@ public final class RunScan {
     scan.requireSound();
   }
 
-  public static void checkOnDisk(Run run) {
-    run.forget(0, run.bytes());
-    check(run);
-  }
-
   /** Writes the run as it is. */
   static Run copy(Run run, RunOutput output, LongConsumer pace) {
     RunScan scan = new RunScan(run);

@@ -160,7 +160,7 @@ public final class Compaction {
         .filter(
             file ->
                 file.file().hasDamagedSlab()
-                    || (MergePolicy.mayBeFull(file) && rebased.contains(file.file())))
+                    || (MergePolicy.isFull(file) && rebased.contains(file.file())))
         .findFirst()
         .map(List::of)
         .orElseGet(() -> MergePolicy.choose(files, room));

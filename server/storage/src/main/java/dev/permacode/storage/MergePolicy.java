@@ -2,6 +2,7 @@ package dev.permacode.storage;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Chooses pack files to merge. Eight neighbours of about one size become one, until a file is
@@ -17,12 +18,12 @@ final class MergePolicy {
 
   private static final long SMALLEST_SIZE = 256 << 10;
 
-  /**
-   * No merge writes more than this, or than one of so many parts of all the files if that is more.
-   */
   private static final long MERGE_BYTES = 256 << 20;
 
-  private static final int PARTS = 256;
+  /** Past so many files, a few full ones are merged for each few that are added. */
+  private static final int MOST_FILES = 256;
+
+  private static final int FULL_FAN_IN = 4;
 
   /** A file, with the bytes in it that are still in use. */
   record Candidate<F>(F file, long bytes, long liveBytes) {}
@@ -31,13 +32,12 @@ final class MergePolicy {
 
   /** From files in version order, those to merge now; the cheapest merge comes first. */
   static <F> List<Candidate<F>> choose(List<Candidate<F>> files, long maxBytes) {
-    long all = files.stream().mapToLong(Candidate::liveBytes).sum();
-    long cap = Math.max(MERGE_BYTES, all / PARTS);
-    List<Candidate<F>> chosen = List.of();
+    List<Candidate<F>> chosen = smallestNeighbours(files, maxBytes);
     for (int start = 0, end = 0; end <= files.size(); end++) {
-      if (end == files.size() || files.get(end).liveBytes() > cap / 2) {
+      if (end == files.size() || isFull(files.get(end))) {
         List<Candidate<F>> due =
-            dueAmong(files.subList(start, end), end < files.size(), cap, maxBytes);
+            dueAmong(
+                files.subList(start, end), end < files.size(), Math.min(MERGE_BYTES, maxBytes));
         chosen = due.isEmpty() ? chosen : due;
         start = end + 1;
       }
@@ -52,19 +52,30 @@ final class MergePolicy {
         .toList();
   }
 
+  /** None unless there are too many files. */
+  private static <F> List<Candidate<F>> smallestNeighbours(
+      List<Candidate<F>> files, long maxBytes) {
+    return IntStream.rangeClosed(FULL_FAN_IN, files.size() > MOST_FILES ? files.size() : 0)
+        .mapToObj(end -> files.subList(end - FULL_FAN_IN, end))
+        .filter(some -> isFull(some.getLast()) && liveBytes(some) <= maxBytes)
+        .min(Comparator.comparingLong(MergePolicy::liveBytes))
+        .orElse(List.of());
+  }
+
+  private static <F> long liveBytes(List<Candidate<F>> files) {
+    return files.stream().mapToLong(Candidate::liveBytes).sum();
+  }
+
   /** Among neighbours that are not full. No more can join those that come before a full file. */
   private static <F> List<Candidate<F>> dueAmong(
-      List<Candidate<F>> files, boolean closed, long cap, long maxBytes) {
-    List<Candidate<F>> oldest = within(files.reversed(), cap).reversed();
-    if (oldest.size() > 1
-        && (closed || oldest.size() < files.size())
-        && within(oldest, maxBytes).size() == oldest.size()) {
-      return oldest;
+      List<Candidate<F>> files, boolean closed, long maxBytes) {
+    if (closed && within(files, maxBytes).size() > 1) {
+      return within(files, maxBytes);
     }
     List<Candidate<F>> chosen = List.of();
     for (int start = 0, end; start < files.size(); start = end) {
       end = endOfTier(files, start);
-      List<Candidate<F>> due = dueIn(files.subList(start, end), Math.min(cap, maxBytes));
+      List<Candidate<F>> due = dueIn(files.subList(start, end), maxBytes);
       chosen = due.isEmpty() ? chosen : due;
     }
     return chosen;
@@ -84,8 +95,8 @@ final class MergePolicy {
     return file.bytes() > SMALLEST_SIZE + file.liveBytes();
   }
 
-  static boolean mayBeFull(Candidate<?> file) {
-    return file.liveBytes() > MERGE_BYTES / 2;
+  static boolean isFull(Candidate<?> file) {
+    return file.liveBytes() > MERGE_BYTES / FAN_IN;
   }
 
   /** Whether a quarter of it is unused. */

@@ -69,14 +69,14 @@ class MergePolicyTest {
         int at = files.indexOf(chosen.getFirst());
         assertThat(chosen).hasSizeGreaterThan(1).isEqualTo(files.subList(at, at + chosen.size()));
         long merged = chosen.stream().mapToLong(Candidate::liveBytes).sum();
-        assertThat(merged).isLessThanOrEqualTo(Math.max(256 << 20, loaded / 256));
+        assertThat(merged).isLessThanOrEqualTo(Math.max(256 << 20, loaded / 48));
         files.removeAll(chosen);
         files.add(at, new Candidate<>(chosen.getLast().file(), merged, merged));
         rewritten += merged;
       }
       mostFiles = Math.max(mostFiles, files.size());
     }
-    assertThat(mostFiles).isLessThan(50 + (int) Math.min(1024, loaded / (128 << 20)));
+    assertThat(mostFiles).isLessThan((int) Math.min(260, 50 + loaded / (16 << 20)));
     // The newest megabyte or so is rewritten every few loads, however small they are.
     assertThat(rewritten).isLessThan(8 * loaded + VERSIONS * (256L << 10));
   }

@@ -26,6 +26,11 @@ public final class Pairs {
     return (int) pair & Integer.MAX_VALUE;
   }
 
+  /** What a pair adds to a sum that any one changed bit changes. It is worked out very often. */
+  static long term(long pair) {
+    return pair ^ (pair >>> 29);
+  }
+
   void add(long pair) {
     if (count == pairs.length) {
       pairs = Arrays.copyOf(pairs, 4 * count);

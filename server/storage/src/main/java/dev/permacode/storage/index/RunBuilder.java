@@ -1,6 +1,5 @@
 package dev.permacode.storage.index;
 
-import dev.permacode.core.Digests;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.records.StoredRun.Target;
 import dev.permacode.storage.index.Outline.Boundary;
@@ -67,7 +66,7 @@ public final class RunBuilder {
     for (int i = from, rank = count; i < to; i++, rank++) {
       long entry = Pairs.of(KeyedHash.placeInRange(hashes[i], shards), rank);
       into[shift + i] = entry;
-      added += Digests.mix(entry);
+      added += Pairs.term(entry);
     }
     sum += added;
     count += to - from;

@@ -1,6 +1,5 @@
 package dev.permacode.storage.index;
 
-import dev.permacode.core.Digests;
 import dev.permacode.records.StoredRun.Target;
 import dev.permacode.storage.index.Outline.Boundary;
 import java.util.Arrays;
@@ -80,7 +79,7 @@ public final class RunMerge {
     for (int i = from, to = slice.count(); i < to; i++) {
       long taken = entries[i];
       long entry = exact ? taken + input.firstPlace : inStretch(taken, input);
-      change += Digests.mix(entry) - Digests.mix(taken);
+      change += Pairs.term(entry) - Pairs.term(taken);
       entries[i] = entry;
     }
     sum += change;

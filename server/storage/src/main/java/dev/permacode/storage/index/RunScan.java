@@ -1,6 +1,5 @@
 package dev.permacode.storage.index;
 
-import dev.permacode.core.Digests;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -71,13 +70,13 @@ public final class RunScan {
   }
 
   private void take(int end) {
-    long mixed = 0;
+    long terms = 0;
     long values = 0;
     for (int i = next; i < end; i++) {
-      mixed += Digests.mix(entries[i]);
+      terms += Pairs.term(entries[i]);
       values += Pairs.second(entries[i]);
     }
-    sum += mixed;
+    sum += terms;
     valueSum += values;
     next = end;
   }

@@ -100,7 +100,7 @@ final class RunWriter {
     words[(bit >>> 6) + 1] |= bits >>> 1 >>> ~bit;
   }
 
-  /** {@code entrySum} is the sum of the entries, each mixed as it was made. */
+  /** {@code entrySum} is the sum of the entries' terms, from when they were made. */
   Run finish(int shard, Boundary start, Outline.Builder tables, long entrySum) {
     writePage(RunPage.MAX_FINGERPRINT);
     Outline outline = tables.build(start.rank(), pageStarts.build().toArray());

@@ -51,7 +51,11 @@ final class Placer {
     List<int[]> copysets = ring.copysets();
     int[] holders =
         IntStream.range(0, spec.shards())
-            .mapToObj(shard -> copysets.get((int) ((long) shard * copysets.size() / spec.shards())))
+            .mapToObj(
+                shard ->
+                    Servers.inTurn(
+                        shard,
+                        copysets.get((int) ((long) shard * copysets.size() / spec.shards()))))
             .flatMapToInt(Arrays::stream)
             .toArray();
     return new Placer(new Layout(spec, 1, holders, List.of(), ring.ids()), ring).place();
@@ -67,8 +71,9 @@ final class Placer {
     even();
     int[] holders = new int[present.holders().length];
     for (Copyset copyset : copysets) {
+      int turn = 0;
       for (int shard : copyset.shards()) {
-        int[] nodes = copyset.nodes().clone();
+        int[] nodes = Servers.inTurn(turn++, copyset.nodes());
         if (kept(shard, copyset) == replicas) {
           nodes = present.holdersOf(shard);
         }

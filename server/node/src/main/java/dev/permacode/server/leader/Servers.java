@@ -4,8 +4,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -14,6 +18,9 @@ import java.util.stream.IntStream;
  */
 final class Servers {
   private static final int UNREACHED = -1;
+
+  /** New servers start cold, so all are changed only if a failure would then spread much wider. */
+  private static final double WORTH_COLD_CACHES = 1.4;
 
   private final int[] holders;
   private final int replicas;
@@ -29,15 +36,49 @@ final class Servers {
     }
   }
 
-  /** Reorders each shard's holders in place, so that serving is as even as they allow. */
+  /** The nodes that share shards take turns in coming first. */
+  static int[] inTurn(int turn, int[] nodes) {
+    int[] sorted = Arrays.stream(nodes).sorted().toArray();
+    return IntStream.range(turn, turn + nodes.length).map(i -> sorted[i % nodes.length]).toArray();
+  }
+
+  /**
+   * Reorders each shard's holders in place, so that serving is as even as they allow, and so is
+   * standing in for any one node.
+   */
   static void even(int[] holders, int replicas) {
-    Servers servers = new Servers(holders, replicas);
-    servers.relieveTheBusiest();
-    servers.alternateStandIns();
+    Map<Set<Integer>, Integer> turns = new HashMap<>();
+    int[] afresh =
+        IntStream.range(0, holders.length / replicas)
+            .mapToObj(s -> Arrays.copyOfRange(holders, s * replicas, (s + 1) * replicas))
+            .map(
+                nodes ->
+                    inTurn(
+                        turns.merge(
+                            Arrays.stream(nodes).boxed().collect(Collectors.toSet()),
+                            1,
+                            Integer::sum),
+                        nodes))
+            .flatMapToInt(Arrays::stream)
+            .toArray();
+    if (new Servers(holders, replicas).even()
+        > WORTH_COLD_CACHES * new Servers(afresh, replicas).even()) {
+      System.arraycopy(afresh, 0, holders, 0, holders.length);
+    }
+  }
+
+  /** Returns the sum of the squares of the shards that each node would take from each other. */
+  private double even() {
+    relieveTheBusiest();
+    return served.stream()
+        .filter(shards -> replicas > 1 && !shards.isEmpty())
+        .mapToDouble(shards -> evenStandIns(shards.stream().sorted().toList()))
+        .sum();
   }
 
   private void relieveTheBusiest() {
-    List<Integer> busy = new ArrayList<>(IntStream.range(0, served.size()).boxed().toList());
+    List<Integer> busy =
+        new ArrayList<>(Arrays.stream(holders).distinct().sorted().boxed().toList());
     while (!busy.isEmpty()) {
       Integer busiest = busy.stream().max(Comparator.comparingInt(this::load)).orElseThrow();
       if (!relieve(busiest)) {
@@ -86,13 +127,18 @@ final class Servers {
     return former;
   }
 
-  /** The stand-ins take turns in coming first, so that they share a failed server's work. */
-  private void alternateStandIns() {
-    for (int first = 1; first < holders.length && replicas > 1; first += replicas) {
-      int[] standIns = Arrays.stream(holders, first, first + replicas - 1).sorted().toArray();
-      for (int i = 0; i < standIns.length; i++) {
-        holders[first + i] = standIns[(i + first / replicas) % standIns.length];
-      }
+  /** The same problem, for one server's shards without it. */
+  private double evenStandIns(List<Integer> shards) {
+    int others = replicas - 1;
+    int[] rest =
+        shards.stream()
+            .flatMapToInt(s -> Arrays.stream(holders, s * replicas + 1, (s + 1) * replicas))
+            .toArray();
+    Servers standIns = new Servers(rest, others);
+    standIns.relieveTheBusiest();
+    for (int i = 0; i < shards.size(); i++) {
+      System.arraycopy(rest, i * others, holders, shards.get(i) * replicas + 1, others);
     }
+    return standIns.served.stream().mapToDouble(taken -> Math.pow(taken.size(), 2)).sum();
   }
 }

@@ -112,14 +112,12 @@ final class Stragglers {
         : Optional.empty();
   }
 
-  /** What is running counts as done, so this errs on the node's side. */
   private double nanosLeft(int node) {
     Work searches = of(node).searches;
     Work builds = of(node).builds;
     double toCome =
         Math.max(0, stringsPerShard * shardsOf(node).size() - (double) searches.total());
-    return (toCome + (double) searches.waiting()) * nanosEach(searches)
-        + (double) builds.waiting() * nanosEach(builds);
+    return (toCome + left(searches)) * nanosEach(searches) + left(builds) * nanosEach(builds);
   }
 
   /** What one more shard would cost the node. */
@@ -128,9 +126,14 @@ final class Stragglers {
         * (stringsPerShard * nanosEach(of(node).searches) + nanosEach(of(node).builds));
   }
 
+  /** What is running is taken to be half done. */
+  private static double left(Work work) {
+    return (double) work.waiting() + (double) work.running() / 2;
+  }
+
   private static double nanosEach(Work work) {
-    long begun = work.done() + work.running();
-    return begun == 0 ? 0 : (double) work.busyNanos() / (double) begun;
+    double done = (double) work.total() - left(work);
+    return done == 0 ? 0 : (double) work.busyNanos() / done;
   }
 
   private Counts of(int node) {

@@ -140,9 +140,13 @@ class FailedNodesTest {
           List<Host> failed = stage.neighbours();
           failed.forEach(host -> fault.accept(host.drive()));
           assertThat(stage.loadsWithin(SOON)).isTrue();
+          long shared =
+              IntStream.range(0, 10)
+                  .filter(shard -> stage.holdersOf(shard).containsAll(failed))
+                  .count();
           assertThat(stage.replicasOn(failed))
               .as("one replica is moved for each shard")
-              .isEqualTo(8);
+              .isEqualTo(12 - shared);
 
           stage.pass(REPAIR_AFTER);
           assertThat(stage.replicasOn(failed)).isZero();

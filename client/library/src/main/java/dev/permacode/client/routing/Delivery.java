@@ -230,7 +230,7 @@ final class Delivery<P extends Parcel> {
     int failures = trip.failures + 1;
     boolean triedAll = failures >= shardMap.spec.replicas();
     boolean lasting = LASTING.contains(failure.kind());
-    if (!choice.anyHolder && trip.failures == 0 && !triedAll && isOver()) {
+    if (!triedAll && isOver() && trip.watch.wasHeld() && router.mayExtend.getAndSet(false)) {
       // The time has all gone on one holder, and the others have yet to be asked.
       noteProgress();
     }

@@ -162,10 +162,14 @@ final class Liveness {
       }
     }
 
+    boolean wasHeld() {
+      return heldAt > sentAt;
+    }
+
     /** Whether the node has the request, and its work has not stood still for so long. */
     boolean advancedWithin(Duration time) {
       synchronized (Liveness.this) {
-        return heldAt > sentAt && now() - heldAt + peer.vitals.stillNanos() < time.toNanos();
+        return wasHeld() && now() - heldAt + peer.vitals.stillNanos() < time.toNanos();
       }
     }
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Takes work to the nodes that serve its shards, one request a node. Any complete replica gives the
@@ -57,6 +58,9 @@ public final class Router {
    */
   final Optional<Deadline> runsDeadline;
 
+  /** A run gets its timeout again, once, if a node that hangs has used it up. */
+  final AtomicBoolean mayExtend;
+
   private final ShardMap shardMap;
 
   private Router(
@@ -66,6 +70,7 @@ public final class Router {
     this.liveness = new Liveness(shardMap, pauseAllowed);
     this.secondTries = new SecondTries(shardMap.context.scheduler());
     this.grid = new Grid(shardMap, choice, liveness, part, parts);
+    this.mayExtend = new AtomicBoolean(!choice.anyHolder);
     this.runsDeadline =
         choice.anyHolder ? Optional.empty() : Optional.of(shardMap.context.newDeadline());
   }

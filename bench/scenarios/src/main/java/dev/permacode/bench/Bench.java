@@ -11,6 +11,7 @@ import dev.permacode.bench.scenario.Gateway;
 import dev.permacode.bench.scenario.History;
 import dev.permacode.bench.scenario.Hourly;
 import dev.permacode.bench.scenario.Memory;
+import dev.permacode.bench.scenario.MovingIn;
 import dev.permacode.bench.scenario.Overlap;
 import dev.permacode.bench.scenario.Reads;
 import dev.permacode.bench.scenario.Scale;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       Reads.class,
       Commands.class,
       Decode.class,
+      MovingIn.class,
       Counts.class,
       DirtyHours.class,
       Gateway.class,

@@ -21,6 +21,7 @@ import dev.permacode.core.values.SpellingScan;
 import dev.permacode.core.values.Spellings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** One version of a dictionary: all of it, and nothing later. Thread-safe. */
@@ -178,10 +180,22 @@ public final class Snapshot {
             batch -> {
               long from = first + (long) batch * BATCH;
               Codes codes = new Codes(codes(from, from + BATCH).toArray());
-              decoder
-                  .decode(codes)
-                  .forEachRemaining(part -> batches.accept(part.codes(), part.values()));
+              decoder.decode(codes).forEachRemaining(part -> withoutErased(part, batches));
             });
+  }
+
+  private static void withoutErased(Decoder.Part part, BiConsumer<Codes, Strings> batches) {
+    if (part.values().nullCount() == 0) {
+      batches.accept(part.codes(), part.values());
+      return;
+    }
+    int[] kept =
+        IntStream.range(0, part.values().count())
+            .filter(row -> !part.values().isNull(row))
+            .toArray();
+    Strings values = new Strings();
+    values.addChosen(part.values(), kept, 0, kept.length);
+    batches.accept(new Codes(IntStream.of(kept).mapToLong(part.codes()::get).toArray()), values);
   }
 
   public long version() {
@@ -324,7 +338,8 @@ public final class Snapshot {
   }
 
   /**
-   * Each row's string, or null if it has no code. Fails with {@code MISSING} for an unused code.
+   * Each row's string, or null if it has no code or its string is erased. Fails with {@code
+   * MISSING} for an unused code.
    */
   public Strings decode(Codes codes) {
     return decode(codes, Snapshot::atIndex);
@@ -340,6 +355,30 @@ public final class Snapshot {
   public Optional<Strings> decodeWithin(Codes codes, long maxBytes) {
     checkCodes(codes, Snapshot::atIndex);
     return lookups.decode(lineage, codes.array(), maxBytes);
+  }
+
+  /**
+   * Erases the strings of these codes from every version, for good, and returns once that is
+   * committed. The codes stay theirs. It needs an admin, and may be called again.
+   */
+  public Erasure erase(Codes codes) {
+    checkCodes(codes, Snapshot::atIndex);
+    long[] distinct =
+        LongStream.of(codes.array())
+            .filter(code -> code != Codes.NONE)
+            .sorted()
+            .distinct()
+            .toArray();
+    for (long stray : rule().strays()) {
+      if (Arrays.binarySearch(distinct, stray) >= 0) {
+        throw PermacodeException.invalid(
+            "The value with code %d can't be erased: '%s' was given its kind when it held that id in a spelling of its own, and finds it only by those bytes. Leave it out."
+                .formatted(stray, shardMap.spec.name()));
+      }
+    }
+    return distinct.length == 0
+        ? Erasure.ofNothing(shardMap, head)
+        : Erasure.commit(shardMap, lookups.toErase(lineage, distinct));
   }
 
   /** For batches whose strings may be too long to hold at once. */

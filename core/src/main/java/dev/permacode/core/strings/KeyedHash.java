@@ -2,7 +2,13 @@ package dev.permacode.core.strings;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.permacode.core.Bytes;
 import dev.permacode.core.Digests;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +16,18 @@ import org.jspecify.annotations.Nullable;
  * identifies one (R3).
  */
 public final class KeyedHash {
+  private static final String DIGEST = "HmacSHA256";
+  private static final int DIGEST_BYTES = 24;
+
   private final Hasher64 hasher;
   private final long mask;
   private volatile Kernels.@Nullable Hashing hashing;
+  private final long seed;
 
   /** Keeps the top {@code bits} bits: 64, except in tests that want collisions. */
   public KeyedHash(long seed, int bits) {
     this.hasher = Hashing.polymurHash2_0(0, seed);
+    this.seed = seed;
     this.mask = -1L << (Long.SIZE - bits);
   }
 
@@ -34,12 +45,17 @@ public final class KeyedHash {
 
   public void ofRange(Strings strings, int from, int to, long[] into, int at) {
     Kernels kernels = KernelSwitch.forStrings(to - from);
-    if (kernels != null && mask == -1 && !strings.hasLabels()) {
+    if (kernels != null && mask == -1) {
       Kernels.Hashing made = hashing;
       if (made == null) {
         hashing = made = kernels.hashing(hasher);
       }
       made.ofRange(strings, from, to, into, at);
+      for (int index = from; strings.hasLabels() && index < to; index++) {
+        if (strings.isErased(index)) {
+          into[at + index - from] = of(strings, index);
+        }
+      }
       return;
     }
     for (int index = from; index < to; index++) {
@@ -52,8 +68,13 @@ public final class KeyedHash {
    * segment's order; so dropping a string from a segment is one subtraction.
    */
   public long digestTerm(Strings strings, int index, long hash) {
-    long term = Digests.mix(mask == -1 ? hash : whole(strings, index));
+    long term = bareTerm(strings, index, hash);
     return strings.hasLabels() ? labelled(term, strings.label(index)) : term;
+  }
+
+  /** What the same string adds where it has no label. */
+  public long bareTerm(Strings strings, int index, long hash) {
+    return Digests.mix(mask == -1 ? hash : whole(strings, index));
   }
 
   private static long labelled(long term, Label label) {
@@ -64,7 +85,56 @@ public final class KeyedHash {
   }
 
   private long whole(Strings strings, int index) {
+    if (strings.isErased(index)) {
+      return Bytes.getLong(strings.bytes(), strings.start(index));
+    }
     return hasher.hashBytesToLong(strings.bytes(), strings.start(index), strings.length(index));
+  }
+
+  /**
+   * The list with a <em>tombstone</em> in place of each chosen string: its whole hash, and a keyed
+   * cryptographic digest. That hashes as the string did, adds the same to digests, and is the
+   * {@link #same} as it.
+   */
+  public Strings erase(Strings strings, IntPredicate chosen) {
+    Strings left = new Strings(strings.count(), strings.totalBytes());
+    for (int i = 0; i < strings.count(); i++) {
+      if (chosen.test(i)) {
+        byte[] tombstone = tombstoneOf(strings, i);
+        left.add(tombstone, 0, tombstone.length);
+        left.setLabel(i, strings.label(i).asErased());
+      } else {
+        left.add(strings, i);
+      }
+    }
+    return left;
+  }
+
+  /** Whether two strings are one, though either may have been erased (R3). */
+  public boolean same(Strings strings, int index, Strings other, int otherIndex) {
+    return (strings.isErased(index) || other.isErased(otherIndex))
+        ? Arrays.equals(tombstoneOf(strings, index), tombstoneOf(other, otherIndex))
+        : strings.equal(index, other, otherIndex);
+  }
+
+  private byte[] tombstoneOf(Strings strings, int index) {
+    int start = strings.start(index);
+    byte[] bytes = Arrays.copyOfRange(strings.bytes(), start, start + strings.length(index));
+    if (strings.isErased(index)) {
+      return bytes;
+    }
+    byte[] key = new byte[Long.BYTES];
+    Bytes.setLong(key, 0, seed);
+    byte[] tombstone = new byte[Long.BYTES + DIGEST_BYTES];
+    Bytes.setLong(tombstone, 0, whole(strings, index));
+    try {
+      Mac mac = Mac.getInstance(DIGEST);
+      mac.init(new SecretKeySpec(key, DIGEST));
+      System.arraycopy(mac.doFinal(bytes), 0, tombstone, Long.BYTES, DIGEST_BYTES);
+    } catch (GeneralSecurityException everyJavaHasIt) {
+      throw new IllegalStateException(everyJavaHasIt);
+    }
+    return tombstone;
   }
 
   /** Which of {@code count} equal, contiguous ranges holds the hash. */

@@ -13,9 +13,29 @@ import dev.permacode.core.Digests;
  * @param skipped the code that is listed here, less this position: how many gaps lie below that
  *     code
  * @param target the position of the string that has the listed code
+ * @param erased whether its bytes are only a {@linkplain KeyedHash#erase tombstone}. A string that
+ *     was not imported may have a label for this alone.
  */
-public record Label(long code, long skipped, long target) {
+public record Label(long code, long skipped, long target, boolean erased) {
   static final int WORDS = 3;
+
+  public Label(long code, long skipped, long target) {
+    this(code, skipped, target, false);
+  }
+
+  static Label ofWords(long first, long second, long third) {
+    return new Label(first, second >> 1, third, (second & 1) != 0);
+  }
+
+  void toWords(long[] into, int at) {
+    into[at] = code;
+    into[at + 1] = (skipped << 1) | (erased ? 1 : 0);
+    into[at + 2] = target;
+  }
+
+  public Label asErased() {
+    return new Label(code, skipped, target, true);
+  }
 
   /** A labelled string's digest term is this of the one that it would have, plus a listing's. */
   public static long termOfCode(long bareTerm, long code) {

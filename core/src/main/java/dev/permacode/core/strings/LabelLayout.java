@@ -58,7 +58,7 @@ final class LabelLayout {
   }
 
   Label read(byte[] bytes, int at) {
-    return new Label(
+    return Label.ofWords(
         word(0, bytes, at),
         word(1, bytes, at + widths[0]),
         word(2, bytes, at + widths[0] + widths[1]));

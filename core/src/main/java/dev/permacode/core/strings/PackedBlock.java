@@ -192,11 +192,8 @@ public final class PackedBlock {
   public static byte[] withLabels(byte[] block, IntFunction<Label> labels) {
     PackedBlock bare = new PackedBlock(block, 0);
     long[] words = new long[bare.count * Label.WORDS];
-    for (int i = 0, at = 0; i < bare.count; i++) {
-      Label label = labels.apply(i);
-      words[at++] = label.code();
-      words[at++] = label.skipped();
-      words[at++] = label.target();
+    for (int i = 0; i < bare.count; i++) {
+      labels.apply(i).toWords(words, i * Label.WORDS);
     }
     LabelLayout layout = new LabelLayout(words);
     ByteWriter header = new ByteWriter(bare.headerLength + LabelLayout.HEADER_BYTES);

@@ -40,7 +40,8 @@ final class ShapeLearner {
         place(clusters, strings.bytes(), start, length);
       }
     }
-    clusters.removeIf(cluster -> cluster.members < MIN_MEMBERS);
+    // The shape of one repeated value would spell it out in other blocks, where no erasure looks.
+    clusters.removeIf(cluster -> cluster.members < MIN_MEMBERS || cluster.isOneValue());
     clusters.sort(Comparator.comparingInt(cluster -> -cluster.members));
     Shape[] shapes = new Shape[Math.min(MAX_SHAPES, clusters.size())];
     Arrays.setAll(shapes, i -> clusters.get(i).shape());
@@ -87,6 +88,15 @@ final class ShapeLearner {
       traits = merged;
       freePositions = free;
       members++;
+      return true;
+    }
+
+    boolean isOneValue() {
+      for (byte trait : traits) {
+        if ((trait & SAME) == 0) {
+          return false;
+        }
+      }
       return true;
     }
 

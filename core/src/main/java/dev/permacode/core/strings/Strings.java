@@ -107,7 +107,9 @@ public final class Strings {
     }
   }
 
-  /** Whether any value is an imported one. A label goes wherever its value is copied or packed. */
+  /**
+   * Whether any value is imported or erased. A label goes wherever its value is copied or packed.
+   */
   public boolean hasLabels() {
     return labels != null;
   }
@@ -117,19 +119,23 @@ public final class Strings {
     int at = index * Label.WORDS;
     return labels == null || at >= labels.length
         ? new Label(Codes.NONE, 0, 0)
-        : new Label(labels[at], labels[at + 1], labels[at + 2]);
+        : Label.ofWords(labels[at], labels[at + 1], labels[at + 2]);
   }
 
   public void setLabel(int index, Label label) {
     int at = index * Label.WORDS;
-    if (labels == null) {
+    if (labels == null && label.code() == Codes.NONE && !label.erased()) {
+      return;
+    } else if (labels == null) {
       labels = new long[count * Label.WORDS];
     } else if (at >= labels.length) {
       labels = Arrays.copyOf(labels, Math.max(count * Label.WORDS, 2 * labels.length));
     }
-    labels[at] = label.code();
-    labels[at + 1] = label.skipped();
-    labels[at + 2] = label.target();
+    label.toWords(labels, at);
+  }
+
+  public boolean isErased(int index) {
+    return labels != null && label(index).erased();
   }
 
   public void dropLabels() {

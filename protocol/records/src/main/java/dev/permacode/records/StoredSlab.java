@@ -22,6 +22,11 @@ public record StoredSlab(
       implements Source {}
 
   @Tag(2)
-  public record FromMerge(@Tag(1) long parentDigest, @Tag(2) long digest, @Tag(3) StoredHead last)
+  public record FromMerge(
+      @Tag(1) long parentDigest,
+      @Tag(2) long digest,
+      @Tag(3) StoredHead last,
+      @Tag(400) long codeBefore,
+      @Tag(401) long erased)
       implements Source {}
 }

@@ -12,6 +12,7 @@ import dev.permacode.core.wire.Tag;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -37,7 +38,8 @@ public record VersionRecord(
     @Tag(12) long retired,
     @Tag(400) long[] lastListed,
     @Tag(600) long timeMillis,
-    @Tag(601) String credential) {
+    @Tag(601) String credential,
+    @Tag(401) Optional<ErasedPlaces> erased) {
 
   public enum Kind {
     @Tag(0)
@@ -45,7 +47,9 @@ public record VersionRecord(
     @Tag(1)
     RESUME,
     @Tag(2)
-    IMPORT
+    IMPORT,
+    @Tag(3)
+    ERASE
   }
 
   /** An operator's word: the codes after the parent's, up to the word's, are never given out. */
@@ -65,7 +69,28 @@ public record VersionRecord(
         Math.max(0, word.after() - parent.size()),
         new long[0],
         word.timeMillis(),
-        word.credential());
+        word.credential(),
+        Optional.empty());
+  }
+
+  public static VersionRecord erase(Head parent, Command.Erase word, long era) {
+    return new VersionRecord(
+        Kind.ERASE,
+        StoredHead.of(parent),
+        word.places().loadId(),
+        0,
+        new long[0],
+        word.places().digest(),
+        0,
+        new int[0],
+        new int[0],
+        new long[0],
+        era,
+        0,
+        new long[0],
+        word.timeMillis(),
+        word.credential(),
+        Optional.of(word.places()));
   }
 
   /** For one from outside the catalog. */
@@ -104,6 +129,7 @@ public record VersionRecord(
           case LOAD -> Version.Kind.LOAD;
           case RESUME -> Version.Kind.RESUME;
           case IMPORT -> Version.Kind.IMPORT;
+          case ERASE -> Version.Kind.ERASE;
         },
         timeMillis,
         credential);

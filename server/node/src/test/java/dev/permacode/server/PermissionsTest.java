@@ -10,6 +10,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Envelope;
+import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.NodeRequest.Forward;
 import dev.permacode.core.protocol.Reply;
@@ -17,6 +18,9 @@ import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
+import dev.permacode.core.strings.Label;
+import dev.permacode.core.strings.Packer;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.server.witness.Witness;
@@ -45,7 +49,7 @@ class PermissionsTest {
       READS + " Begin Report Queue Survey Withdraw Offer Resolve Bundle";
   private static final String ADMINISTERS =
       LOADS
-          + " Create Alter Rename Drop PlanImport Drain Init GiveUp Resume Upgrade Verify ListFiles CheckFile"
+          + " Create Alter Rename Drop PlanImport Erase CheckErased Drain Init GiveUp Resume Upgrade Verify ListFiles CheckFile"
           + " ReadRecords BeginRestore ContinueRestore Salvage Feed";
 
   private static final Map<Class<?>, Object> PLAIN_VALUES =
@@ -88,6 +92,19 @@ class PermissionsTest {
       }
       assertThat(letThrough).containsExactlyInAnyOrder(allowed.split(" ", -1));
 
+      Strings labelled = Strings.of(List.of("a"));
+      labelled.setLabel(0, new Label(1, 0, 1));
+      var offer =
+          new NodeRequest.Offer(
+              1,
+              1,
+              1,
+              new Head(0, 0, 1),
+              List.of(new NodeRequest.Piece(0, 0, true, Packer.pack(labelled), 0)));
+      for (Request<?> request :
+          List.of(offer, new NodeRequest.Bundle(List.of(new NodeRequest.Stop(1, offer))))) {
+        assertThat(isDenied(client, at, request)).isEqualTo(role != Role.ADMIN);
+      }
       var large =
           new NodeRequest.Copy(1, new StagingId(1, 1), new int[200_000], new int[200_000], 1);
       assertThat(isDenied(client, at, large)).isTrue();

@@ -56,6 +56,14 @@ public final class Compaction {
             MergePolicy.toShrink(
                 files.stream().filter(wasteful).toList(), Math.min(maxBytes, roomToShrink(free)));
       }
+      if (chosen.isEmpty() && !holdings.erased().isEmpty()) {
+        chosen =
+            toErase(
+                holdings,
+                files,
+                Math.min(
+                    roomToShrink(free), maxBytes < MAX_FILE_BYTES ? maxBytes : Long.MAX_VALUE));
+      }
       if (chosen.isEmpty()) {
         return Optional.empty();
       }
@@ -64,6 +72,19 @@ public final class Compaction {
       holdings.merging.addAll(inputs);
       return Optional.of(new Compaction(holdings, inputs, chains));
     }
+  }
+
+  /** The oldest that is due, so that newer ones can be merged beside it. */
+  private static List<MergePolicy.Candidate<PackFile>> toErase(
+      PackHoldings holdings, List<MergePolicy.Candidate<PackFile>> files, long room) {
+    Set<PackFile> due =
+        holdings
+            .erased()
+            .toRewrite(files.stream().map(MergePolicy.Candidate::file).toList(), holdings.shards());
+    return files.stream()
+        .filter(file -> due.contains(file.file()) && file.liveBytes() <= room)
+        .limit(1)
+        .toList();
   }
 
   /** Goes by the shards that have left, since even a new file has some bytes that are not live. */
@@ -138,7 +159,7 @@ public final class Compaction {
           PackWriter.threads(scheduler),
           i -> {
             beforeWork.accept(bytesOf(merges.get(i)));
-            SlabMerger.merge(pack, merges.get(i));
+            SlabMerger.merge(pack, merges.get(i), holdings.erased());
           });
       holdings.addMerged(pack.seal(file -> pack.checkMerged(file, beforeWork)).orElseThrow());
     } finally {

@@ -10,6 +10,7 @@ import dev.permacode.storage.cache.Cache;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -111,6 +112,21 @@ public interface Holdings extends AutoCloseable {
   Optional<Compaction> claimMerge(long maxBytes, boolean needsRoom);
 
   IndexUpkeep indexUpkeep();
+
+  // Erasing.
+
+  /**
+   * From now on these strings are written and salvaged as tombstones, and merges rewrite their
+   * files.
+   */
+  void noteErased(int[] shards, long[] positions);
+
+  Erased erased();
+
+  /**
+   * The size of the files that may still have an erased string. With none, they are durably gone.
+   */
+  OptionalLong bytesToErase();
 
   // Checking and deleting.
 

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -66,6 +67,8 @@ final class PackHoldings implements Holdings {
 
   private volatile Map<Integer, ShardHolding> shards = Map.of();
 
+  private volatile Erased erased = Erased.NONE;
+
   private record Retired(PackFile file, long number, Deadline linger) {}
 
   /** Slabs with the same start can stand in for each other. */
@@ -93,7 +96,7 @@ final class PackHoldings implements Holdings {
     try {
       List<String> names = disk.list();
       for (String name : names) {
-        if (name.startsWith(spec.identity()) && name.endsWith(PackFile.SUFFIX)) {
+        if (isPack(name)) {
           open(name).ifPresentOrElse(files::add, () -> noteUnreadable(name));
         }
       }
@@ -459,9 +462,11 @@ final class PackHoldings implements Holdings {
 
   @Override
   public Strings salvage(int shard, long[] firstCodes, int[] counts, boolean unconfirmed) {
-    return unconfirmed
-        ? Salvage.readUnconfirmed(this, shard, firstCodes, counts)
-        : Salvage.read(this, shard, firstCodes, counts);
+    Strings found =
+        unconfirmed
+            ? Salvage.readUnconfirmed(this, shard, firstCodes, counts)
+            : Salvage.read(this, shard, firstCodes, counts);
+    return erased.applyTo(found, hash, shard, firstCodes, counts);
   }
 
   @Override
@@ -477,6 +482,37 @@ final class PackHoldings implements Holdings {
   @Override
   public Optional<Compaction> claimMerge(long maxBytes, boolean needsRoom) {
     return Compaction.claim(disk, this, maxBytes, needsRoom);
+  }
+
+  @Override
+  public synchronized void noteErased(int[] inShards, long[] positions) {
+    erased = erased.plus(inShards, positions);
+  }
+
+  @Override
+  public Erased erased() {
+    return erased;
+  }
+
+  @Override
+  public OptionalLong bytesToErase() {
+    // By the folder, which also has the files that can't be read, or have yet to be deleted.
+    Set<PackFile> clean = new HashSet<>(files());
+    clean.removeAll(erased.toRewrite(clean, shards()));
+    Set<String> names = clean.stream().map(PackFile::name).collect(Collectors.toSet());
+    OptionalLong bytes =
+        disk.list().stream()
+            .filter(name -> isPack(name) && !names.contains(name))
+            .mapToLong(name -> disk.size(name).orElse(0))
+            .reduce(Long::sum);
+    if (bytes.isEmpty()) {
+      disk.syncDirectory();
+    }
+    return bytes;
+  }
+
+  private boolean isPack(String name) {
+    return name.startsWith(spec.identity()) && name.endsWith(PackFile.SUFFIX);
   }
 
   @Override

@@ -13,7 +13,7 @@ public final class RepairFile implements AutoCloseable {
   }
 
   public RepairWriter newWriter(RepairWriter.Gap gap) {
-    return new RepairWriter(pack, gap);
+    return new RepairWriter(pack, gap, holdings.erased());
   }
 
   /** The bytes written so far. */

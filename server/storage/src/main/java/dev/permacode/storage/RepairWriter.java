@@ -10,6 +10,7 @@ import java.util.List;
 public final class RepairWriter {
   private final DictionarySpec spec;
   private final Gap gap;
+  private final Erased erased;
   private final SlabWriter slab;
   private final SegmentProof proof;
   private final Spans.Builder spans = new Spans.Builder();
@@ -20,7 +21,8 @@ public final class RepairWriter {
     static final int MOST_STRINGS = 1 << 17;
   }
 
-  RepairWriter(PackWriter pack, Gap gap) {
+  RepairWriter(PackWriter pack, Gap gap, Erased erased) {
+    this.erased = erased;
     this.spec = pack.spec();
     this.gap = gap;
     this.slab = new SlabWriter(pack, gap.shard());
@@ -48,8 +50,12 @@ public final class RepairWriter {
     return gap.steps().subList(step, gap.steps().size());
   }
 
-  /** Adds the next of the wanted strings. */
-  public void add(Strings strings) {
+  /** Adds the next of the wanted strings. Their source may not have heard of every erasure. */
+  public void add(Strings fetched) {
+    Strings strings =
+        erased.isEmpty()
+            ? fetched
+            : erased.applyTo(fetched, spec.hash(), gap.shard(), wantedFirstCodes(), wantedCounts());
     long[] hashes = spec.hash().ofAll(strings);
     for (int i = 0; i < hashes.length; i++) {
       slab.add(strings, i);
@@ -73,8 +79,14 @@ public final class RepairWriter {
 
   public void finish() {
     Step last = gap.steps().getLast();
+    long before = gap.steps().getFirst().parent().size();
     slab.finish(
-        new SlabHeader.Merged(gap.parentDigest(), last.segment().shardDigest(), last.head()),
+        new SlabHeader.Merged(
+            gap.parentDigest(),
+            last.segment().shardDigest(),
+            last.head(),
+            before,
+            erased.digest(gap.shard(), before, last.head().size())),
         spans.build());
   }
 }

@@ -103,13 +103,12 @@ final class Rivals {
   }
 
   private void lookAmongStaged(Strings strings, long[] hashes, int from, int to, long firstRank) {
-    // A dropped string's digest term is the staged one's, which has no label.
-    strings.dropLabels();
+
     Cell all = Cell.anywhereIn(0, staged.header().count());
     for (int i = from; i < to; i++) {
       int ordinal = search.ordinalIn(staged, all, strings, i, hashes[i]);
       if (ordinal != StringSearch.ABSENT) {
-        drops.drop(ordinal, hash.digestTerm(strings, i, hashes[i]));
+        drops.drop(ordinal, hash.bareTerm(strings, i, hashes[i]));
       }
     }
   }
@@ -124,14 +123,13 @@ final class Rivals {
         rivals.from(),
         rivals.to(),
         (strings, hashes, from, to, _) -> {
-          strings.dropLabels();
           matches.clear();
           index.probe(run, hashes, IntStream.range(0, to).toArray(), from, to, matches);
           for (int match = 0; match < matches.count(); match++) {
             int ordinal = (int) Pairs.first(matches.get(match));
             int i = Pairs.second(matches.get(match));
-            if (stored.holds(ordinal, strings, i)) {
-              drops.drop(ordinal, hash.digestTerm(strings, i, hashes[i]));
+            if (stored.holds(ordinal, strings, i, hash)) {
+              drops.drop(ordinal, hash.bareTerm(strings, i, hashes[i]));
             }
           }
         });

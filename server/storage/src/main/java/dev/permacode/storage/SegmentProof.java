@@ -28,10 +28,10 @@ public final class SegmentProof {
   public void add(Strings strings, long[] hashes, int from, int to) {
     int last = to - 1;
     boolean inOrder =
-        count == 0 || KeyedHash.compare(previousHash, previous, 0, hashes[from], strings, from) < 0;
+        count == 0 || precedes(previousHash, previous, 0, hashes[from], strings, from);
     long digest = hash.digestTerm(strings, last, hashes[last]);
     for (int i = from; i < last; i++) {
-      inOrder &= KeyedHash.compare(hashes[i], strings, i, hashes[i + 1], strings, i + 1) < 0;
+      inOrder &= precedes(hashes[i], strings, i, hashes[i + 1], strings, i + 1);
       digest += hash.digestTerm(strings, i, hashes[i]);
     }
     wellFormed &=
@@ -41,6 +41,13 @@ public final class SegmentProof {
     previousHash = hashes[last];
     segmentDigest += digest;
     count += to - from;
+  }
+
+  /** Among equal hashes, a tombstone keeps the place that its string had. */
+  private static boolean precedes(
+      long hash, Strings strings, int index, long nextHash, Strings next, int nextIndex) {
+    return KeyedHash.compare(hash, strings, index, nextHash, next, nextIndex) < 0
+        || (hash == nextHash && (strings.isErased(index) || next.isErased(nextIndex)));
   }
 
   /** The strings in the segment so far. */

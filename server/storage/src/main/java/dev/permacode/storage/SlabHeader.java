@@ -28,8 +28,14 @@ record SlabHeader(
    */
   record Staged(StagingId id, long checkedSize, long checkedCount, long digest) implements Origin {}
 
-  /** Whole committed segments, which take the shard from one digest to another. */
-  record Merged(long parentDigest, long digest, Head last) implements Origin {}
+  /**
+   * Whole committed segments, which take the shard from one digest to another.
+   *
+   * @param codeBefore all of their codes are higher
+   * @param erased the {@link Erased#digest} of those that were given tombstones when it was written
+   */
+  record Merged(long parentDigest, long digest, Head last, long codeBefore, long erased)
+      implements Origin {}
 
   static SlabHeader of(StoredSlab stored) {
     Origin origin =
@@ -41,7 +47,12 @@ record SlabHeader(
                   load.checkedCount(),
                   load.digest());
           case StoredSlab.FromMerge merge ->
-              new Merged(merge.parentDigest(), merge.digest(), merge.last().toHead());
+              new Merged(
+                  merge.parentDigest(),
+                  merge.digest(),
+                  merge.last().toHead(),
+                  merge.codeBefore(),
+                  merge.erased());
         };
     return new SlabHeader(
         stored.shard(),
@@ -62,8 +73,9 @@ record SlabHeader(
                   checkedSize,
                   digest,
                   checkedCount);
-          case Merged(long parentDigest, long digest, Head last) ->
-              new StoredSlab.FromMerge(parentDigest, digest, StoredHead.of(last));
+          case Merged it ->
+              new StoredSlab.FromMerge(
+                  it.parentDigest, it.digest, StoredHead.of(it.last), it.codeBefore, it.erased);
         };
     return new StoredSlab(shard, count, salt, length, contentsOffset, source, seal);
   }

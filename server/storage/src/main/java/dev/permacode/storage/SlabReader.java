@@ -56,8 +56,8 @@ final class SlabReader {
     stringBlock = 0;
   }
 
-  boolean holds(int ordinal, Strings strings, int index) {
-    return readOne(ordinal).equal(0, strings, index);
+  boolean holds(int ordinal, Strings strings, int index, KeyedHash hash) {
+    return hash.same(readOne(ordinal), 0, strings, index);
   }
 
   long hashAt(int ordinal, KeyedHash hash) {

@@ -13,6 +13,8 @@ import java.util.stream.LongStream;
 final class SlabWriter {
   static final int MAX_COUNT = 2_000_000_000;
 
+  private static final int LONG_RUN = 256;
+
   private final PackWriter pack;
   private final int shard;
   private final long salt;
@@ -51,8 +53,32 @@ final class SlabWriter {
 
   private void flushStrings() {
     if (unwritten.count() > 0) {
-      writeBlock(Packer.pack(unwritten), unwritten.count());
+      int done = 0;
+      // In a block with a tombstone every key needs a tag and a label, so long runs go by
+      // themselves.
+      for (int from = 0, to = 0; unwritten.hasLabels() && from < unwritten.count(); from = ++to) {
+        while (to < unwritten.count() && !unwritten.isErased(to)) {
+          to++;
+        }
+        if (to - from >= LONG_RUN) {
+          writeUnwritten(done, from);
+          writeUnwritten(from, to);
+          done = to;
+        }
+      }
+      writeUnwritten(done, unwritten.count());
       unwritten.clear();
+    }
+  }
+
+  private void writeUnwritten(int from, int to) {
+    Strings some = unwritten;
+    if (to - from < unwritten.count()) {
+      some = new Strings(0, 0);
+      some.addAll(unwritten, from, to);
+    }
+    if (from < to) {
+      writeBlock(Packer.pack(some), to - from);
     }
   }
 

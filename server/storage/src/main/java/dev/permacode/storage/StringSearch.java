@@ -72,7 +72,7 @@ final class StringSearch {
     Ranks.Place at = enter(ranks, rank);
     int ordinal = at.ordinalOf(rank);
     try {
-      return readerOf(at.slab()).holds(ordinal, strings, index)
+      return readerOf(at.slab()).holds(ordinal, strings, index, hash)
           ? at.link().codeOf(ordinal)
           : Codes.NONE;
     } catch (IndexOutOfBoundsException e) {
@@ -133,7 +133,7 @@ final class StringSearch {
 
   private int amongEqualHashes(
       SlabReader stored, int known, int from, int to, Strings strings, int index) {
-    if (stored.holds(known, strings, index)) {
+    if (stored.holds(known, strings, index, hash)) {
       return known;
     }
     long shared = stored.hashAt(known, hash);
@@ -141,7 +141,7 @@ final class StringSearch {
       for (int at = known + step;
           at >= from && at < to && stored.hashAt(at, hash) == shared;
           at += step) {
-        if (stored.holds(at, strings, index)) {
+        if (stored.holds(at, strings, index, hash)) {
           return at;
         }
       }

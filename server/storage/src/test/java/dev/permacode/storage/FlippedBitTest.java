@@ -155,7 +155,7 @@ class FlippedBitTest {
         SlabReader reader = new SlabReader(slab, Slab::open, fromDisk);
         assertThat(IntStream.range(0, 48))
             .as("bit %d", bit)
-            .allMatch(i -> reader.holds(i, strings, i));
+            .allMatch(i -> reader.holds(i, strings, i, spec.hash()));
       }
     }
     assertThat(refusals).isGreaterThan((int) (6 * header.length()));

@@ -162,7 +162,8 @@ final class TestReplica {
         for (ShardHolding holding : holdings.shards()) {
           holding
               .gap(spec.emptyHead(), reference.steps(holding.shard()))
-              .ifPresent(gap -> fill(new RepairWriter(pack, gap), gap.shard(), sources));
+              .ifPresent(
+                  gap -> fill(new RepairWriter(pack, gap, Erased.NONE), gap.shard(), sources));
         }
         Optional<PackFile> file = pack.sealChecked();
         if (file.isEmpty()) {

@@ -115,9 +115,10 @@ final class Simulation {
     nemesis.lull();
     Duration span = chance.millis(20, 4_000);
     workloads.forEach(each -> each.start(span));
-    // The drills, which follow only for a lone dictionary, know nothing of gaps.
+    // The drills, which follow only for a lone dictionary, know nothing of gaps or erasures.
     if (workloads.size() > 1) {
       chance.pick(workloads).startImports(span);
+      chance.pick(workloads).startErasure(span);
     }
     nemesis.startStorm(span);
     boolean lasts = cluster.hosts().size() > cluster.settings.replicas() && chance.oneIn(6);

@@ -10,7 +10,8 @@ final class IndexPlants {
       List.of(
           new Plant(
               "R3 a lookup trusts the hash",
-              new Edit("storage.SlabReader", "readOne(ordinal).equal(0, strings, index)", "true")),
+              new Edit(
+                  "storage.SlabReader", "hash.same(readOne(ordinal), 0, strings, index)", "true")),
           new Plant(
               "R4 a miss is worked out once",
               "test WrongIndexTest aBitFlipsInOneSearch",

@@ -12,6 +12,38 @@ final class StoragePlants {
   static final List<Plant> ALL =
       List.of(
           new Plant(
+              "a load begins while an import holds loads",
+              "test ImportAndEraseTest aLoadFromBeforeAnImportGetsTheImportedCodes",
+              new Edit(
+                  "server.catalog.Catalog",
+                  "hold.plan().filter(plan -> plan.loadId().equals(loadId)).isPresent()",
+                  "true")),
+          new Plant(
+              "an imported string's position is given out as its code",
+              "test ImportAndEraseTest aLoadFromBeforeAnImportGetsTheImportedCodes",
+              new Edit("storage.Labels", "found[i] = labelAt(chain, found[i]).code();", "")),
+          new Plant(
+              "a tombstone does not count as its string",
+              "test ImportAndEraseTest aLoadFromBeforeAnErasureGetsTheOldCodeAndLeavesNoBytes",
+              new Edit(
+                  "storage.SlabReader",
+                  "hash.same(readOne(ordinal), 0, strings, index)",
+                  "readOne(ordinal).equal(0, strings, index)")),
+          new Plant(
+              "an erasure overlooks the strings that a rebase dropped",
+              "test ImportAndEraseTest aLoadFromBeforeAnErasureGetsTheOldCodeAndLeavesNoBytes",
+              new Edit(
+                  "storage.Erased",
+                  "staged.checkedSize(), end)",
+                  "end == Long.MAX_VALUE ? end : end - 1, end)")),
+          new Plant(
+              "an erased string is decoded until its file is rewritten",
+              "test ImportAndEraseTest aNodeThatMissedAnErasureHidesItAtOldVersionsThoughItCannotRewrite",
+              new Edit(
+                  "server.replica.Lookups",
+                  "erased.has(decode.shards()[i], decode.codes()[i])",
+                  "false")),
+          new Plant(
               "R7 a replica keeps the result of a rebase that lost",
               new Edit(
                   "storage.StagedSegment",

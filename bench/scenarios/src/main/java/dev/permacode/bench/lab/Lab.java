@@ -181,13 +181,7 @@ public final class Lab implements Closeable {
   /** Starts a new cluster and times its first load. Like DuckDB's build, it writes no codes. */
   public void build(Input base, Report report) throws IOException {
     cluster.start();
-    cluster.run(
-        "create",
-        DICTIONARY,
-        "--replicas",
-        replicas(),
-        traffic.workload().rule(),
-        options.createArguments);
+    create();
     List<Object> memory =
         options.buildMemory == null ? List.of() : List.of("--memory", options.buildMemory);
     List<Object> out = options.buildWithCodes ? codesOut(base) : List.of();
@@ -198,6 +192,41 @@ public final class Lab implements Closeable {
       report.add("encode of the whole dictionary", measure(() -> encode(base)).figures());
     }
     check(base, load.result());
+  }
+
+  private void create() throws IOException {
+    cluster.run(
+        "create",
+        DICTIONARY,
+        "--replicas",
+        replicas(),
+        traffic.workload().rule(),
+        options.createArguments);
+  }
+
+  /** Drops the dictionary, and times an import of these, its pairs, into a new one. */
+  public Figures importAfresh(Input pairs) throws IOException {
+    cluster.run("drop", DICTIONARY, "--confirm", DICTIONARY);
+    create();
+    Measured<JsonNode> run =
+        measure(
+            () ->
+                cluster.run(
+                    "import",
+                    DICTIONARY,
+                    pairs.folder(),
+                    "--column",
+                    Input.COLUMN,
+                    "--code-column",
+                    Input.CODE_COLUMN));
+    expect("size", ledger.size(), run.result().required("size").asLong());
+    save(state.withVersion(cluster.run("resume", DICTIONARY).required("version").asLong()));
+    return describe(run);
+  }
+
+  /** For a load that a version with no strings may have come before. */
+  public void noteVersionBefore(JsonNode load) throws IOException {
+    save(state.withVersion(load.required("version").asLong() - 1));
   }
 
   /** Runs the load command. Its answers are not yet checked. */

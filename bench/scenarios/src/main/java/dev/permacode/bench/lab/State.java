@@ -23,6 +23,10 @@ record State(
     return new State(workload, seed, scale, nodes, baseSize, version + 1, newSize, duckDbSize);
   }
 
+  State withVersion(long number) {
+    return new State(workload, seed, scale, nodes, baseSize, number, size, duckDbSize);
+  }
+
   State withDuckDbSize(long newSize) {
     return new State(workload, seed, scale, nodes, baseSize, version, size, newSize);
   }

@@ -29,18 +29,24 @@ public final class Decode extends Scenario {
 
   @Override
   String run(Lab lab, Report report) throws IOException {
+    long count = Math.min(wanted, lab.ledger().size());
+    return "median %s s for %d codes"
+        .formatted(show(medianSeconds("decode", lab, count, runs, report)), count);
+  }
+
+  static double medianSeconds(String label, Lab lab, long count, int runs, Report report)
+      throws IOException {
     long size = lab.ledger().size();
-    long count = Math.min(wanted, size);
     List<Figures> all = new ArrayList<>();
     for (int run = 1; run <= runs; run++) {
       Rows rows = Rows.even(count, 1, size, new Permutation(size, run)::apply);
       Input codes = new Input(rows, lab.format(), lab.scratch("codes"));
       codes.writeCodes(lab.ledger()::code);
-      all.add(report.add("decode " + run, timed(lab, codes, "--assume-same")));
+      all.add(report.add(label + " " + run, timed(lab, codes, "--assume-same")));
       lab.clearScratch();
     }
-    report.addSpread("decode", all);
-    return "median %s s for %d codes".formatted(show(Figures.median(all).get(WALL)), count);
+    report.addSpread(label, all);
+    return Figures.median(all).get(WALL);
   }
 
   /** Times the decode command on files of codes, and checks every value. */

@@ -3,6 +3,7 @@ package dev.permacode.client.read;
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.NodeRequest;
@@ -186,6 +187,10 @@ public final class Lookups {
     usualStringBytes = found.totalBytes() / Math.max(1, ranks) + 1;
     int[] indexOfCode =
         positions == null ? indexOfRank : match(wanted, positions, indexOfRank, found);
+    for (int i = 0; found.hasLabels() && i < ranks; i++) {
+      indexOfCode[i] = found.isErased(indexOfCode[i]) ? -1 : indexOfCode[i];
+    }
+    found.dropLabels();
     int[] indexOfRow = new int[to - from];
     for (int row = from; row < to; row++) {
       indexOfRow[row - from] =
@@ -202,15 +207,28 @@ public final class Lookups {
 
   private Distinct positionsOf(Lineage version, Distinct wanted) {
     long[] positions = imported.positionsOf(version, wanted.codes, wanted.count);
+    requireNoGap(wanted.codes, positions);
+    return distinct(positions, 0, positions.length);
+  }
+
+  private void requireNoGap(long[] codes, long[] positions) {
     for (int i = 0; i < positions.length; i++) {
       if (positions[i] == Codes.NONE) {
         throw new PermacodeException(
             PermacodeException.Kind.MISSING,
             "Code %d is retired in '%s': it was a gap among the imported codes."
-                .formatted(wanted.codes[i], shardMap.spec.name()));
+                .formatted(codes[i], shardMap.spec.name()));
       }
     }
-    return distinct(positions, 0, positions.length);
+  }
+
+  /** The request to erase the strings of these rising codes. */
+  public CatalogRequest.Erase toErase(Lineage version, long[] codes) {
+    long[] positions = imported.positionsOf(version, codes, codes.length);
+    requireNoGap(codes, positions);
+    Arrays.sort(positions);
+    int[] shards = Stretch.shards(codeMap.stretches(version, positions, positions.length));
+    return new CatalogRequest.Erase(shardMap.spec.id(), version.head(), shards, positions, "");
   }
 
   /** Where each code's string is. That has the code in its label, so both ways must agree. */
@@ -225,7 +243,6 @@ public final class Lookups {
         throw PermacodeException.damaged("A node answered with the string of another code.");
       }
     }
-    found.dropLabels();
     return indexOfCode;
   }
 

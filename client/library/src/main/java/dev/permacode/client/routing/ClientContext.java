@@ -36,6 +36,7 @@ public record ClientContext(
               || request instanceof CatalogRequest.Alter
               || request instanceof CatalogRequest.Rename
               || request instanceof CatalogRequest.Drop
+              || request instanceof CatalogRequest.Erase
               || request instanceof CatalogRequest.Drain;
       if (isChange && e.kind() == PermacodeException.Kind.UNAVAILABLE) {
         throw new PermacodeException(

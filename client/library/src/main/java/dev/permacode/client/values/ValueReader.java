@@ -132,7 +132,9 @@ public final class ValueReader {
       long[] codes = LongStream.of(rule.strays()).filter(c -> c <= version.head().size()).toArray();
       Strings texts = lookups.decode(version, codes, Long.MAX_VALUE).orElseThrow();
       for (int row = 0; row < texts.count(); row++) {
-        known.put(idOf(texts, row), Cells.of(texts, row));
+        if (!texts.isNull(row)) {
+          known.put(idOf(texts, row), Cells.of(texts, row));
+        }
         if (rule.kind() == ValueKind.UUID && texts.length(row) == Uuids.BYTES) {
           hasRawStrays = true;
         }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -99,6 +100,17 @@ public final class Encoding {
             }
           }
         });
+  }
+
+  /** In place of writing: hands over every row's code, a batch at a time. */
+  public void forEachCodes(Consumer<Codes> taker) {
+    for (Section section : sections()) {
+      try (Batches<Codes> batches = codesOf(section.stream)) {
+        for (Codes codes; (codes = batches.next()) != null; ) {
+          taker.accept(codes);
+        }
+      }
+    }
   }
 
   public long rowsOf(int file) {

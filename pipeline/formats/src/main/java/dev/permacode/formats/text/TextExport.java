@@ -45,16 +45,24 @@ final class TextExport implements Chunks {
   private void addRows(Strings values, Codes codes, Sink out) {
     for (; row < values.count() && !out.isFull(); row++) {
       int start = values.start(row);
-      addRow(values.bytes(), start, start + values.length(row), codes.get(row), out);
+      addRow(
+          values.isNull(row) ? null : values.bytes(),
+          start,
+          start + values.length(row),
+          codes.get(row),
+          out);
     }
   }
 
-  private void addRow(byte[] bytes, int start, int end, long code, Sink out) {
+  /** An erased value has no bytes. */
+  private void addRow(byte @Nullable [] bytes, int start, int end, long code, Sink out) {
     if (csv) {
-      cells.write(bytes, start, end, out);
+      if (bytes != null) {
+        cells.write(bytes, start, end, out);
+      }
       out.add(',');
       out.addDecimal(code);
-    } else {
+    } else if (bytes != null) {
       try {
         PlainDialect.writeValue(bytes, start, end, out);
       } catch (BadRow e) {

@@ -2,7 +2,6 @@ package dev.permacode.core.protocol;
 
 import dev.permacode.core.Digests;
 import dev.permacode.core.wire.Tag;
-import java.util.regex.Pattern;
 
 /**
  * What an import is to commit. It is staged like any load, under an id that only this plan has, and
@@ -19,14 +18,9 @@ public record ImportPlan(
     @Tag(3) long count,
     @Tag(4) long digest,
     @Tag(5) long[] lastListed) {
-  private static final Pattern LOAD_ID = Pattern.compile("\\(import [0-9a-f]{16}\\)");
 
+  /** No attempt with it opens without this plan, or its strings would get other codes. */
   public String loadId() {
-    return "(import %016x)".formatted(Digests.fold(digest, parent.size(), size, count));
-  }
-
-  /** A load with such an id never commits without its plan: its strings would get other codes. */
-  public static boolean owns(String loadId) {
-    return LOAD_ID.matcher(loadId).matches();
+    return Version.Kind.IMPORT.loadId(Digests.fold(digest, parent.size(), size, count));
   }
 }

@@ -1,6 +1,8 @@
 package dev.permacode.core.protocol;
 
 import dev.permacode.core.wire.Tag;
+import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * A committed version. A load's or an import's has {@code added} strings. An operator's resumption
@@ -27,7 +29,21 @@ public record Version(
     @Tag(1)
     RESUME,
     @Tag(2)
-    IMPORT
+    IMPORT,
+    @Tag(3)
+    ERASE;
+
+    private static final Pattern LOAD_ID = Pattern.compile("\\((import|erase) [0-9a-f]{16}\\)");
+
+    /** The load id of an import or an erasure, whose content has this digest. */
+    public String loadId(long digest) {
+      return "(%s %016x)".formatted(name().toLowerCase(Locale.ROOT), digest);
+    }
+
+    /** No ordinary load may have such an id. */
+    public static boolean owns(String loadId) {
+      return LOAD_ID.matcher(loadId).matches();
+    }
   }
 
   public Head head() {

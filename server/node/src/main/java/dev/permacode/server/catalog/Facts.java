@@ -12,12 +12,16 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Version;
+import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.Frame;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.VersionRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Answers questions about what is already committed, and so can't go stale. {@code NOT_FOUND} from
@@ -184,7 +188,35 @@ public final class Facts {
     }
     Lineage lineage = catalog.lineage(request.dictionary());
     return new Reply.Changes(
-        changes, changes.isEmpty() ? lineage : lineage.through(changes.getLast().head()));
+        changes,
+        changes.isEmpty() ? lineage : lineage.through(changes.getLast().head()),
+        catalog.read(
+            request.dictionary(), log -> log.erasures.isEmpty() ? 0 : log.erasures.lastKey()));
+  }
+
+  public Reply.Erased erased(CatalogRequest.ListErased request) {
+    long dictionary = request.dictionary();
+    long through = record(dictionary, request.upTo()).version().version();
+    List<Long> versions =
+        catalog.read(
+            dictionary, log -> List.copyOf(log.erasures.tailMap(request.after(), false).keySet()));
+    IntStream.Builder shards = IntStream.builder();
+    LongStream.Builder positions = LongStream.builder();
+    for (int next = 0, entries = 0;
+        next < versions.size() && versions.get(next) <= through;
+        next++) {
+      ErasedPlaces places = record(dictionary, versions.get(next)).erased().orElseThrow();
+      for (int i = 0; i < places.shards().length; i++) {
+        if (Arrays.binarySearch(request.shards(), places.shards()[i]) >= 0) {
+          shards.add(places.shards()[i]);
+          positions.add(places.positions()[i]);
+        }
+      }
+      entries += places.shards().length;
+      through = entries < MAX_SHARD_ENTRIES ? through : versions.get(next);
+    }
+    Lineage lineage = catalog.lineage(dictionary).through(catalog.head(dictionary, through));
+    return new Reply.Erased(shards.build().toArray(), positions.build().toArray(), lineage);
   }
 
   public Reply.Records records(CatalogRequest.ReadRecords request) {

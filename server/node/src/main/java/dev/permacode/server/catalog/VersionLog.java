@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** A dictionary's version records. They are paged from disk; only a few words each stay (R12). */
@@ -28,6 +30,10 @@ final class VersionLog {
   private final DictionarySpec spec;
   private final Spool spool;
   private final List<Supplier<byte[]>> records = new ArrayList<>();
+
+  /** The load ids of the erasures, by their versions. */
+  final NavigableMap<Long, String> erasures = new TreeMap<>();
+
   private final long[] shardDigests;
   private final long[] shardSizes;
   private Lineage lineage;
@@ -100,7 +106,8 @@ final class VersionLog {
             plan.map(Hold.Plan::retired).orElse(0L),
             plan.map(Hold.Plan::lastListed).orElse(new long[0]),
             commit.timeMillis(),
-            attempt.credential()));
+            attempt.credential(),
+            Optional.empty()));
     rules.mostlyKnownLoads = commit.values().mostlyKnownLoads();
     if (commit.values().spelled()) {
       rules.survey(count(commit.parent()), count(head()), commit.values().spellings());
@@ -114,6 +121,12 @@ final class VersionLog {
   /** One leader may commit to a dictionary, and then to a restore of its earlier version. */
   private long ownEra(long leaders) {
     return spec.isRestored() ? Digests.fold(leaders, spec.id()) | 1 : leaders;
+  }
+
+  void erase(Command.Erase word) {
+    if (!erasures.containsValue(word.places().loadId())) {
+      append(VersionRecord.erase(head(), word, ownEra(word.era())));
+    }
   }
 
   void append(VersionRecord record) {
@@ -133,6 +146,7 @@ final class VersionLog {
     lineage = lineage.then(record.version());
     Head head = lineage.head();
     changedMillis = record.timeMillis();
+    record.erased().ifPresent(_ -> erasures.put(head.version(), record.loadId()));
     sizes[version] = head.size();
     digests[version] = head.digest();
     loadIdHashes[version] = hash(record.loadId());

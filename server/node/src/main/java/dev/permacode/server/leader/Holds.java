@@ -3,6 +3,7 @@ package dev.permacode.server.leader;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.ImportPlan;
 import dev.permacode.core.protocol.Lineage;
+import dev.permacode.core.protocol.Version;
 import dev.permacode.records.Command;
 import dev.permacode.records.Hold;
 import dev.permacode.server.catalog.Catalog;
@@ -46,7 +47,7 @@ final class Holds {
     office.barrier();
     if (catalog.mayOpen(dictionary, loadId) || catalog.committed(dictionary, loadId).isPresent()) {
       return;
-    } else if (ImportPlan.owns(loadId)) {
+    } else if (Version.Kind.owns(loadId)) {
       throw PermacodeException.invalid(
           "The import was called off: another import or a resume came between, or its strings changed on their way. Import again.");
     }

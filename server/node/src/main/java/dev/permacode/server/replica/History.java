@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.StagingId;
+import dev.permacode.storage.Holdings;
 import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.Step;
 import java.util.ArrayList;
@@ -40,16 +41,20 @@ final class History {
     }
   }
 
+  final Erasures erasures;
+
   private final Machine machine;
   private final long dictionary;
 
   /** The history that every chain here is part of. It only ever grows. */
   private volatile Lineage lineage;
 
-  History(Machine machine, DictionarySpec spec) {
+  History(Machine machine, Holdings holdings) {
+    DictionarySpec spec = holdings.spec();
     this.machine = machine;
     this.dictionary = spec.id();
     this.lineage = Lineage.empty(spec);
+    this.erasures = new Erasures(machine, holdings, this::extend);
   }
 
   /** For a version that some chain has reached: whether it is the one that the caller means. */
@@ -66,13 +71,18 @@ final class History {
     return lineage;
   }
 
-  private synchronized List<Change> learn(Reply.Changes answer) {
-    if (answer.lineage().contains(lineage.head())) {
-      lineage = answer.lineage();
-    } else if (!lineage.contains(answer.lineage().head())) {
+  private List<Change> learn(Reply.Changes answer) {
+    extend(answer.lineage());
+    erasures.learnThrough(answer.lastErasure());
+    return answer.changes();
+  }
+
+  private synchronized void extend(Lineage told) {
+    if (told.contains(lineage.head())) {
+      lineage = told;
+    } else if (!lineage.contains(told.head())) {
       throw forked(lineage.head());
     }
-    return answer.changes();
   }
 
   /**

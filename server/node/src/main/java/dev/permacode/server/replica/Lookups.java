@@ -12,11 +12,14 @@ import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Chain;
+import dev.permacode.storage.Erased;
 import dev.permacode.storage.Finder;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.Labels;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Encodes and decodes in one dictionary's shards on this node. */
 final class Lookups {
@@ -128,7 +131,31 @@ final class Lookups {
     if (!holdings.newFinder().decode(chains, codes, strings)) {
       throw Labels.notInShard();
     }
-    return new Reply.Blocks(List.of(Packer.pack(strings)));
+    return new Reply.Blocks(List.of(Packer.pack(hidingErased(strings, decode))));
+  }
+
+  /**
+   * Not even a tombstone goes to a client, which knows the seed and could undo a short value's
+   * hash.
+   */
+  private Strings hidingErased(Strings strings, NodeRequest.Decode decode) {
+    Erased erased = holdings.erased();
+    IntPredicate isHidden =
+        i -> strings.isErased(i) || erased.has(decode.shards()[i], decode.codes()[i]);
+    if ((erased.isEmpty() && !strings.hasLabels())
+        || IntStream.range(0, strings.count()).noneMatch(isHidden)) {
+      return strings;
+    }
+    Strings shown = new Strings(strings.count(), strings.totalBytes());
+    for (int i = 0; i < strings.count(); i++) {
+      if (isHidden.test(i)) {
+        shown.append(0);
+        shown.setLabel(i, strings.label(i).asErased());
+      } else {
+        shown.add(strings, i);
+      }
+    }
+    return shown;
   }
 
   Reply.Blocks readLabels(NodeRequest.ReadLabels read) {

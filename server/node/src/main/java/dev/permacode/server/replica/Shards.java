@@ -78,13 +78,13 @@ final class Shards {
     this.layout = topology.layout(dictionary);
     this.movesChangedNanos = machine.scheduler().nanoTime();
     this.spec = layout.spec();
-    this.history = new History(machine, spec);
 
     this.backup = new BackupFeed(machine.scheduler());
     this.advanced = new Signal(machine.scheduler());
     this.following = new Permits(machine.scheduler(), 1);
     int[] placed = placed(layout, machine.membership().id());
     this.holdings = Holdings.open(machine.scheduler(), machine.cache(), spec, placed);
+    this.history = new History(machine, holdings);
     try {
       confirmWhatWasFound(placed);
     } catch (RuntimeException e) {

@@ -64,7 +64,8 @@ final class ColdStart {
     Strings strings = Strings.of(Arrays.stream(codes).mapToObj(ledger::value).toList());
     Strings decoded = snapshot.decode(new Codes(codes.clone()));
     boolean right =
-        IntStream.range(0, codes.length).allMatch(i -> decoded.equal(i, strings, i))
+        IntStream.range(0, codes.length)
+                .allMatch(i -> ledger.mayDecode(codes[i], version, decoded.text(i)))
             && Arrays.equals(snapshot.codes(0, Long.MAX_VALUE).toArray(), codes)
             && Arrays.equals(snapshot.find(strings).array(), codes);
     return right ? "" : "version " + version + " has other codes";

@@ -30,7 +30,7 @@ public final class PinnedReads extends Check {
       require(
           codes.has(row)
               ? codes.get(row) <= snapshot.size()
-                  && ledger.value(codes.get(row)).equals(values.text(row))
+                  && ledger.mayDecode(codes.get(row), snapshot.version(), values.text(row))
               : values.isNull(row),
           () ->
               "code %d decoded to '%.40s' in version %d"

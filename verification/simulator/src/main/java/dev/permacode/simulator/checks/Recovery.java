@@ -11,6 +11,7 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.world.SimProcess;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -140,6 +141,10 @@ public final class Recovery extends Check {
         return Optional.of(host.name() + " without all of shard " + shard);
       }
     }
+    Optional<String> kept = erasedValueOn(host, of);
+    if (kept.isPresent()) {
+      return Optional.of(host.name() + " with the erased value " + kept.get());
+    }
     boolean litter =
         hasAbortedLoad(disk)
             || host.drive().names().stream()
@@ -152,5 +157,20 @@ public final class Recovery extends Check {
     return litter
         ? Optional.of(host.name() + " with needless files among " + host.drive().names())
         : Optional.empty();
+  }
+
+  /** Small blocks hold their strings as they are. A UUID is part of no other value. */
+  private Optional<String> erasedValueOn(Host host, Ledger of) {
+    String identity = cluster.truth.layout(of).spec().identity();
+    List<String> uuids = of.erased().stream().filter(value -> value.length() == 36).toList();
+    return host.drive().packs().stream()
+        .filter(name -> !uuids.isEmpty() && name.startsWith(identity))
+        .map(
+            name ->
+                new String(
+                    host.drive().currentImage().files().getOrDefault(name, new byte[0]),
+                    StandardCharsets.ISO_8859_1))
+        .flatMap(text -> uuids.stream().filter(text::contains))
+        .findFirst();
   }
 }

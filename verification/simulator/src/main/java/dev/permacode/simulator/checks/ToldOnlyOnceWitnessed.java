@@ -34,6 +34,7 @@ public final class ToldOnlyOnceWitnessed extends Check {
   private static long dictionaryOf(Request<?> ofALoad) {
     return switch (ofALoad) {
       case CatalogRequest.Begin begin -> begin.dictionary();
+      case CatalogRequest.Erase erase -> erase.dictionary();
       case CatalogRequest.Report report -> report.writer().dictionary();
       case CatalogRequest.Reports reports -> dictionaryOf(reports.reports().getFirst());
       case CatalogRequest.Withdraw withdraw -> withdraw.writer().dictionary();

@@ -1,5 +1,6 @@
 package dev.permacode.simulator.checks;
 
+import dev.permacode.client.Erasure;
 import dev.permacode.client.Import;
 import dev.permacode.client.LoadResult;
 import dev.permacode.core.strings.Codes;
@@ -65,6 +66,18 @@ public final class WholeLoads extends Check {
             .isPresent(),
         () -> "a writer was told of " + result + ", which the catalog doesn't have");
     require(!lacksSomething(input), () -> input.loadId() + " was called saved, but lacks strings");
+  }
+
+  public void checkErased(List<String> values, long foundIn, Erasure erasure) {
+    List<String> found =
+        values.stream()
+            .distinct()
+            .filter(value -> ledger.code(value, foundIn) != Codes.NONE)
+            .toList();
+    require(
+        found.size() == erasure.count()
+            && found.stream().allMatch(value -> ledger.isErased(value, erasure.version())),
+        () -> "version " + erasure.version() + " was said to erase values that it does not");
   }
 
   public void checkImported(Ledger.Input input, Import.Result result) {

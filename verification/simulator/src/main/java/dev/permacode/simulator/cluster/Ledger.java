@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,11 @@ public final class Ledger {
   private final List<Entry> entries = new ArrayList<>();
   private final NavigableMap<Long, String> byCode = new TreeMap<>();
   private final Map<String, Long> codes = new HashMap<>();
+  private final Map<String, Integer> erasedIn = new TreeMap<>();
+
+  /** Where each string is stored: at the code that a load would have given it. */
+  private final Map<Long, String> byPosition = new HashMap<>();
+
   private int lostAfter = Integer.MAX_VALUE;
 
   Ledger(String dictionary, Settings settings) {
@@ -77,7 +83,9 @@ public final class Ledger {
                     .thenComparing(value -> value.getBytes(UTF_8), Arrays::compareUnsigned))
             .toList();
     long size = size(latest());
+    long position = size;
     for (String value : added) {
+      byPosition.put(++position, value);
       long code = inputs.getFirst().codes.getOrDefault(value, size + 1);
       codes.put(value, code);
       if (code <= size(latest()) || byCode.put(code, value) != null) {
@@ -93,7 +101,33 @@ public final class Ledger {
    * Whether an import is the last that happened, up to a version, so that only a resume may follow.
    */
   public boolean isHeldAt(long version) {
-    return version > 0 && entries.get((int) version - 1).inputs.stream().anyMatch(Input::isImport);
+    return entries.subList(0, (int) version).reversed().stream()
+        .filter(entry -> entry.recorded.kind() != Version.Kind.ERASE)
+        .limit(1)
+        .flatMap(entry -> entry.inputs.stream())
+        .anyMatch(Input::isImport);
+  }
+
+  /** For the version that has just been appended. */
+  void erase(long[] positions) {
+    for (long position : positions) {
+      erasedIn.putIfAbsent(Objects.requireNonNull(byPosition.get(position)), latest());
+    }
+  }
+
+  public boolean isErased(String value, long version) {
+    return erasedIn.getOrDefault(value, Integer.MAX_VALUE) <= version;
+  }
+
+  public Set<String> erased() {
+    return erasedIn.keySet();
+  }
+
+  /** A node that has yet to hear of a later erasure may still give the value. */
+  public boolean mayDecode(long code, long version, @Nullable String decoded) {
+    return decoded == null
+        ? isErased(value(code), latest())
+        : decoded.equals(value(code)) && !isErased(decoded, version);
   }
 
   /** The codes that the version has, rising. */

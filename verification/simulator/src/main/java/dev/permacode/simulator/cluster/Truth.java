@@ -146,6 +146,10 @@ public final class Truth implements Observer {
           && resume.endsHold()
           && catalog.head(layout(each).spec().id()).version() > each.latest()) {
         enter(each, NOTHING);
+      } else if (command instanceof Command.Erase erase
+          && catalog.head(layout(each).spec().id()).version() > each.latest()) {
+        enter(each, NOTHING);
+        each.erase(erase.places().positions());
       }
     }
     observers.forEach(observer -> observer.logged(command));

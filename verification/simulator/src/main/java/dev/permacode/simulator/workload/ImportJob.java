@@ -9,11 +9,8 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
 import dev.permacode.simulator.cluster.Case;
-import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Ledger;
-import dev.permacode.simulator.world.Chance;
 import dev.permacode.simulator.world.SimProcess;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,51 +21,21 @@ import org.jspecify.annotations.Nullable;
  * are those that loads are given too, and the new codes follow what the dictionary has at that
  * time.
  */
-final class ImportJob {
-  private final Workload workload;
-  private final Cluster cluster;
-  private final Ledger ledger;
-  private final Chance chance;
+final class ImportJob extends OperatorJob {
   private boolean imported;
-  private boolean resumed;
 
   ImportJob(Workload workload) {
-    this.workload = workload;
-    this.cluster = workload.cluster;
-    this.ledger = workload.ledger;
-    this.chance = cluster.chance;
+    super(workload);
   }
 
-  boolean isFinished() {
-    return resumed;
-  }
-
-  void launch(Duration delay) {
-    cluster.world.after(
-        delay,
-        () -> {
-          SimProcess operator = cluster.newClient("writer");
-          operator.atDeath(
-              () -> {
-                if (!resumed) {
-                  launch(chance.millis(1, 3_000));
-                }
-              });
-          operator.execute(
-              () -> {
-                try (Permacode client = workload.connect(operator)) {
-                  imported = imported || tryImport(operator, client.dictionary(ledger.dictionary));
-                  if (imported) {
-                    operator.sleep(chance.millis(1, 2_000));
-                    client.resume(ledger.dictionary);
-                    resumed = true;
-                  }
-                } catch (PermacodeException failure) {
-                  workload.tolerate(operator, failure);
-                }
-                operator.kill();
-              });
-        });
+  @Override
+  boolean attempt(SimProcess operator, Permacode client) {
+    imported = imported || tryImport(operator, client.dictionary(ledger.dictionary));
+    if (imported) {
+      operator.sleep(chance.millis(1, 2_000));
+      client.resume(ledger.dictionary);
+    }
+    return imported;
   }
 
   private boolean tryImport(SimProcess operator, Dictionary dictionary) {

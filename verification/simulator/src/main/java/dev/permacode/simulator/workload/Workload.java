@@ -32,7 +32,7 @@ public final class Workload {
   final Values values;
 
   private final List<LoadJob> jobs = new ArrayList<>();
-  private final List<ImportJob> imports = new ArrayList<>();
+  private final List<OperatorJob> operations = new ArrayList<>();
 
   public Workload(Cluster cluster, Checks checks) {
     this(cluster, cluster.ledger, checks, new Values(cluster.chance));
@@ -101,10 +101,17 @@ public final class Workload {
   /** Starts an import within the span, and now and then a rival. Each is followed by a resume. */
   public void startImports(Duration span) {
     for (int left = chance.pickOf(1, 1, 2); left > 0; left--) {
-      ImportJob job = new ImportJob(this);
-      imports.add(job);
-      job.launch(chance.within(span));
+      start(new ImportJob(this), span);
     }
+  }
+
+  public void startErasure(Duration span) {
+    start(new EraseJob(this), span);
+  }
+
+  private void start(OperatorJob job, Duration span) {
+    operations.add(job);
+    job.launch(chance.within(span));
   }
 
   /** Starts one load, and gives it the time to finish. */
@@ -137,7 +144,9 @@ public final class Workload {
   public List<String> unfinished() {
     return Stream.concat(
             jobs.stream().filter(job -> !job.isFinished()).map(LoadJob::id),
-            imports.stream().filter(job -> !job.isFinished()).map(_ -> "an import"))
+            operations.stream()
+                .filter(job -> !job.isFinished())
+                .map(job -> job.getClass().getSimpleName()))
         .toList();
   }
 

@@ -1,0 +1,80 @@
+package dev.permacode.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.Cli;
+import dev.permacode.testkit.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Removing a person's id. */
+final class EraseTest extends Workbench {
+  private final String person = "zoe.quill." + UUID.randomUUID() + "@example.org";
+
+  @BeforeEach
+  void createDictionary(TestCluster cluster) throws Exception {
+    create(cluster, new Model());
+  }
+
+  private long filesWithThePerson(TestCluster cluster) throws Exception {
+    return cli.launchedBy("grep").run("-rlsF", person, cluster.folder()).out().lines().count();
+  }
+
+  @Test
+  void theBytesLeaveEveryFileAndTheCodeStaysSpent(TestCluster cluster) throws Exception {
+    List<String> values = new ArrayList<>(users(60_000, 0, 50_000));
+    IntStream.range(0, 12_000).forEach(row -> values.set(5 * row, person));
+    loadAndCheck(values);
+    write("gone.txt", List.of(person, values.get(1), person, "stranger"));
+    run("erase", "gone.txt").failed(2, "--confirm " + dictionary);
+    assertThat(run("erase", "gone.txt", "--dry-run").succeeded().out())
+        .contains("Would erase 2 values");
+    assertThat(filesWithThePerson(cluster)).isPositive();
+
+    for (int again = 0; again < 2; again++) {
+      assertThat(run("erase", "gone.txt", "--confirm", dictionary, "--json").json().toString())
+          .endsWith(
+              """
+          "version":2,"rows":4,"found":2,"not_found":1,"state":"gone","unreached":[]}""");
+      assertThat(filesWithThePerson(cluster)).isZero();
+    }
+    write("codes.txt", model.codes(values.subList(0, 3)));
+    assertThat(run("decode", "codes.txt", "--version", 1, "--out", "-").succeeded().out().lines())
+        .containsExactly("", "", values.get(2));
+
+    values.add("newcomer");
+    loadAndCheck(values);
+    assertThat(filesWithThePerson(cluster)).isZero();
+    assertThat(run("export", "--format", "csv", "--out", "-").succeeded().out().lines())
+        .contains("," + model.code(person));
+    run("export", "--out", "table").succeeded();
+    run("verify").succeeded();
+    long size = model.size();
+    create(cluster, new Model());
+    JsonNode copy = run("import", "table", "--allow-gaps", "--json").json();
+    assertThat(List.of(copy.get("retired").asLong(), copy.get("size").asLong()))
+        .containsExactly(2L, size);
+  }
+
+  @Test
+  void anImportedValueIsErasedWhileLoadsAreHeldAndIsStillAKnownPair(TestCluster cluster)
+      throws Exception {
+    write("old.csv", "value,code\nann,1\n" + person + ",5\nbob,9\n");
+    run("import", "old.csv", "--allow-gaps").succeeded();
+    run("erase", write("gone.txt", person + "\n"), "--confirm", dictionary, "--no-wait")
+        .succeeded();
+    assertThat(run("decode", write("codes.txt", "1\n5\n9\n"), "--out", "-").succeeded().out())
+        .isEqualTo("ann\n\nbob\n");
+    assertThat(run("import", "old.csv").succeeded().out()).contains("every pair already");
+    Cli.waitUntil(() -> filesWithThePerson(cluster) == 0);
+    assertThat(run("encode", "gone.txt", "--out", "-").succeeded().out()).isEqualTo("5\n");
+    run("load", "gone.txt").failed(1, "are held");
+  }
+}

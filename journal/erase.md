@@ -1,0 +1,34 @@
+# Erasure
+
+**Problem.** A person's id must leave every disk, while its code stays spent. Every digest in the catalog covers the string, and every rebase is redone from the strings at each start.
+
+## The tombstone
+
+| Option | Verdict |
+|---|---|
+| Only hide the code | The bytes stay. |
+| Blank the key, and list (ordinal, hash, digest) in the slab's contents | The plan. Salvage, repair and backup would each need a second stream beside the strings. |
+| **A flag in the string's [label](import.md), and the hash and a digest as its bytes** | Chosen. `KeyedHash` gives the kept hash, so digests, checks, the index, repair and backup need no change. One comparison, `KeyedHash.same`, knows of it. |
+
+A block with a tombstone needs a tag and a label for every key, which is 2.5 bytes on a UUID's 16. 10,000 erasures would reach nearly every block of 300 million strings. So the writer cuts a block round its tombstones.
+
+The plan had a secret key for the digest. But the hash must stay, since the catalog's digests sum it, and it is keyed by the seed. A guess can be confirmed by that alone, or by `encode`. A second key
+would be one more thing to lose, and would hide nothing. So the digest is an HMAC under the seed, and is there only so that no other string passes for the erased one.
+
+## Which files to rewrite
+
+An erasure names positions and shards. A node reads those before any version's record, and keeps them at 16 bytes each. A merged slab's header has a digest of the erased positions that it was written with,
+and is due when that differs from the list's. A version number would have been smaller, but numbers are used again after lost history.
+
+Bytes hid in three more places:
+
+- Duplicates that a rebase dropped. A staged slab is due if anything was erased that got its code after the slab was checked.
+- Slabs of shards that have left, in files that are still in use. Every slab of a file counts.
+- **Shapes.** The writer learns them from rows, before repeats are dropped. A hot value became a shape of fixed bytes, and lay whole in the header of every mixed block of its load, in every shard. Such a shape is no longer learnt.
+  Files of earlier releases may have one, and only a block that has the erased string is packed again.
+
+## Not built
+
+- The list of erased positions is on the heap, and only grows.
+- An id among a rule's `strays` is refused, since readers find it by decoding it.
+- One erased value rewrites its whole file. A first load's file is as large as the node's share of it.

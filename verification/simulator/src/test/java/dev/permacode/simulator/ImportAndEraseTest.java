@@ -1,0 +1,148 @@
+package dev.permacode.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.permacode.client.Dictionary;
+import dev.permacode.client.Import;
+import dev.permacode.client.Load;
+import dev.permacode.client.LoadOptions;
+import dev.permacode.client.Origin;
+import dev.permacode.client.RowStream;
+import dev.permacode.client.Snapshot;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Reading;
+import dev.permacode.simulator.cluster.Cluster;
+import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
+import dev.permacode.simulator.world.DiskError;
+import dev.permacode.simulator.world.SimProcess;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Imports and erasures that meet a load which began before them, or a node that missed them. */
+class ImportAndEraseTest {
+  private static final String PERSON = "zoe.quill@example.org";
+
+  private final Scene scene = new Scene(1, 3, 2, 1 << 30);
+  private final Scene.Client admin = scene.new Client();
+  private final Dictionary users = admin.open();
+
+  private static Strings strings(String... values) {
+    return Strings.of(List.of(values));
+  }
+
+  /** It takes its base now, and sends its rows when it is told to. */
+  private CompletableFuture<Codes> pausedLoad(CompletableFuture<?> go, Strings rows) {
+    Scene.Client writer = scene.new Client();
+    Dictionary dictionary = writer.open();
+    Load load = writer.call(_ -> dictionary.begin(LoadOptions.defaults().withId("paused")));
+    return go.thenCompose(
+        _ ->
+            writer.start(
+                _ -> {
+                  try (load) {
+                    RowStream stream = load.newStream();
+                    stream.add(rows);
+                    stream.end();
+                    load.commit();
+                    return stream.nextCodes(rows.count());
+                  }
+                }));
+  }
+
+  private Import.Result importPairs(Strings values, long... codes) {
+    try (Import pairs = users.beginImport(Reading.DEFAULT)) {
+      Import.Pairs stream = pairs.newStream(Origin.UNNAMED);
+      stream.add(values, new Codes(codes));
+      stream.end();
+      pairs.check(true);
+      return pairs.commit();
+    }
+  }
+
+  private List<Address> erasePerson() {
+    return admin.call(
+        _ -> {
+          Snapshot latest = users.latest();
+          return latest.erase(latest.find(strings(PERSON))).awaitGone();
+        });
+  }
+
+  private long disksWithThePerson() {
+    return scene.cluster.hosts().stream()
+        .filter(
+            host ->
+                host.drive().currentImage().files().values().stream()
+                    .anyMatch(
+                        file -> new String(file, StandardCharsets.ISO_8859_1).contains(PERSON)))
+        .count();
+  }
+
+  private void assertWholeAfterARestart() {
+    scene.cluster.hosts().forEach(Host::losePower);
+    scene.cluster.hosts().forEach(Host::startIfDown);
+    scene.world.runFor(Duration.ofSeconds(10));
+    assertThat(admin.call(_ -> users.verify(users.latest().version())).problems()).isEmpty();
+  }
+
+  @Test
+  void aLoadFromBeforeAnImportGetsTheImportedCodes() {
+    CompletableFuture<Boolean> go = new CompletableFuture<>();
+    CompletableFuture<Codes> codes = pausedLoad(go, strings("bob", "new", "ann", "cy"));
+    admin.call(_ -> importPairs(strings("ann", "bob", "cy"), 70, 5, 9));
+    assertThat(scene.finish(admin.start(_ -> users.load(strings("early")))))
+        .isCompletedExceptionally();
+    admin.call(it -> it.resume(Cluster.DICTIONARY));
+    go.complete(true);
+    assertThat(scene.finish(codes).join().array()).containsExactly(5, 71, 70, 9);
+    assertWholeAfterARestart();
+  }
+
+  @Test
+  void aLoadFromBeforeAnErasureGetsTheOldCodeAndLeavesNoBytes() {
+    CompletableFuture<Boolean> go = new CompletableFuture<>();
+    CompletableFuture<Codes> codes = pausedLoad(go, strings(PERSON, "a", "b", "c", "d", "e"));
+    admin.call(_ -> users.load(strings(PERSON)));
+    assertThat(erasePerson()).isEmpty();
+    assertThat(disksWithThePerson()).isZero();
+    go.complete(true);
+    assertThat(scene.finish(codes).join().array()).startsWith(1).containsOnly(1, 2, 3, 4, 5, 6);
+    assertWholeAfterARestart();
+    assertThat(disksWithThePerson()).isZero();
+  }
+
+  @Test
+  void aNodeThatMissedAnErasureHidesItAtOldVersionsThoughItCannotRewrite() {
+    admin.call(_ -> users.load(strings(PERSON)));
+    Snapshot old = admin.call(_ -> users.latest());
+    scene.world.runFor(Duration.ofSeconds(2));
+    Host absent = scene.host(2);
+    absent.losePower();
+    assertThat(erasePerson()).containsExactly(absent.address());
+    AtomicBoolean isFull = new AtomicBoolean(true);
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void disk(SimProcess process, String operation, String file) {
+            if (isFull.get() && operation.equals("create") && file.endsWith(".pack.tmp")) {
+              absent.drive().failNext(DiskError.NO_ROOM);
+            }
+          }
+        });
+    absent.startIfDown();
+    scene.world.runFor(Duration.ofSeconds(10));
+    scene.host(0).losePower();
+    scene.host(1).losePower();
+    assertThat(disksWithThePerson()).isOne();
+    assertThat(admin.call(_ -> old.decode(new Codes(new long[] {1}))).isNull(0)).isTrue();
+    isFull.set(false);
+    assertWholeAfterARestart();
+    assertThat(disksWithThePerson()).isZero();
+  }
+}

@@ -2,29 +2,57 @@ package dev.permacode.storage;
 
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.cache.Cache;
+import dev.permacode.storage.cache.Priority;
+import dev.permacode.storage.cache.Ranges;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes in the shards of one dictionary. Reusable; not thread-safe. */
 final class ChainReader {
 
-  private final Prefetch pages = new Prefetch();
+  /** Few enough that their pages stay in the processor's caches. */
+  private static final int BATCH = 1024;
+
+  private static final int NEAR = 64;
+
+  private final Ranges ranges = new Ranges();
+  private final boolean fromDisk;
   private @Nullable SlabReader reader;
+
+  /** {@code fromDisk} says whether a read saved is worth more than the processor's time. */
+  ChainReader(boolean fromDisk) {
+    this.fromDisk = fromDisk;
+  }
 
   /** See {@link Finder#decode}. */
   boolean decode(Chain[] chains, long[] codes, Strings into) {
     if (codes.length == 0 || chains[0].links().isEmpty()) {
       return codes.length == 0;
     }
-    Slab[] slabs = new Slab[pages.begin(chains[0].links().getFirst().slab(), codes.length)];
+    Cache cache = chains[0].links().getFirst().slab().file().cache();
+    Slab[] slabs = new Slab[Math.min(codes.length, Math.min(BATCH, cache.batchPages()))];
     int[] ordinals = new int[slabs.length];
     for (int from = 0; from < codes.length && !PackedBlock.isFull(into); from += slabs.length) {
       int count = Math.min(slabs.length, codes.length - from);
       if (!locate(chains, codes, from, count, slabs, ordinals)) {
         return false;
       }
-      read(slabs, ordinals, count, into);
+      if (fromDisk && areScattered(slabs, ordinals, count)) {
+        readByGuides(cache, slabs, ordinals, count, into);
+      } else {
+        readByOffsets(cache, slabs, ordinals, count, into);
+      }
     }
     return true;
+  }
+
+  /** Strings that lie close together share the reads of their offsets. */
+  private static boolean areScattered(Slab[] slabs, int[] ordinals, int count) {
+    int near = 0;
+    for (int i = 1; i < count; i++) {
+      near += slabs[i] == slabs[i - 1] && Math.abs(ordinals[i] - ordinals[i - 1]) < NEAR ? 1 : 0;
+    }
+    return 2 * near < count;
   }
 
   private boolean locate(
@@ -43,19 +71,35 @@ final class ChainReader {
     return true;
   }
 
-  private void read(Slab[] slabs, int[] ordinals, int count, Strings into) {
+  /** Skips to each string from one whose place is known, since a block's offsets take a read. */
+  private void readByGuides(Cache cache, Slab[] slabs, int[] ordinals, int count, Strings into) {
     for (int i = 0; i < count; i++) {
-      readerOf(slabs[i]).wantHeader(ordinals[i], pages);
+      readerOf(slabs[i]).want(ordinals[i], ordinals[i] + 1, ranges);
     }
-    pages.run();
+    cache.fetch(ranges, Priority.LOAD);
+    for (int i = 0; i < count && !PackedBlock.isFull(into); i++) {
+      readerOf(slabs[i]).read(ordinals[i], ordinals[i] + 1, into);
+    }
+  }
+
+  private void fetch(Cache cache) {
+    ranges.prefetch();
+    cache.fetch(ranges, Priority.LOAD);
+  }
+
+  private void readByOffsets(Cache cache, Slab[] slabs, int[] ordinals, int count, Strings into) {
     for (int i = 0; i < count; i++) {
-      readerOf(slabs[i]).wantOffset(ordinals[i], pages);
+      readerOf(slabs[i]).wantHeader(ordinals[i], ranges);
     }
-    pages.run();
+    fetch(cache);
     for (int i = 0; i < count; i++) {
-      readerOf(slabs[i]).wantString(ordinals[i], pages);
+      readerOf(slabs[i]).wantOffset(ordinals[i], ranges);
     }
-    pages.run();
+    fetch(cache);
+    for (int i = 0; i < count; i++) {
+      readerOf(slabs[i]).wantString(ordinals[i], ranges);
+    }
+    fetch(cache);
     for (int i = 0; i < count && !PackedBlock.isFull(into); i++) {
       readerOf(slabs[i]).read(ordinals[i], into);
     }
@@ -72,7 +116,7 @@ final class ChainReader {
 
   private SlabReader readerOf(Slab slab) {
     if (reader == null) {
-      reader = new SlabReader(slab);
+      reader = new SlabReader(slab, Slab::open, fromDisk);
     }
     return reader.moveTo(slab);
   }

@@ -194,6 +194,6 @@ public final class Finder {
    * chain given for its row, and returns whether there was none.
    */
   public boolean decode(Chain[] chains, long[] codes, Strings into) {
-    return new ChainReader().decode(chains, codes, into);
+    return new ChainReader(indexes.hasOutgrownCache()).decode(chains, codes, into);
   }
 }

@@ -15,7 +15,7 @@ final class Salvage {
 
   private Salvage(List<Link> links) {
     this.links = links;
-    this.reader = new ChainReader();
+    this.reader = new ChainReader(false);
   }
 
   /** See {@link Holdings#salvage}. */

@@ -135,25 +135,25 @@ final class SlabReader {
   }
 
   /** Asks the disk for the header of a string's block, unless that has been read. */
-  void wantHeader(int ordinal, Prefetch pages) {
+  void wantHeader(int ordinal, Ranges ranges) {
     moveToBlockOf(ordinal);
     if (opened.contents().guide().isEmpty() && opened.blocks().get(stringBlock) == null) {
-      pages.add(slab, blockOffset(), HEADER_BYTES);
+      slab.want(ranges, blockOffset(), HEADER_BYTES);
     }
   }
 
   /** Asks for the page that says where a string is, if there is one. */
-  void wantOffset(int ordinal, Prefetch pages) {
+  void wantOffset(int ordinal, Ranges ranges) {
     PackedBlock header = enterBlockOf(ordinal);
     if (header.hasOffsets()) {
-      pages.add(slab, blockOffset() + header.placeOfOffset(indexInBlock(ordinal)), Long.BYTES);
+      slab.want(ranges, blockOffset() + header.placeOfOffset(indexInBlock(ordinal)), Long.BYTES);
     }
   }
 
-  void wantString(int ordinal, Prefetch pages) {
+  void wantString(int ordinal, Ranges ranges) {
     PackedBlock header = enterBlockOf(ordinal);
     PackedBlock.Range packed = header.locate(offsets, blockOffset(), indexInBlock(ordinal));
-    pages.add(slab, packed.offset(), packed.length());
+    slab.want(ranges, packed.offset(), packed.length());
   }
 
   private PackedBlock enterBlockOf(int ordinal) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.CachedFile;
 import dev.permacode.storage.cache.Priority;
@@ -145,6 +146,29 @@ class CacheTest {
     assertThat(cache.usage().bytesRead()).isEqualTo(cache.usage().capacityBytes());
     assertThat(readsToFetch(pages(used, 300, 1))).isZero();
     assertThat(readsToFetch(pages(large, 700, 1))).isZero();
+  }
+
+  @Test
+  void aScatteredCodeTakesOneRead() {
+    TestReplica replica = new TestReplica(new Reference(1, 64, 1), 1);
+    TestReplica.load(
+        IntStream.range(0, 400_000).mapToObj(i -> "é".repeat(i % 13) + i + "@x").toList(), replica);
+    replica.holdings.indexes().measure();
+    Chain[] chains = new Chain[4];
+    Arrays.fill(chains, replica.holdings.shard(0).chain());
+    Slab slab = replica.holdings.slabsInUse().getFirst();
+    slab.open();
+    slab.forgetPages();
+    long before = replica.holdings.cache().usage().reads();
+    long[] codes = {50_123, 150_123, 250_123, 350_123};
+    Strings byGuides = new Strings();
+    Strings byOffsets = new Strings();
+
+    replica.holdings.newFinder().decode(chains, codes, byGuides);
+    assertThat(replica.holdings.cache().usage().reads() - before).isEqualTo(4);
+    new ChainReader(false).decode(chains, codes, byOffsets);
+    assertThat(replica.holdings.cache().usage().reads() - before).isEqualTo(8);
+    assertThat(IntStream.range(0, 4)).allMatch(i -> byGuides.equal(i, byOffsets, i));
   }
 
   @Test

@@ -235,7 +235,8 @@ final class TestReplica {
       Chain[] chains = new Chain[rest.length];
       Arrays.fill(chains, chain);
       Strings block = new Strings();
-      assertThat(new ChainReader().decode(chains, rest, block)).isTrue();
+      // Both ways get their share of the tests.
+      assertThat(new ChainReader(rest.length % 2 == 0).decode(chains, rest, block)).isTrue();
       for (int i = 0; i < block.count(); i++) {
         values.add(new String(block.bytes(), block.start(i), block.length(i), ISO_8859_1));
       }

@@ -25,7 +25,7 @@ public final class Cold extends Scenario {
   @Option(
       names = "--capped-node-memory",
       paramLabel = "<size>",
-      description = "Each node's own budget. Default: half of its share of the cap.")
+      description = "Each node's own budget. Default: four fifths of its share of the cap.")
   private @Nullable String cappedNodeMemory;
 
   @Option(names = "--hours", description = "Of each kind. Default: 3.")
@@ -37,9 +37,9 @@ public final class Cold extends Scenario {
     double files = (double) lab.cluster().diskBytes();
     long cap = (long) (files / ratio);
     report.add("cap", new Figures().with("files_gb", files / 1e9).with("memory_gb", cap / 1e9));
-    String halfShare = ((cap / lab.cluster().size() / 2) >> 20) + "m";
+    String share = ((cap / lab.cluster().size() * 4 / 5) >> 20) + "m";
     Cluster cluster =
-        lab.cluster().withNodeMemory(cappedNodeMemory == null ? halfShare : cappedNodeMemory);
+        lab.cluster().withNodeMemory(cappedNodeMemory == null ? share : cappedNodeMemory);
     try (MemoryCap memory = new MemoryCap(cluster)) {
       memory.restartWithin(cap);
       cluster.awaitHealthy();

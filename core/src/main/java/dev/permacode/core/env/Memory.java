@@ -10,6 +10,9 @@ public interface Memory {
 
   void write(long position, byte[] from, int offset, int length);
 
+  /** Has the system hand over a range now, since that is slow. It changes no byte. */
+  default void prepare(long position, long length) {}
+
   /**
    * Pulls bytes into the processor's cache. The waits of calls in quick succession overlap. The
    * result means nothing, but unless it is kept nothing is fetched.

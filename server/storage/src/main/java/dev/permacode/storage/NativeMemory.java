@@ -31,6 +31,7 @@ record NativeMemory(MemorySegment bytes) implements Memory {
   private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
   private static final long MAP_FAILED = -1;
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_POPULATE_WRITE = 23;
 
   /** The garbage collector frees it. The alignment is a power of two. */
   @SuppressWarnings("restricted") // The size is the one that was just mapped.
@@ -73,6 +74,15 @@ record NativeMemory(MemorySegment bytes) implements Memory {
   @Override
   public void write(long position, byte[] from, int offset, int length) {
     MemorySegment.copy(from, offset, bytes, JAVA_BYTE, position, length);
+  }
+
+  /** In steps, since no other thread can map or unmap memory during one. */
+  @Override
+  public void prepare(long position, long length) {
+    for (long done = 0, step; done < length; done += step) {
+      step = Math.min(HUGE_PAGE_BYTES, length - done);
+      call(MADVISE, bytes.asSlice(position + done, step), step, MADV_POPULATE_WRITE);
+    }
   }
 
   @Override

@@ -82,6 +82,16 @@ class CacheTest {
   }
 
   @Test
+  void preparingMemoryChangesNoByte() {
+    NativeMemory memory = new NativeMemory(NativeMemory.allocate(5 << 20, PAGE_BYTES));
+    byte[] page = new byte[PAGE_BYTES];
+    memory.write(3 << 20, noise(PAGE_BYTES), 0, PAGE_BYTES);
+    memory.prepare(PAGE_BYTES, memory.size() - PAGE_BYTES);
+    memory.read(3 << 20, page, 0, PAGE_BYTES);
+    assertThat(page).isEqualTo(noise(PAGE_BYTES));
+  }
+
+  @Test
   void aDenseBatchBecomesAScanAndASparseOneReadsOnlyItsPages() {
     assertThat(readsToFetch(pages(open("sparse", 2000), 20, 100))).isEqualTo(20);
     assertThat(cache.usage().bytesRead()).isEqualTo(20 * PAGE_BYTES);

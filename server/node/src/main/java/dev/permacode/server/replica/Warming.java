@@ -54,6 +54,9 @@ final class Warming {
     long changes = changes();
     cache.fill(rangesOf(true), true, () -> !replicas.isStopping());
     warm = true;
+    if (isIdle()) {
+      cache.prepareToGrow();
+    }
     // The other shards are needed for pinned reads, and when their servers fail.
     cache.fill(rangesOf(false), false, this::isIdle);
     changesSeen = isIdle() ? changes : changesSeen;

@@ -124,6 +124,14 @@ public final class Cache {
     queue.run(plan.reads(queue.bytesPerOperation(), mostPages, tiers), priority);
   }
 
+  /**
+   * Takes the memory that the next load will fill. Left to that load, all of its threads would meet
+   * at each fresh huge page, and each would clear one.
+   */
+  public void prepareToGrow() {
+    pages.prepareToGrow();
+  }
+
   /** Gives one read of the disk its turn. It need not be of a cached file. */
   public void inTurn(Priority priority, int bytes, Runnable read) {
     queue.run(List.of(new Read(bytes, read)), priority);

@@ -55,6 +55,11 @@ final class EvictionOrder {
     };
   }
 
+  /** The frames beyond these are untouched. */
+  int everTaken() {
+    return everTaken;
+  }
+
   int size(Tier tier) {
     return sizes[rank(tier)];
   }

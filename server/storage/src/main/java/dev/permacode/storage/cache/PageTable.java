@@ -56,6 +56,17 @@ final class PageTable {
     return order.room(tier);
   }
 
+  /** See {@link Cache#prepareToGrow}. */
+  void prepareToGrow() {
+    int taken;
+    synchronized (this) {
+      taken = order.everTaken();
+    }
+    int held = capacity - room(Tier.SPARE);
+    int wanted = Math.min(capacity, held + Math.min(held / 4, share(Tier.SPARE)));
+    memory.prepare(startOf(taken + 1), (long) (wanted - taken) * PAGE_BYTES);
+  }
+
   private int bucketOf(long key) {
     return (int) (Digests.mix(key >>> NEIGHBOURS_SHIFT) + key) & (buckets.length() - 1);
   }

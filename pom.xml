@@ -30,7 +30,9 @@
     <module>connectors/gateway</module>
     <module>cli</module>
     <module>client/shaded</module>
+    <module>connectors/sql</module>
     <module>connectors/spark</module>
+    <module>connectors/trino</module>
     <module>bench/scenarios</module>
     <module>bench/spark</module>
     <module>verification/simulator</module>
@@ -51,6 +53,11 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>org.roaringbitmap</groupId>
+        <artifactId>RoaringBitmap</artifactId>
+        <version>1.6.30</version>
+      </dependency>
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>

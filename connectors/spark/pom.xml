@@ -21,6 +21,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.permacode</groupId>
+      <artifactId>permacode-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.12</artifactId>
     </dependency>
@@ -56,6 +61,15 @@
       </plugin>
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
+        <configuration>
+          <!-- Spark has an older one. -->
+          <relocations>
+            <relocation>
+              <pattern>org.roaringbitmap</pattern>
+              <shadedPattern>dev.permacode.shaded.roaring</shadedPattern>
+            </relocation>
+          </relocations>
+        </configuration>
       </plugin>
       <!-- The tests submit the finished jar, so they run after it is made. -->
       <plugin>

@@ -100,7 +100,6 @@
     <dependency>
       <groupId>org.roaringbitmap</groupId>
       <artifactId>RoaringBitmap</artifactId>
-      <version>1.6.30</version>
     </dependency>
   </dependencies>
 </project>

@@ -9,7 +9,7 @@ from typing import Any
 from py4j.protocol import Py4JJavaError
 from pyspark.sql import DataFrame, SparkSession
 
-__all__ = ["Dictionary", "LoadResult", "Loaded", "PermacodeError", "Snapshot"]
+__all__ = ["Dictionary", "LoadResult", "Loaded", "PermacodeError", "Snapshot", "register_functions"]
 
 
 class PermacodeError(Exception):
@@ -109,6 +109,12 @@ def _reading(java: Any, kind: str | None, exact: bool = False) -> Any:
 def _add_column(method: Any, frame: DataFrame, column: str) -> DataFrame:
     with _translated_errors():
         return DataFrame(method(frame._jdf, _name(column)), frame.sparkSession)
+
+
+def register_functions(spark: SparkSession) -> None:
+    """Gives the session the SQL functions `permacode_*`."""
+    jvm: Any = spark._jvm
+    jvm.dev.permacode.spark.SqlFunctions.register(spark._jsparkSession)
 
 
 class Dictionary:

@@ -49,7 +49,7 @@ class BenchTest {
     JsonNode counts = passes("counts --workload mixed --scale 0.001 --nodes 1 --runs 1");
     assertThat(counts.get("rows").propertyNames())
         .contains(
-            "bitmap of day 3 median", "count of all days median", "duckdb on all days median");
+            "bitmap of day 3 median", "count of all days median", "retention of all days median");
   }
 
   @ParameterizedTest

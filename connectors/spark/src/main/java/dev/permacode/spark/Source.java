@@ -46,7 +46,12 @@ record Source(
   static Source ofValues(Dataset<Row> frame, String column, ValueKind kind) {
     List<Integer> path = new ArrayList<>();
     StructField field = field(frame.schema(), column, path);
-    DataType type = field.dataType();
+    return new Source(
+        frame, field.name(), path, typeOfValues(field.name(), field.dataType(), kind), "_code");
+  }
+
+  /** What a column of values is cast to. */
+  static DataType typeOfValues(String column, DataType type, ValueKind kind) {
     boolean isBytes = type instanceof StringType || type instanceof BinaryType;
     // A double's text shows whether it may have lost digits. A float's doesn't.
     boolean mayBeInteger = type instanceof DoubleType || type instanceof DecimalType;
@@ -54,13 +59,13 @@ record Source(
       throw PermacodeException.invalid(
           "Column '%s' is %s, which has no one exact text. Values are strings, bytes or integers: %scast it to one of those."
               .formatted(
-                  field.name(),
+                  column,
                   type.simpleString(),
                   mayBeInteger
                       ? "if it holds integers, set the option as to \"integer\", and otherwise "
                       : ""));
     }
-    return new Source(frame, field.name(), path, isBytes ? type : DataTypes.StringType, "_code");
+    return isBytes ? type : DataTypes.StringType;
   }
 
   static Source ofCodes(Dataset<Row> frame, String column, String suffix) {
@@ -71,13 +76,17 @@ record Source(
           "'%s' is in a struct, where codes have no mark. Select it as a column first."
               .formatted(column));
     }
-    DataType type = field.dataType();
+    return new Source(
+        frame, field.name(), path, typeOfCodes(field.name(), field.dataType()), suffix);
+  }
+
+  /** What a column of codes is cast to. */
+  static DataType typeOfCodes(String column, DataType type) {
     if (!(type instanceof IntegralType || type instanceof NullType)) {
       throw PermacodeException.invalid(
-          "Column '%s' is %s, but codes are integers."
-              .formatted(field.name(), type.simpleString()));
+          "Column '%s' is %s, but codes are integers.".formatted(column, type.simpleString()));
     }
-    return new Source(frame, field.name(), path, DataTypes.LongType, suffix);
+    return DataTypes.LongType;
   }
 
   private static boolean isInteger(DataType type) {

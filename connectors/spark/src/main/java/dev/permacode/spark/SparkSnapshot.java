@@ -4,8 +4,12 @@ import dev.permacode.client.Snapshot;
 import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
+import dev.permacode.spark.plan.Addition;
+import dev.permacode.spark.plan.DataFrames;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 
 /** One version of a dictionary, for DataFrames. The frames that it returns are lazy. */
 public final class SparkSnapshot {
@@ -70,6 +74,28 @@ public final class SparkSnapshot {
    */
   public Dataset<Row> vouch(Dataset<Row> frame, String column) {
     return codes(frame, column, "").replace(new Vouching(target, snapshot.mark()));
+  }
+
+  /** These three are for SQL. */
+  Expression encoding(Expression values) {
+    Rule rule = snapshot.reading(reading).rule();
+    return DataFrames.generator(
+        DataFrames.cast(values, Source.typeOfValues(values.sql(), values.dataType(), rule.kind())),
+        new Encoding(target, snapshot.mark(), rule, reading, Encoding.OnMiss.FAIL));
+  }
+
+  Expression decoding(Expression codes) {
+    boolean assumeSame = Target.assumesSame(SparkSession.active());
+    return overCodes(codes, new Decoding(target, snapshot.mark(), codes.sql(), assumeSame));
+  }
+
+  Expression vouching(Expression codes) {
+    return overCodes(codes, new Vouching(target, snapshot.mark()));
+  }
+
+  private static Expression overCodes(Expression codes, Addition addition) {
+    return DataFrames.generator(
+        DataFrames.cast(codes, Source.typeOfCodes(codes.sql(), codes.dataType())), addition);
   }
 
   /** What shows without running anything is refused at once. */

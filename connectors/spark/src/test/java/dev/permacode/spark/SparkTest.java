@@ -81,6 +81,17 @@ class SparkTest {
         driver, List.of("--conf", "spark.serializer=org.apache.spark.serializer.KryoSerializer"));
   }
 
+  static Stream<Driver> withSqlFunctions() {
+    return onBothSparks(SqlChecks.class);
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void withSqlFunctions(Driver driver) throws Exception {
+    checkInTheDriver(
+        driver, List.of("--conf", "spark.sql.extensions=" + SqlFunctions.class.getName()));
+  }
+
   /** Each release of Delta is for one of Spark. */
   @ParameterizedTest
   @CsvSource({"3.5.10, 2.12, 3.3.2, 2.12, 3.5_2.12", "4.1.2, 2.13, 4.1.0, 4.1_2.13, 4.1_2.13"})

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.spark.package$;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
@@ -34,6 +35,7 @@ import org.apache.spark.sql.execution.ProjectExec$;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.FileIndex;
 import org.apache.spark.sql.execution.datasources.PartitionDirectory;
+import org.apache.spark.sql.internal.SessionState;
 import org.apache.spark.sql.types.Metadata;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
@@ -111,7 +113,7 @@ public final class Catalyst {
   }
 
   /** By its full constructor. The options that a later Spark has added to that are left empty. */
-  private static <T> T make(Class<T> type, Object... arguments) {
+  static <T> T make(Class<T> type, Object... arguments) {
     Constructor<?> full =
         Collections.max(
             List.of(type.getConstructors()),
@@ -142,6 +144,14 @@ public final class Catalyst {
     Method session = method(other.getClass(), "sparkSession");
     Method ofRows = method(other.getClass(), "ofRows", session.getReturnType(), LogicalPlan.class);
     return call(ofRows, null, other.sparkSession(), plan);
+  }
+
+  /** Adds a SQL function to the session, which is built from its resolved arguments. */
+  public static void register(
+      SparkSession spark, String name, Function<List<Expression>, Expression> builder) {
+    Catalyst.<SessionState>get(spark, "sessionState")
+        .functionRegistry()
+        .createOrReplaceTempFunction(name, arguments -> builder.apply(list(arguments)), "java_udf");
   }
 
   static SparkSessionExtensions extensions(SparkSession spark) {

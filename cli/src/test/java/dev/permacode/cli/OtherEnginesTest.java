@@ -1,0 +1,89 @@
+package dev.permacode.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.Workbench;
+import dev.permacode.testkit.Page;
+import dev.permacode.testkit.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** The queries of docs/sql.md, against DuckDB's counts of the strings. */
+final class OtherEnginesTest extends Workbench {
+  private static final Path CHDB =
+      Path.of(System.getProperty("user.home"), ".cache/permacode/chdb/node_modules/chdb");
+
+  private String duckDb(String query) throws Exception {
+    StringBuilder lines = new StringBuilder();
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET file_search_path = '" + folder + "'");
+      for (ResultSet rows = statement.executeQuery(query); rows.next(); ) {
+        lines.append(rows.getString(1) + "\t" + rows.getLong(2) + "\n");
+      }
+    }
+    return lines.toString();
+  }
+
+  private String countsBy(String column) throws Exception {
+    return duckDb(
+        "SELECT %s, count(DISTINCT user) FROM 'coded/*/*.csv' GROUP BY 1 ORDER BY 2 DESC"
+            .formatted(column));
+  }
+
+  @Test
+  void theirQueriesCountExactly(TestCluster cluster) throws Exception {
+    create(cluster, new Model());
+    cli.run("create", "campaign", "--shards", 2).succeeded();
+    Random random = new Random(1);
+    for (int day = 1; day <= 2; day++) {
+      StringBuilder text = new StringBuilder("campaign,user\nrare,ann\n");
+      for (int row = 0; row < 100_000; row++) {
+        text.append(
+            "c"
+                + random.nextInt(1 + random.nextInt(3 * day))
+                + ","
+                + user(random.nextInt(200_000))
+                + "\n");
+      }
+      run(
+              "load",
+              write(day + ".csv", text.toString()),
+              "--column=user",
+              "--also=campaign=campaign",
+              "--out=coded/" + day)
+          .succeeded();
+      cli.run(
+              "bitmap",
+              "coded/" + day,
+              "--column=user_code",
+              "--by=campaign_code",
+              "--table",
+              "--out=tables/" + day)
+          .succeeded();
+    }
+    cli.run("export", "campaign", "--version", 1, "--out", "labels/1").succeeded();
+    cli.run("export", "campaign", "--since", 1, "--out", "labels/2").succeeded();
+    Page page = Page.read("docs/sql.md");
+    assertThat(duckDb(page.section("DuckDB").examples("sql").getFirst()))
+        .hasLineCount(7)
+        .isEqualTo(countsBy("campaign"));
+    String byCode = countsBy("campaign_code");
+    assertThat(cli.run("count", "tables", "--by", "campaign_code", "--top", 9).out())
+        .isEqualTo(byCode);
+
+    assumeTrue(Files.exists(CHDB), ".ci/run installs ClickHouse");
+    String script = "process.stdout.write(require(process.argv[1]).query(process.argv[2], 'TSV'))";
+    String query = page.section("ClickHouse").examples("sql").getFirst();
+    assertThat(cli.launchedBy("node").run("-e", script, CHDB, query).succeeded().out())
+        .isEqualTo(byCode);
+  }
+}

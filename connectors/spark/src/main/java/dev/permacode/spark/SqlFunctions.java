@@ -1,0 +1,83 @@
+package dev.permacode.spark;
+
+import static org.apache.spark.sql.functions.udaf;
+import static org.apache.spark.sql.types.DataTypes.BinaryType;
+import static org.apache.spark.sql.types.DataTypes.LongType;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.spark.plan.Catalyst;
+import dev.permacode.sql.Bitmaps;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.UDFRegistration;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.api.java.UDF2;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.IntegralType;
+import org.apache.spark.unsafe.types.UTF8String;
+import org.jspecify.annotations.Nullable;
+import scala.runtime.AbstractFunction1;
+import scala.runtime.BoxedUnit;
+
+/**
+ * The functions {@code permacode_*}. Name this class in {@code spark.sql.extensions}, or call
+ * {@link #register}.
+ */
+public final class SqlFunctions extends AbstractFunction1<SparkSessionExtensions, BoxedUnit> {
+  /** A check is built once for each session, before its first query is analysed. */
+  @Override
+  public BoxedUnit apply(SparkSessionExtensions extensions) {
+    extensions.injectCheckRule(
+        session -> {
+          register(session);
+          return plan -> BoxedUnit.UNIT;
+        });
+    return BoxedUnit.UNIT;
+  }
+
+  public static void register(SparkSession spark) {
+    UDFRegistration sql = spark.udf();
+    sql.register("permacode_bitmap_agg", udaf(new SetAggregator<Long>(false), Encoders.LONG()));
+    sql.register("permacode_union_agg", udaf(new SetAggregator<byte[]>(false), Encoders.BINARY()));
+    sql.register(
+        "permacode_intersect_agg", udaf(new SetAggregator<byte[]>(true), Encoders.BINARY()));
+    sql.register("permacode_and", ofTwo(Bitmaps::and), BinaryType);
+    sql.register("permacode_or", ofTwo(Bitmaps::or), BinaryType);
+    sql.register("permacode_andnot", ofTwo(Bitmaps::andNot), BinaryType);
+    sql.register("permacode_count", ofOne(Bitmaps::count), LongType);
+    sql.register(
+        "permacode_codes", ofOne(Bitmaps::codes), DataTypes.createArrayType(LongType, false));
+    Catalyst.register(spark, "permacode_encode", given -> lookUp(given, SparkSnapshot::encoding));
+    Catalyst.register(spark, "permacode_decode", given -> lookUp(given, SparkSnapshot::decoding));
+    Catalyst.register(spark, "permacode_vouch", given -> lookUp(given, SparkSnapshot::vouching));
+  }
+
+  private static UDF1<byte @Nullable [], @Nullable Object> ofOne(UDF1<byte[], Object> function) {
+    return bitmap -> bitmap == null ? null : function.call(bitmap);
+  }
+
+  private static UDF2<byte @Nullable [], byte @Nullable [], byte @Nullable []> ofTwo(
+      UDF2<byte[], byte[], byte[]> function) {
+    return (one, other) -> one == null || other == null ? null : function.call(one, other);
+  }
+
+  private static Expression lookUp(
+      List<Expression> arguments, BiFunction<SparkSnapshot, Expression, Expression> call) {
+    if (arguments.size() == 3
+        && arguments.get(1) instanceof Literal dictionary
+        && dictionary.value() instanceof UTF8String name
+        && arguments.get(2) instanceof Literal version
+        && version.dataType() instanceof IntegralType
+        && version.value() instanceof Number number) {
+      SparkDictionary opened = SparkDictionary.open(SparkSession.active(), name.toString());
+      return call.apply(opened.at(number.longValue()), arguments.get(0));
+    }
+    throw PermacodeException.invalid(
+        "Give a column, a dictionary's name and a version, as in permacode_encode(user, 'user_id', 7).");
+  }
+}

@@ -1,0 +1,92 @@
+package dev.permacode.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The functions permacode_*, which the session has from spark.sql.extensions. */
+class SqlChecks extends Checks {
+  private List<Row> rows(String query) {
+    return spark.sql(query.replace("$AT", "'" + plain.name() + "', 1")).collectAsList();
+  }
+
+  @BeforeEach
+  void makeEvents() {
+    rows(
+        """
+        CREATE TEMP VIEW events AS SELECT id % 3 AS day, id % 7 AS campaign, concat('u', id % 500) AS who,
+          if(id % 11 = 0, null, 1 + pmod(hash(id), 1009) * 9999991L) AS code FROM range(0, 20000, 1, 4)
+        """);
+  }
+
+  @Test
+  void bitmapsCountAsTheRowsDo() {
+    rows(
+        "CREATE TEMP VIEW days AS SELECT day, campaign, permacode_bitmap_agg(code) AS b FROM events GROUP BY 1, 2");
+    List<Row> ours =
+        rows(
+            """
+            SELECT permacode_count(permacode_union_agg(b)), permacode_count(permacode_intersect_agg(b)),
+              permacode_count(permacode_and(max(if(day = 0, b, null)), max(if(day = 1, b, null)))),
+              permacode_count(permacode_or(max(if(day = 0, b, null)), max(if(day = 1, b, null)))),
+              permacode_codes(permacode_andnot(max(if(day = 0, b, null)), max(if(day = 1, b, null))))
+            FROM days GROUP BY campaign ORDER BY campaign
+            """);
+    List<Row> theirs =
+        rows(
+            """
+            SELECT count(*), count_if(days = 7), count_if(days & 3 = 3), count_if(days & 3 > 0),
+              sort_array(collect_list(if(days & 3 = 1, code, null)))
+            FROM (SELECT campaign, code, bit_or(shiftleft(1, int(day))) AS days FROM events WHERE code > 0 GROUP BY 1, 2)
+            GROUP BY campaign ORDER BY campaign
+            """);
+    assertThat(ours).hasSize(7).isEqualTo(theirs);
+    assertThat(
+            rows("SELECT permacode_count(permacode_union_agg(b)) FROM days WHERE day > 5")
+                .get(0)
+                .isNullAt(0))
+        .isTrue();
+    assertThatThrownBy(
+            () -> rows("SELECT permacode_count(bitmap_construct_agg(day + 100)) FROM events"))
+        .hasStackTraceContaining("not a bitmap");
+    assertThatThrownBy(() -> rows("SELECT permacode_bitmap_agg(day) FROM events"))
+        .hasStackTraceContaining("0 is not a code");
+  }
+
+  @Test
+  void codesAreLookedUpAtAVersionAndKeepTheirMarks(@TempDir Path folder) {
+    users().loadValues(spark.table("events"), "who", "first");
+    rows(
+        "CREATE TEMP VIEW coded AS SELECT who AS id, permacode_encode(who, $AT) AS id_code FROM events");
+    assertCodes(spark.table("coded"), 20_000);
+    spark.table("coded").write().parquet(folder + "/coded");
+    String stored = "parquet.`" + folder + "/coded`";
+    assertThat(rows("SELECT id, permacode_decode(id_code, $AT) AS back FROM " + stored))
+        .hasSize(20_000)
+        .allMatch(row -> row.get(0).equals(row.get(1)));
+
+    String listed =
+        "(SELECT explode(permacode_codes(b)) AS code FROM (SELECT permacode_bitmap_agg(id_code) AS b FROM coded))";
+    assertThatThrownBy(() -> rows("SELECT permacode_decode(code, $AT) AS id FROM " + listed))
+        .hasStackTraceContaining("not verified");
+    String vouched = "(SELECT permacode_vouch(code, $AT) AS code FROM " + listed + ")";
+    assertThat(rows("SELECT permacode_decode(code, $AT) AS id FROM " + vouched))
+        .containsExactlyInAnyOrderElementsOf(rows("SELECT DISTINCT who FROM events"));
+
+    String other = client.create("other-" + UUID.randomUUID()).name();
+    assertThatThrownBy(
+            () -> rows("SELECT permacode_decode(id_code, '" + other + "', 0) AS id FROM " + stored))
+        .hasStackTraceContaining("different dictionar");
+    assertThatThrownBy(() -> rows("SELECT permacode_encode('new', $AT) AS code"))
+        .hasStackTraceContaining("version 1");
+    assertThatThrownBy(() -> rows("SELECT permacode_encode(who) FROM events"))
+        .hasStackTraceContaining("Give a column");
+  }
+}

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.permacode</groupId>
+    <artifactId>permacode</artifactId>
+    <version>0.5.0-dev</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>permacode-sql</artifactId>
+  <description>What the SQL functions on bitmaps do, in any engine.</description>
+
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -127,34 +127,43 @@ class CacheTest {
   }
 
   @Test
-  void scansPushOutNoStringsAndStringsPushOutNoIndex() {
-    CachedFile index = open("index", 500);
-    index.markAsIndex();
-    CachedFile strings = open("strings", 4 * CAPACITY);
-    readsToFetch(pages(index, 500, 1));
-    readsToFetch(pages(strings, 400, 1));
+  void scansPushOutNoLookupsPagesAndLookupsPushOutNothingThatIsKept() {
+    CachedFile served = open("served", 500);
+    CachedFile other = open("other", 4 * CAPACITY);
+    cache.keep(pages(served, 500, 1), () -> true);
+    readsToFetch(pages(other, 400, 1));
 
     byte[] all = new byte[4 * CAPACITY * PAGE_BYTES];
     open("merged", 4 * CAPACITY).scan(0, all, 0, all.length, Priority.UPKEEP);
-    assertThat(readsToFetch(pages(strings, 400, 1))).isZero();
-    strings.read(0, all, 0, all.length);
-    assertThat(readsToFetch(pages(index, 500, 1))).isZero();
-    assertThat(readsToFetch(pages(strings, 400, 1))).isPositive();
+    assertThat(readsToFetch(pages(other, 400, 1))).isZero();
+    other.read(0, all, 0, all.length);
+    other.read(0, all, 0, all.length);
+    assertThat(readsToFetch(pages(served, 500, 1))).isZero();
+    assertThat(readsToFetch(pages(other, 400, 1))).isPositive();
+  }
+
+  @Test
+  void whatIsNoLongerNeededMakesWayForWhatIs() {
+    CachedFile old = open("old", CAPACITY);
+    CachedFile fresh = open("new", 800);
+    cache.keep(pages(old, CAPACITY, 1), () -> true);
+    cache.keep(pages(fresh, 800, 1), () -> true);
+    assertThat(readsToFetch(pages(fresh, 800, 1))).isZero();
   }
 
   @Test
   void fillingKeepsWhatLookupsUseAndReadsNothingTwice() {
-    CachedFile used = open("used", 300);
-    readsToFetch(pages(used, 300, 1));
+    CachedFile used = open("used", 100);
+    readsToFetch(pages(used, 100, 1));
     CachedFile large = open("large", 4 * CAPACITY);
 
     for (int pass = 0; pass < 3; pass++) {
-      cache.fill(pages(large, 4 * CAPACITY, 1), true, () -> true);
-      cache.fill(pages(large, 4 * CAPACITY, 1), false, () -> true);
+      cache.keep(pages(large, 4 * CAPACITY, 1), () -> true);
+      cache.fillUnused(pages(large, 4 * CAPACITY, 1), () -> true);
     }
 
     assertThat(cache.usage().bytesRead()).isEqualTo(cache.usage().capacityBytes());
-    assertThat(readsToFetch(pages(used, 300, 1))).isZero();
+    assertThat(readsToFetch(pages(used, 100, 1))).isZero();
     assertThat(readsToFetch(pages(large, 700, 1))).isZero();
   }
 

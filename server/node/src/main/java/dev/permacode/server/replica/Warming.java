@@ -52,13 +52,13 @@ final class Warming {
 
   private void fill() {
     long changes = changes();
-    cache.fill(rangesOf(true), true, () -> !replicas.isStopping());
+    cache.keep(rangesOf(true), () -> !replicas.isStopping());
     warm = true;
     if (isIdle()) {
       cache.prepareToGrow();
     }
     // The other shards are needed for pinned reads, and when their servers fail.
-    cache.fill(rangesOf(false), false, this::isIdle);
+    cache.fillUnused(rangesOf(false), this::isIdle);
     changesSeen = isIdle() ? changes : changesSeen;
     machine.scheduler().sleep(REST);
   }

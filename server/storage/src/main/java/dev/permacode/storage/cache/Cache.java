@@ -5,10 +5,10 @@ import static dev.permacode.core.env.Memory.PAGE_BYTES;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.storage.cache.ReadQueue.Read;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
 /**
  * The one way to a node's strings and indexes. It has memory of its own, which other work on the
@@ -22,7 +22,7 @@ public final class Cache {
   /** Each read under way takes a thread and buffers, so a small cache has few. */
   private static final int PAGES_PER_READER = 512;
 
-  private static final int PAGES_PER_FILL = 4096;
+  private static final int PAGES_PER_FILL = 8192;
 
   final PageTable pages;
   private final Disk disk;
@@ -58,7 +58,7 @@ public final class Cache {
 
   /** How many pages one {@link #fetch} can count on keeping until it has read them. */
   public int batchPages() {
-    return Math.max(1, pages.share(Tier.STRINGS));
+    return Math.max(1, pages.share(Tier.ASKED));
   }
 
   /**
@@ -67,10 +67,10 @@ public final class Cache {
    */
   public void fetch(Ranges ranges, Priority priority) {
     boolean forLookups = priority == Priority.LOAD;
+    Tier tier = forLookups ? Tier.ASKED : Tier.SPARE;
     ReadPlan plan = null;
     for (int i = 0; i < ranges.count(); i++) {
       CachedFile file = ranges.file(i);
-      Tier tier = file.tier(forLookups);
       for (long key = ranges.firstKey(i), last = ranges.lastKey(i); key <= last; key++) {
         if (!pages.use(key, tier)) {
           plan = plan == null ? new ReadPlan() : plan;
@@ -81,47 +81,51 @@ public final class Cache {
     ranges.clear();
     if (plan != null) {
       // More would push each other out before they were used.
-      int most = forLookups ? pages.capacity() / 2 : pages.share(Tier.SPARE);
-      read(plan, most, file -> file.tier(forLookups), priority);
+      int most =
+          forLookups ? pages.share(Tier.ASKED) + pages.room(Tier.KEPT) : pages.share(Tier.SPARE);
+      read(plan, most, tier, priority);
     }
   }
 
   /**
-   * Reads ranges ahead of need, in the order given, for as long as that pushes out nothing that is
-   * worth as much. Clears the list.
-   *
-   * @param forLookups whether lookups are expected there. Other ranges get only unused memory.
+   * Says what the next loads will need, the most useful first, and reads as much of it as fits.
+   * That stays until the next call, whatever else is read. For one thread at a time.
    */
-  public void fill(Ranges ranges, boolean forLookups, BooleanSupplier mayGoOn) {
-    Function<CachedFile, Tier> tiers = file -> file.tier(forLookups);
-    ReadPlan plan = new ReadPlan();
-    // Beyond these, what is cached by chance is not worth keeping either.
-    int left =
-        forLookups || pages.room(Tier.SPARE) > 0 ? pages.capacity() - pages.share(Tier.SPARE) : 0;
-    for (int i = 0; i < ranges.count() && left > 0 && mayGoOn.getAsBoolean(); i++) {
-      CachedFile file = ranges.file(i);
-      Tier tier = tiers.apply(file);
-      int room = pages.room(tier);
-      for (long key = ranges.firstKey(i), last = ranges.lastKey(i);
-          key <= last && left > 0;
-          key++, left--) {
-        if (!pages.raise(key, tier) && plan.count() < room) {
-          plan.add(file, key);
-        }
-        if (plan.count() == PAGES_PER_FILL) {
-          read(plan, PAGES_PER_FILL, tiers, Priority.UPKEEP);
-          plan = new ReadPlan();
-          room = pages.room(tier);
-        }
-      }
-    }
-    ranges.clear();
-    read(plan, PAGES_PER_FILL, tiers, Priority.UPKEEP);
+  public void keep(Ranges ranges, BooleanSupplier mayGoOn) {
+    int kept = pages.share(Tier.KEPT);
+    BitSet frames = new BitSet();
+    ranges.forPages(0, kept, (_, key) -> frames.set(pages.find(key)));
+    pages.keepOnly(frames);
+    fill(ranges, 0, kept, Tier.KEPT, mayGoOn);
+    fill(ranges, kept, kept + pages.share(Tier.ASKED), Tier.ASKED, mayGoOn);
   }
 
-  private void read(
-      ReadPlan plan, int mostPages, Function<CachedFile, Tier> tiers, Priority priority) {
-    queue.run(plan.reads(queue.bytesPerOperation(), mostPages, tiers), priority);
+  /** Reads ranges, in the order given, into memory that nothing else wants. */
+  public void fillUnused(Ranges ranges, BooleanSupplier mayGoOn) {
+    if (pages.room(Tier.SPARE) > 0) {
+      fill(ranges, 0, pages.capacity(), Tier.SPARE, mayGoOn);
+    }
+  }
+
+  private void fill(Ranges ranges, int fromPage, int toPage, Tier tier, BooleanSupplier mayGoOn) {
+    long end = Math.min(toPage, ranges.pages());
+    for (int from = fromPage; from < end && mayGoOn.getAsBoolean(); from += PAGES_PER_FILL) {
+      ReadPlan plan = new ReadPlan();
+      int room = pages.room(tier);
+      ranges.forPages(
+          from,
+          Math.min(toPage, from + PAGES_PER_FILL),
+          (file, key) -> {
+            if (!pages.raise(key, tier) && plan.count() < room) {
+              plan.add(file, key);
+            }
+          });
+      read(plan, PAGES_PER_FILL, tier, Priority.UPKEEP);
+    }
+  }
+
+  private void read(ReadPlan plan, int mostPages, Tier tier, Priority priority) {
+    queue.run(plan.reads(queue.bytesPerOperation(), mostPages, tier), priority);
   }
 
   /**
@@ -137,7 +141,7 @@ public final class Cache {
     queue.run(List.of(new Read(bytes, read)), priority);
   }
 
-  /** Rises whenever a file is opened or closed, after which a {@link #fill} may gain something. */
+  /** Rises whenever a file is opened or closed, after which a {@link #keep} may gain something. */
   public long changes() {
     return files.get();
   }

@@ -30,7 +30,6 @@ public final class CachedFile implements Disk.File {
 
   private volatile Disk.File stored;
   private volatile long size;
-  private volatile boolean isIndex;
   private volatile boolean closed;
 
   /** The file's name for as long as it is being written. */
@@ -49,15 +48,6 @@ public final class CachedFile implements Disk.File {
     this.size = stored.size();
     this.unsyncedName = unsyncedName;
     handles.add(stored);
-  }
-
-  /** Once lookups have used its pages, they are the last to leave the cache. */
-  public void markAsIndex() {
-    isIndex = true;
-  }
-
-  Tier tier(boolean forLookups) {
-    return !forLookups ? Tier.SPARE : isIndex ? Tier.INDEX : Tier.STRINGS;
   }
 
   long keyAt(long position) {
@@ -84,16 +74,16 @@ public final class CachedFile implements Disk.File {
   /** For a lookup. What the cache lacks is waited for, so batches should be fetched first. */
   @Override
   public void read(long position, byte[] into, int offset, int length) {
-    read(position, into, offset, length, Priority.LOAD, true);
+    read(position, into, offset, length, Priority.LOAD, Tier.ASKED);
   }
 
   /** Reads a long range, as one step of a pass through the file. It pushes out no lookup's page. */
   public void scan(long position, byte[] into, int offset, int length, Priority priority) {
-    read(position, into, offset, length, priority, false);
+    read(position, into, offset, length, priority, Tier.SPARE);
   }
 
   private void read(
-      long position, byte[] into, int offset, int length, Priority priority, boolean forLookups) {
+      long position, byte[] into, int offset, int length, Priority priority, Tier tier) {
     if (position < 0 || position > size - length) {
       throw PermacodeException.damaged("A file is cut short.");
     }
@@ -101,17 +91,17 @@ public final class CachedFile implements Disk.File {
       long at = position + done;
       step = Math.min(length - done, PAGE_BYTES - inPage(at));
       if (!pages.copy(keyAt(at), inPage(at), into, offset + done, step)) {
-        step = readMissing(at, into, offset + done, length - done, priority, forLookups);
+        step = readMissing(at, into, offset + done, length - done, priority, tier);
       }
     }
   }
 
   /** Reads as much of the range as one operation should, and returns how much that is. */
   private int readMissing(
-      long position, byte[] into, int offset, int length, Priority priority, boolean forLookups) {
+      long position, byte[] into, int offset, int length, Priority priority, Tier tier) {
     long first = keyAt(position);
     long lastWanted = keyAt(position + length - 1);
-    long ahead = forLookups ? cachedPagesBefore(first) : 0;
+    long ahead = tier == Tier.ASKED ? cachedPagesBefore(first) : 0;
     long limit = Math.min(keyAt(size - 1), Math.max(lastWanted, first + ahead));
     long end = endOfMissing(first, Math.min(limit + 1, first + ReadPlan.MAX_PAGES));
     int step = (int) Math.min(length, positionOf(end) - position);
@@ -124,7 +114,7 @@ public final class CachedFile implements Disk.File {
     cache.inTurn(
         priority, bytes.length, () -> stored.read(positionOf(first), bytes, 0, bytes.length));
     int wanted = (int) Math.min(bytes.length, (lastWanted + 1 - first) * PAGE_BYTES);
-    pages.put(first, bytes, 0, wanted, tier(forLookups));
+    pages.put(first, bytes, 0, wanted, tier);
     pages.put(lastWanted + 1, bytes, wanted, bytes.length - wanted, Tier.SPARE);
     System.arraycopy(bytes, inPage(position), into, offset, step);
     return step;
@@ -181,7 +171,7 @@ public final class CachedFile implements Disk.File {
 
   /** The gaps are worth their copying only while they push nothing out. */
   private void admitWithGaps(long[] wanted, byte[] bytes, Tier tier) {
-    if (pages.room(Tier.STRINGS) > ReadPlan.MAX_PAGES) {
+    if (pages.room(Tier.ASKED) > ReadPlan.MAX_PAGES) {
       pages.put(wanted[0], bytes, 0, bytes.length, Tier.SPARE);
     }
     for (long key : wanted) {

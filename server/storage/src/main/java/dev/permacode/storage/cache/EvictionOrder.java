@@ -50,8 +50,8 @@ final class EvictionOrder {
   int share(Tier tier) {
     return switch (tier) {
       case SPARE -> capacity / 16;
-      case STRINGS -> capacity / 8;
-      case INDEX -> capacity - share(Tier.SPARE) - share(Tier.STRINGS);
+      case ASKED -> capacity / 8;
+      case KEPT -> capacity - share(Tier.SPARE) - share(Tier.ASKED);
     };
   }
 
@@ -66,11 +66,11 @@ final class EvictionOrder {
 
   /** How many more pages a tier can take without pushing out any that are worth as much. */
   int room(Tier tier) {
-    int rest = capacity - size(Tier.INDEX) - size(Tier.STRINGS);
+    int rest = capacity - size(Tier.KEPT) - size(Tier.ASKED);
     return switch (tier) {
       case SPARE -> rest - size(Tier.SPARE);
-      case STRINGS -> rest - share(Tier.SPARE);
-      case INDEX -> share(Tier.INDEX) - size(Tier.INDEX);
+      case ASKED -> rest - share(Tier.SPARE);
+      case KEPT -> share(Tier.KEPT) - size(Tier.KEPT);
     };
   }
 
@@ -96,10 +96,7 @@ final class EvictionOrder {
   }
 
   private Tier tierToShrink() {
-    if (size(Tier.SPARE) > share(Tier.SPARE)) {
-      return Tier.SPARE;
-    }
-    return size(Tier.INDEX) > share(Tier.INDEX) ? Tier.INDEX : Tier.STRINGS;
+    return size(Tier.SPARE) > share(Tier.SPARE) ? Tier.SPARE : Tier.ASKED;
   }
 
   private int evict(Tier tier) {
@@ -115,7 +112,8 @@ final class EvictionOrder {
   }
 
   /** Puts a frame that was taken at the back of a queue. */
-  void add(int frame, Tier tier) {
+  void add(int frame, Tier wanted) {
+    Tier tier = wanted == Tier.KEPT && room(wanted) <= 0 ? Tier.ASKED : wanted;
     int head = head(tier);
     next[frame] = head;
     previous[frame] = previous[head];

@@ -6,6 +6,7 @@ import static dev.permacode.storage.cache.EvictionOrder.NONE;
 import dev.permacode.core.Digests;
 import dev.permacode.core.env.Memory;
 import java.lang.invoke.VarHandle;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -72,7 +73,7 @@ final class PageTable {
   }
 
   /** Without the lock it can miss a page whose chain is changing, which costs only a read. */
-  private int find(long key) {
+  int find(long key) {
     int frame = buckets.getAcquire(bucketOf(key));
     while (frame != NONE && keys.getAcquire(frame) != key) {
       frame = nextInChain.getAcquire(frame);
@@ -123,14 +124,27 @@ final class PageTable {
   private int findAndRaise(long key, Tier tier) {
     int frame = find(key);
     if (frame != NONE && !order.isAtLeast(frame, tier)) {
-      synchronized (this) {
-        if (keys.get(frame) == key) {
-          order.remove(frame);
-          order.add(frame, tier);
-        }
-      }
+      move(frame, key, tier);
     }
     return frame;
+  }
+
+  /** Lets the kept pages of all other frames be pushed out again. */
+  void keepOnly(BitSet frames) {
+    for (int frame = frames.nextClearBit(1);
+        frame <= capacity;
+        frame = frames.nextClearBit(frame + 1)) {
+      if (order.isAtLeast(frame, Tier.KEPT)) {
+        move(frame, keys.get(frame), Tier.ASKED);
+      }
+    }
+  }
+
+  private synchronized void move(int frame, long key, Tier tier) {
+    if (key != 0 && keys.get(frame) == key) {
+      order.remove(frame);
+      order.add(frame, tier);
+    }
   }
 
   /** Takes in consecutive pages. Only a file's last may be short. */

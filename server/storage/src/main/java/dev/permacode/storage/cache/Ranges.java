@@ -1,6 +1,8 @@
 package dev.permacode.storage.cache;
 
 import java.util.Arrays;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 
 /** Ranges of files' bytes, in any order and with any repeats. Reusable; not thread-safe. */
 public final class Ranges {
@@ -47,6 +49,24 @@ public final class Ranges {
       sum += files[i].prefetch(positions[i], lengths[i]);
     }
     sink = sum;
+  }
+
+  /** How many pages the ranges touch, counting repeats. */
+  long pages() {
+    return IntStream.range(0, count).mapToLong(i -> lastKey(i) + 1 - firstKey(i)).sum();
+  }
+
+  /** Shows the keys of those pages {@code from} to {@code to}. */
+  void forPages(long from, long to, ObjLongConsumer<CachedFile> visitor) {
+    long before = 0;
+    for (int i = 0; i < count && before < to; i++) {
+      long first = firstKey(i);
+      long pages = lastKey(i) + 1 - first;
+      for (long page = Math.max(0, from - before); page < Math.min(pages, to - before); page++) {
+        visitor.accept(files[i], first + page);
+      }
+      before += pages;
+    }
   }
 
   CachedFile file(int range) {

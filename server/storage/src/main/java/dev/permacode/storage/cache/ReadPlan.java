@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
 
 /**
  * Turns missing pages into the reads that the disk ends soonest. Reading across a gap saves an
@@ -41,8 +40,8 @@ final class ReadPlan {
     return count;
   }
 
-  /** Plans for the first {@code mostPages} of the pages, which are to enter their file's tier. */
-  List<Read> reads(int bytesPerOperation, int mostPages, Function<CachedFile, Tier> tiers) {
+  /** Plans for the first {@code mostPages} of the pages. */
+  List<Read> reads(int bytesPerOperation, int mostPages, Tier tier) {
     long[] pages = distinctKeys(mostPages);
     int widestGap = widestGapToClose(pages, bytesPerOperation);
     List<Read> reads = new ArrayList<>();
@@ -55,7 +54,7 @@ final class ReadPlan {
       long[] wanted = Arrays.copyOfRange(pages, from, to);
       CachedFile file = Objects.requireNonNull(filesByFirstKey.floorEntry(pages[from])).getValue();
       int bytes = (int) (pages[to - 1] + 1 - pages[from]) * PAGE_BYTES;
-      reads.add(new Read(bytes, () -> file.load(wanted, tiers.apply(file))));
+      reads.add(new Read(bytes, () -> file.load(wanted, tier)));
     }
     return reads;
   }

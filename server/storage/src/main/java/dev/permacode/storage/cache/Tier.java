@@ -1,10 +1,11 @@
 package dev.permacode.storage.cache;
 
-/** How much a cached page is worth, least first. A page only ever rises. */
+/** Why a page is cached, and so how much it is worth, least first. */
 enum Tier {
-  /** No lookup has asked for it: it was just written, scanned, or read beside another. */
+  /** It was written, scanned, or read beside another. */
   SPARE,
-  STRINGS,
-  /** Every search needs the index, but only a returning string needs its own page. */
-  INDEX
+  /** A lookup has asked for it, or is expected to. */
+  ASKED,
+  /** The next load will need it, however many reads come first. It is never pushed out. */
+  KEPT
 }

@@ -43,7 +43,6 @@ public final class IndexFile {
       if (directory.dictionary() != spec.id() || directory.shards() != spec.shards()) {
         throw PermacodeException.damaged(name + " belongs to another dictionary.");
       }
-      file.bytes.markAsIndex();
       return directory.entries().stream()
           .map(entry -> new Run(entry.run(), file, entry.position()))
           .toList();

@@ -35,7 +35,6 @@ public final class IndexFileWriter implements RunOutput {
       disk.delete(name);
       throw e;
     }
-    file.bytes.markAsIndex();
   }
 
   @Override

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a power failure would leave of an output folder, judged by the order of system calls. */
 final class FlushingTest extends Workbench {
-  private static final Pattern CALL = Pattern.compile("(fsync|rename|unlink|link)\\w*\\(.*");
+  private static final Pattern CALL = Pattern.compile("(syncfs|fsync|rename|unlink|link)\\w*\\(.*");
 
   @BeforeEach
   void createDictionary(TestCluster cluster) throws Exception {
@@ -26,7 +26,7 @@ final class FlushingTest extends Workbench {
 
   /** Each call with its last path, such as "rename new/out/day/a.txt". */
   private List<String> callsOfALoad(Object... options) throws Exception {
-    cli.inShell("strace -f -y -o calls -e trace=/fsync,/rename,/link \"$@\"")
+    cli.inShell("strace -f -y -o calls -e trace=syncfs,/fsync,/rename,/link \"$@\"")
         .run(
             "load",
             dictionary,
@@ -60,6 +60,22 @@ final class FlushingTest extends Workbench {
             "link new/out/_permacode/log/_1",
             "rename new/out/_permacode-r1-0-of-1.json")
         .doesNotContain("fsync new/out", "fsync new/out/day");
+  }
+
+  @Test
+  void manySmallFilesAreFlushedTogetherBeforeTheirEntry() throws Exception {
+    assumeTrue(Files.getFileStore(folder).type().equals("ext4"), "It needs ext4.");
+    for (int file = 0; file < 500; file++) {
+      write("in/" + file + ".txt", "a\n");
+    }
+    assertThat(callsOfALoad())
+        .containsSubsequence(
+            "fsync new/out/day/_permacode/drafts/",
+            "syncfs new/out/_permacode/drafts",
+            "link new/out/_permacode/log/_1",
+            "rename new/out/7.txt")
+        .filteredOn(call -> call.startsWith("fsync"))
+        .hasSizeLessThan(50);
   }
 
   @Test

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The hourly job: several columns in one pass, and the guards against a wrong one. */
@@ -115,6 +117,29 @@ final class SeveralColumnsTest extends Workbench {
             sql(
                 "SELECT count(*) FROM './back/*/*.parquet' WHERE friend = friend_code_value AND city = city_code_value"))
         .containsExactly("500000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "csv.gz", "jsonl"})
+  void largeTextKeepsItsColumnsInStep(String ending) throws Exception {
+    sql(
+"""
+COPY (SELECT i, 'u' || i %% 9000 AS id, repeat('a,' || chr(10), 1 + i %% 70) AS note,
+             'c' || nullif(i %% 77, 0) AS city FROM range(130000) t(i)) TO './a.%s'"""
+            .formatted(ending));
+    run("load", "a." + ending, columns, "--drop-values", "--out", "out").succeeded();
+    List<String> ids = sql("SELECT id FROM './a.%s' ORDER BY i".formatted(ending));
+    List<String> cities =
+        sql("SELECT city FROM './a.%s' WHERE city NOTNULL ORDER BY i".formatted(ending));
+    model.load(ids);
+    placesModel.load(cities);
+    assertThat(sql("SELECT id_code FROM './out/a.%s' ORDER BY i".formatted(ending)))
+        .isEqualTo(model.codes(ids));
+    assertThat(
+            sql(
+                "SELECT city_code FROM './out/a.%s' WHERE i %% 77 > 0 ORDER BY i"
+                    .formatted(ending)))
+        .isEqualTo(placesModel.codes(cities));
   }
 
   @Test

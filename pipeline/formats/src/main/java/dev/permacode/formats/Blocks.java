@@ -4,11 +4,13 @@ import dev.permacode.core.Digests;
 import dev.permacode.store.ReadOnlyChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checksums of a file's blocks, each as it was when first read. Every later read is held
@@ -32,8 +34,9 @@ final class Blocks {
     checksums = new AtomicIntegerArray(Math.toIntExact(Math.ceilDiv(fileBytes, blockBytes)));
   }
 
-  ReadOnlyChannel checking(SeekableByteChannel file) {
-    return new CheckedChannel(file);
+  /** The file itself is opened by the first read. */
+  ReadOnlyChannel open() {
+    return new CheckedChannel();
   }
 
   /** Stands for the blocks that the ranges touch. Only those that nobody has read are read now. */
@@ -56,14 +59,26 @@ final class Blocks {
 
   /** Reads only whole blocks: straight into the caller's buffer, or else by way of its own. */
   private final class CheckedChannel extends ReadOnlyChannel {
-    private final SeekableByteChannel file;
+
     private final CRC32C checksum = new CRC32C();
     private ByteBuffer kept = ByteBuffer.allocate(0);
     private long keptStart = -1;
+    private @Nullable SeekableByteChannel opened;
+    private Source.Range expected = new Source.Range(0, fileBytes);
+    private boolean closed;
 
-    CheckedChannel(SeekableByteChannel file) {
+    CheckedChannel() {
       super(fileBytes);
-      this.file = file;
+    }
+
+    private synchronized SeekableByteChannel file() throws IOException {
+      if (closed) {
+        throw new ClosedChannelException();
+      } else if (opened == null) {
+        opened = source.openUnchecked();
+        passOnExpected();
+      }
+      return opened;
     }
 
     @Override
@@ -98,7 +113,7 @@ final class Blocks {
     }
 
     private void readBlocks(long start, ByteBuffer into) throws IOException {
-      file.position(start);
+      SeekableByteChannel file = file().position(start);
       try {
         while (into.hasRemaining()) {
           if (file.read(into) < 0) {
@@ -122,21 +137,29 @@ final class Blocks {
     }
 
     @Override
-    public void expect(long start, long end) {
-      if (file instanceof ReadOnlyChannel remote) {
-        long blocks = Math.ceilDiv(Math.min(end, fileBytes), blockBytes);
-        remote.expect(start - start % blockBytes, blocks * blockBytes);
+    public synchronized void expect(long start, long end) {
+      long blocks = Math.ceilDiv(Math.min(end, fileBytes), blockBytes);
+      expected = new Source.Range(start - start % blockBytes, blocks * blockBytes);
+      passOnExpected();
+    }
+
+    private void passOnExpected() {
+      if (opened instanceof ReadOnlyChannel remote) {
+        remote.expect(expected.start(), expected.end());
       }
     }
 
     @Override
-    public boolean isOpen() {
-      return file.isOpen();
+    public synchronized boolean isOpen() {
+      return !closed;
     }
 
     @Override
-    public void close() throws IOException {
-      file.close();
+    public synchronized void close() throws IOException {
+      closed = true;
+      if (opened != null) {
+        opened.close();
+      }
     }
   }
 }

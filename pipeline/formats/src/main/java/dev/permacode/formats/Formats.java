@@ -117,6 +117,12 @@ public final class Formats {
 
   private static String endingOf(String fileName) {
     String name = fileName.toLowerCase(Locale.ROOT);
-    return BY_ENDING.keySet().stream().filter(name::endsWith).findAny().orElse("");
+    int lastDot = name.lastIndexOf('.');
+    for (int dot : new int[] {lastDot, name.lastIndexOf('.', lastDot - 1)}) {
+      if (dot >= 0 && BY_ENDING.containsKey(name.substring(dot))) {
+        return name.substring(dot);
+      }
+    }
+    return "";
   }
 }

@@ -62,6 +62,14 @@ public final class Partition implements Input {
         .getBytes(ISO_8859_1);
   }
 
+  public TableFile rows() {
+    return rows;
+  }
+
+  public byte @Nullable [] value() {
+    return value;
+  }
+
   public String folder() {
     return folder;
   }

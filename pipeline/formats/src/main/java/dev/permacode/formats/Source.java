@@ -6,12 +6,14 @@ import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import dev.permacode.store.ReadOnlyChannel;
 import java.io.IOException;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An input file as it was when first seen, and the errors that name it. */
@@ -19,11 +21,15 @@ public final class Source {
   /** The bytes from {@code start} until just before {@code end}. */
   public record Range(long start, long end) {}
 
+  private static final int SMALL_BYTES = 1 << 20;
+
   private final Location location;
   private final String name;
   private final Location.Status firstSeen;
   private final Blocks blocks;
   private final TableFolders tables;
+  private @Nullable Object lastQuestion;
+  private List<Range> lastAnswer = List.of();
 
   public Source(Path path) {
     this(new LocalFile(path), path.toString());
@@ -72,13 +78,31 @@ public final class Source {
     return firstSeen.sizeBytes();
   }
 
+  /** Whether dozens such as it can be worked on at once. */
+  public boolean isSmall() {
+    return sizeBytes() <= SMALL_BYTES;
+  }
+
   /** A read fails with {@link #changed} if it meets other bytes than any read before it did. */
   public ReadOnlyChannel open() {
+    return blocks.open();
+  }
+
+  SeekableByteChannel openUnchecked() {
     try {
-      return blocks.checking(location.open(firstSeen));
+      return location.open(firstSeen);
     } catch (IOException e) {
       throw unreadable(e);
     }
+  }
+
+  /** What a search of the whole file finds, which its other columns then needn't repeat. */
+  public synchronized List<Range> rangesFor(Object question, Supplier<List<Range>> search) {
+    if (!question.equals(lastQuestion)) {
+      lastAnswer = search.get();
+      lastQuestion = question;
+    }
+    return lastAnswer;
   }
 
   /** Stands for the file's content, whatever its name. It costs no read of what has been read. */

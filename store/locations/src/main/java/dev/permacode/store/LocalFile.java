@@ -84,7 +84,7 @@ public record LocalFile(Path path, Path spelling) implements Location {
     Set<Path> aliases = new LinkedHashSet<>();
     Path given = path.toAbsolutePath().normalize();
     // After a link, .. is not the folder that its spelling suggests.
-    boolean leadsThere = real(given).equals(real(path));
+    boolean leadsThere = given.equals(path.toAbsolutePath()) || real(given).equals(real(path));
     Path entry = inRealFolder(leadsThere ? given : path);
     if (leadsThere && !given.equals(entry)) {
       aliases.add(given);
@@ -277,6 +277,11 @@ public record LocalFile(Path path, Path spelling) implements Location {
   @Override
   public void delete() throws IOException {
     Files.deleteIfExists(path);
+  }
+
+  @Override
+  public @Nullable BulkFlush openBulkFlush() {
+    return FileSystemFlush.of(path);
   }
 
   @Override

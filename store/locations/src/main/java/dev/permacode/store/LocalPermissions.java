@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,9 +27,10 @@ final class LocalPermissions {
   private LocalPermissions() {}
 
   static Audience of(Path file) throws IOException {
+    Map<String, Object> found = Files.readAttributes(file, "unix:mode,gid");
     // Whoever makes a file from this one has read it.
-    int mode = ((int) Files.getAttribute(file, MODE) & 0666) | 0400;
-    Audience audience = new Audience(mode, (int) Files.getAttribute(file, GROUP));
+    int mode = ((int) Objects.requireNonNull(found.get("mode")) & 0666) | 0400;
+    Audience audience = new Audience(mode, (int) Objects.requireNonNull(found.get("gid")));
     return AccessLists.isOn(file) ? audience.inAnyGroup() : audience;
   }
 

@@ -44,6 +44,14 @@ public interface Location {
     void writeTo(OutputStream out) throws IOException;
   }
 
+  /** Makes all that was written in a folder since it was opened outlast a power failure. */
+  interface BulkFlush extends AutoCloseable {
+    void flush() throws IOException;
+
+    @Override
+    void close();
+  }
+
   String name();
 
   /** Null at the top. */
@@ -162,6 +170,18 @@ public interface Location {
 
   /** Removes the file, if it is there. */
   void delete() throws IOException;
+
+  /** For this folder, if the store has a way that is quicker than many durable drafts. */
+  default @Nullable BulkFlush openBulkFlush() {
+    return null;
+  }
+
+  /**
+   * How many small requests are worth having under way together, beyond those that keep cores busy.
+   */
+  default int requestsAtOnce() {
+    return 1;
+  }
 
   /** Makes the changes to this folder's entries outlast a power failure. */
   void flush() throws IOException;

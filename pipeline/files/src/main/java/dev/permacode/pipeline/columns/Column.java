@@ -36,6 +36,7 @@ public record Column(InputFile file, Input input) {
             files.stream()
                 .sorted(Comparator.comparingLong(file -> -file.source().sizeBytes()))
                 .toList(),
+            files.stream().mapToInt(it -> it.source().location().requestsAtOnce()).max().orElse(1),
             file -> new Column(file, open(file, name, options)));
     if (name == null
         && !options.exact()

@@ -49,6 +49,10 @@ public final class Encoding {
     return rowsWritten.sum();
   }
 
+  List<Section> sectionsOf(int file) {
+    return sectionsByFile.get(file);
+  }
+
   List<Section> sections() {
     return sectionsByFile.stream().flatMap(List::stream).toList();
   }

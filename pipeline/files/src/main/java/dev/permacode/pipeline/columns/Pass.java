@@ -1,12 +1,14 @@
 package dev.permacode.pipeline.columns;
 
 import dev.permacode.formats.Input.Layout;
+import dev.permacode.formats.text.SharedRead;
 import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.Progress;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +25,40 @@ public record Pass(List<Encoding> columns, Progress progress) {
         "Reading",
         () -> Column.bytesRead(all) / columns.size(),
         Column.totalBytes(all) / columns.size());
-    Comparator<Section> bySize =
-        Comparator.comparingLong(each -> each.column.input().sectionBytes(each.index));
-    Parallel.forEach(
-        columns.stream()
-            .flatMap(column -> column.sections().stream())
-            .sorted(bySize.reversed())
-            .toList(),
-        Section::read);
+    List<Read> reads = new ArrayList<>();
+    for (int file = 0; file < columns.getFirst().files().size(); file++) {
+      planReads(file, reads);
+    }
+    reads.sort(Comparator.comparingLong(Read::bytes).reversed());
+    Parallel.forEach(reads, Read::run);
     return columns.getFirst().rows();
+  }
+
+  /** One thread's work: a section of one column, or of all that share the read. */
+  private record Read(List<Section> sections, @Nullable SharedRead shared, long bytes) {
+    void run() throws InterruptedException {
+      if (shared == null) {
+        sections.getFirst().read();
+      } else {
+        Section.readTogether(sections, shared);
+      }
+    }
+  }
+
+  private void planReads(int file, List<Read> reads) {
+    SharedRead shared =
+        SharedRead.of(columns.stream().map(it -> it.files().get(file).input()).toList())
+            .orElse(null);
+    if (shared == null) {
+      for (Encoding column : columns) {
+        column.sectionsOf(file).forEach(it -> reads.add(new Read(List.of(it), null, it.bytes())));
+      }
+      return;
+    }
+    for (Section first : columns.getFirst().sectionsOf(file)) {
+      List<Section> all = columns.stream().map(it -> it.sectionsOf(file).get(first.index)).toList();
+      reads.add(new Read(all, shared, all.stream().mapToLong(Section::bytes).sum()));
+    }
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.permacode.core.env.Spool;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Batches;
 import dev.permacode.formats.Input.Layout;
+import dev.permacode.formats.text.SharedRead;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -38,6 +39,33 @@ final class Section implements Origin {
 
   void read() throws InterruptedException {
     addRows();
+    end();
+  }
+
+  /** These are the same rows of each of the read's columns. */
+  static void readTogether(List<Section> sections, SharedRead read) throws InterruptedException {
+    try (Batches<List<Strings>> batches = read.readValues(sections.getFirst().index)) {
+      for (List<Strings> columns; (columns = batches.next()) != null; ) {
+        for (int i = 0; i < columns.size(); i++) {
+          sections.get(i).add(columns.get(i));
+        }
+      }
+    }
+    sections.forEach(Section::end);
+  }
+
+  long bytes() {
+    return column.input().sectionBytes(index);
+  }
+
+  private void add(Strings batch) throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    stream.add(batch);
+  }
+
+  private void end() {
     stream.end();
     if (invalidRows != null) {
       invalidRows.flush();
@@ -48,10 +76,7 @@ final class Section implements Origin {
   private void addRows() throws InterruptedException {
     try (Batches<Strings> batches = column.input().readValues(index)) {
       for (Strings batch; (batch = batches.next()) != null; ) {
-        if (Thread.interrupted()) {
-          throw new InterruptedException();
-        }
-        stream.add(batch);
+        add(batch);
       }
     }
   }

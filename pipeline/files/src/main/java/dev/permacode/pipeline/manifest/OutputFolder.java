@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one folder: its manifests, and in {@code _permacode/} its log, notes and drafts.
@@ -163,6 +164,10 @@ public record OutputFolder(Location location) {
 
   public void flushNotes() throws IOException {
     area(NOTES).flush();
+  }
+
+  public Location.@Nullable BulkFlush openBulkFlushOfDrafts() {
+    return area(DRAFTS).openBulkFlush();
   }
 
   public void flushDrafts() throws IOException {

@@ -10,6 +10,7 @@ import dev.permacode.store.Location;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,6 +82,13 @@ final class Destinations {
   /** Of the folders that the run has files for. */
   Set<String> belows() {
     return byFolder.keySet();
+  }
+
+  /** How many files the run has for each folder. */
+  Map<OutputFolder, Integer> counts() {
+    Map<OutputFolder, Integer> counts = new HashMap<>();
+    byFolder.forEach((below, files) -> counts.put(folderAt(top, below), files.size()));
+    return counts;
   }
 
   Folder at(String below) {

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -27,6 +28,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class LogWriter {
   /** Requests to a store that are worth having under way together. */
   private static final int AT_ONCE = 8;
+
+  /** A bulk flush may wait for other programs' writes too, so it is only for so many drafts. */
+  private static final int MANY_DRAFTS = 500;
 
   /** A step for one item. */
   @FunctionalInterface
@@ -49,6 +53,9 @@ final class LogWriter {
 
   /** Its drafts that no entry may name, which are therefore its own to discard. */
   private final Set<Location> looseDrafts = ConcurrentHashMap.newKeySet();
+
+  /** The folders whose drafts are about to be flushed together. */
+  private final Map<Location, Location.BulkFlush> bulkFlushes = new ConcurrentHashMap<>();
 
   LogWriter(Scheduler scheduler, boolean flushes) {
     this.scheduler = scheduler;
@@ -90,6 +97,29 @@ final class LogWriter {
       attempt = look(folder, head -> new Attempt(head.number(), look.at(head)));
     } while (!append(folder, attempt.after, attempt.entry, audience));
   }
+
+  /** Runs a step that writes so many drafts into each folder. They are on disk once it returns. */
+  void drafting(Map<OutputFolder, Integer> counts, Step<LogWriter> step) throws IOException {
+    try {
+      counts.forEach(
+          (folder, count) -> {
+            if (flushes && count >= MANY_DRAFTS) {
+              bulkFlushes.computeIfAbsent(folder.location(), _ -> folder.openBulkFlushOfDrafts());
+            }
+          });
+      step.run(this);
+      for (Location.BulkFlush folder : bulkFlushes.values()) {
+        folder.flush();
+      }
+    } finally {
+      bulkFlushes.values().forEach(Location.BulkFlush::close);
+      bulkFlushes.clear();
+    }
+  }
+
+boolean flushesEachDraftIn(OutputFolder folder) {
+return flushes && !bulkFlushes.containsKey(folder.location());
+}
 
   /** Whichever process writes it, this one discards it unless an entry comes to name it. */
   Location nameDraft(OutputFolder folder) {
@@ -141,10 +171,13 @@ final class LogWriter {
       forEach(entry.retire(), folder::retire);
       flush(folder, OutputFolder::flushRetired);
     }
-    forEach(entry.discard(), draft -> folder.draft(draft).discard());
-    forEach(entry.delete(), name -> location.resolve(name).delete());
+    // On a disk these take turns at the folder's lock, and spin while they wait.
+    int atOnce = location.requestsAtOnce();
+    forEach(entry.discard(), atOnce, draft -> folder.draft(draft).discard());
+    forEach(entry.delete(), atOnce, name -> location.resolve(name).delete());
     forEach(
         entry.files().entrySet(),
+        atOnce,
         file -> location.resolve(file.getKey()).publish(folder.draft(file.getValue())));
     flush(location, Location::flush);
     for (var manifest : entry.manifests().entrySet()) {

@@ -71,9 +71,15 @@ public final class Parallel {
 
   public static <T, R> List<R> map(List<T> items, Mapping<T, R> mapping)
       throws IOException, InterruptedException {
+    return map(items, 1, mapping);
+  }
+
+  /** With at least so many threads, for work that mostly waits. */
+  public static <T, R> List<R> map(List<T> items, int leastThreads, Mapping<T, R> mapping)
+      throws IOException, InterruptedException {
     ExecutorService threads =
         Executors.newFixedThreadPool(
-            Math.max(2, Runtime.getRuntime().availableProcessors()),
+            Math.max(Math.max(2, leastThreads), Runtime.getRuntime().availableProcessors()),
             Thread.ofPlatform().name("worker-", 0).daemon().factory());
     try {
       CompletionService<R> finished = new ExecutorCompletionService<>(threads);

@@ -153,6 +153,11 @@ final class ObjectStore {
     }
 
     @Override
+    public int requestsAtOnce() {
+      return 8;
+    }
+
+    @Override
     public void flush() {}
 
     @Override

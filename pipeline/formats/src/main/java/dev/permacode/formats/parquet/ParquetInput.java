@@ -64,7 +64,7 @@ final class ParquetInput extends ParquetRows implements Input {
 
   @Override
   public Batches<Strings> readValues(int section) {
-    return new ValueBatches(reader(section, true), text);
+    return new ValueBatches(reader(section, true), text, rows);
   }
 
   @Override

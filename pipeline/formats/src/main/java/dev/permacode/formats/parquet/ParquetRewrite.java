@@ -26,20 +26,23 @@ final class ParquetRewrite implements Rewrite {
     PageEncoder of(int column, int section);
   }
 
+  /** No new column may take the id of one that is left out. */
+  private record Kept(FileMetaData metadata, int nextFieldId) {}
+
   private final Source source;
   private final List<String> originals;
   private final NewColumn kind;
   private final Layout layout;
+  private final Spare<Kept> keptTable;
 
-  ParquetRewrite(Source source, List<String> originals, NewColumn kind, Layout layout) {
+  ParquetRewrite(
+      Source source, Spare<Footer> footers, List<String> originals, NewColumn kind, Layout layout) {
     this.source = source;
     this.originals = originals;
     this.kind = kind;
     this.layout = layout;
     Columns.checkAbsent(source, List.of(), newNames());
-    if (layout != Layout.NEW_COLUMN_ONLY) {
-      var _ = keptOf(Footer.read(source));
-    }
+    keptTable = new Spare<>(keptOf(footers.take()), () -> keptOf(footers.take()));
   }
 
   @Override
@@ -47,8 +50,8 @@ final class ParquetRewrite implements Rewrite {
     return kind.namesFor(originals);
   }
 
-  private FileMetaData keptOf(Footer footer) {
-    source.checkUnchanged();
+  private Kept keptOf(Footer footer) {
+    int nextFieldId = footer.nextFieldId();
     if (layout != Layout.NEW_COLUMN_ONLY) {
       Columns.checkAbsent(source, footer.names(), newNames());
       try (RangeReader file = new RangeReader(source)) {
@@ -62,7 +65,7 @@ final class ParquetRewrite implements Rewrite {
         throw source.invalid(e.problem());
       }
     }
-    return footer.metadata();
+    return new Kept(footer.metadata(), nextFieldId);
   }
 
   @Override
@@ -80,16 +83,15 @@ final class ParquetRewrite implements Rewrite {
 
   private void write(Destination to, Map<String, String> marks, Encoders encoders)
       throws IOException {
-    Footer footer = Footer.read(source);
-    // No new column may take the id of one that is left out.
-    int nextFieldId = footer.nextFieldId();
-    FileMetaData kept = keptOf(footer);
+    Kept kept = keptTable.take();
     boolean copies = layout != Layout.NEW_COLUMN_ONLY;
     TableWriter table =
-        copies ? new TableWriter(to.out(), kept, nextFieldId) : new TableWriter(to.out());
+        copies
+            ? new TableWriter(to.out(), kept.metadata, kept.nextFieldId)
+            : new TableWriter(to.out());
     List<TableWriter.Column> added =
         newNames().stream().map(name -> table.addColumn(name, kind)).toList();
-    List<List<RowGroup>> sections = Section.groupsOf(kept);
+    List<List<RowGroup>> sections = Section.groupsOf(kept.metadata);
     List<SectionPages> allPages = new ArrayList<>();
     for (int i = 0; i < sections.size() * added.size(); i++) {
       int section = i / added.size();

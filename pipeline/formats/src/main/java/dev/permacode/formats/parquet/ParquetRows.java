@@ -15,16 +15,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a Parquet file. A load may have thousands of these, so the footer, which can take
- * megabytes, is not kept but read again for writing.
+ * megabytes, may be read again for writing.
  */
 class ParquetRows implements TableFile {
   final Source source;
   private final Map<String, List<String>> marks;
   private final long[] rowsOfSections;
+  private final Spare<Footer> footers;
 
   ParquetRows(Source source, Footer footer) {
     this.source = source;
     marks = FooterMarks.read(footer);
+    footers = new Spare<>(footer, () -> Footer.read(source));
     rowsOfSections =
         Section.groupsOf(footer.metadata()).stream()
             .mapToLong(groups -> groups.stream().mapToLong(group -> group.num_rows).sum())
@@ -66,6 +68,6 @@ class ParquetRows implements TableFile {
 
   @Override
   public final Rewrite rewrite(List<Input> columns, NewColumn kind, Input.Layout layout) {
-    return new ParquetRewrite(source, Columns.namesOf(columns), kind, layout);
+    return new ParquetRewrite(source, footers, Columns.namesOf(columns), kind, layout);
   }
 }

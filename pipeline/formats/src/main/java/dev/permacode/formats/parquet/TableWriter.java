@@ -34,8 +34,6 @@ final class TableWriter {
   /** Readers parse this, in this form, to decide whether to trust the statistics. */
   private static final String CREATED_BY = "permacode version 0.5.0 (build release)";
 
-  private static final int BUFFER_BYTES = 32 << 10;
-
   private final OutputStream out;
   private final FileMetaData metadata;
   private final List<SchemaElement> added = new ArrayList<>();
@@ -61,7 +59,7 @@ final class TableWriter {
    */
   TableWriter(OutputStream out, FileMetaData original, int nextFieldId) throws IOException {
     this.nextFieldId = nextFieldId;
-    this.out = new BufferedOutputStream(out, BUFFER_BYTES);
+    this.out = new BufferedOutputStream(out);
     metadata =
         new FileMetaData(original.version, new ArrayList<>(original.schema), 0, new ArrayList<>())
             .setKey_value_metadata(original.key_value_metadata)

@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 final class ValueBatches implements Batches<Strings> {
   private final ColumnReader reader;
   private final ValueText text;
-  private final Strings batch = new Strings(ROWS, 40 * ROWS);
+  private final Strings batch;
 
-  ValueBatches(ColumnReader reader, ValueText text) {
+  ValueBatches(ColumnReader reader, ValueText text, long rows) {
+    int most = (int) Math.min(ROWS, rows);
+    batch = new Strings(most, 40 * most);
     this.reader = reader;
     this.text = text;
   }

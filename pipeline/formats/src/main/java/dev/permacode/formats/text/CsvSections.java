@@ -1,5 +1,6 @@
 package dev.permacode.formats.text;
 
+import dev.permacode.formats.Source;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,15 +16,24 @@ final class CsvSections {
     if (spans.size() < 2) {
       return spans;
     }
+    return file
+        .source()
+        .rangesFor(List.of(spans, delimiter), () -> join(file, spans, delimiter))
+        .stream()
+        .map(range -> new Span(range.start(), range.end()))
+        .toList();
+  }
+
+  private static List<Source.Range> join(TextFile file, List<Span> spans, int delimiter) {
     List<Endings> endings = spans.parallelStream().map(s -> scan(file, s, delimiter)).toList();
-    List<Span> sections = new ArrayList<>();
+    List<Source.Range> sections = new ArrayList<>();
     long start = spans.getFirst().start();
     boolean inside = false;
     for (int i = 0; i < spans.size(); i++) {
       inside =
           inside ? endings.get(i).insideIfBegunInside() : endings.get(i).insideIfBegunOutside();
       if (!inside || i == spans.size() - 1) {
-        sections.add(new Span(start, spans.get(i).end()));
+        sections.add(new Source.Range(start, spans.get(i).end()));
         start = spans.get(i).end();
       }
     }

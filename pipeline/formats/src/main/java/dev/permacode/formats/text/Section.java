@@ -35,6 +35,17 @@ final class Section {
     return dialect.rows(file.window(span));
   }
 
+  /** For a pass over another column's window. */
+  Rows openOn(Window window) {
+    return dialect.rows(window);
+  }
+
+  boolean hasRowsOf(Section other) {
+    return file.source().equals(other.file.source())
+        && span.equals(other.span)
+        && dialect.agreesWith(other.dialect);
+  }
+
   RowCheck check() {
     return file.options().exact() ? _ -> {} : checks.get();
   }

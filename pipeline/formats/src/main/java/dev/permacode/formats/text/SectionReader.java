@@ -6,6 +6,7 @@ import dev.permacode.formats.Batches;
 import dev.permacode.formats.Decimals;
 import dev.permacode.formats.TableFile;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a section, which turns its rows into batches. */
@@ -16,42 +17,54 @@ abstract class SectionReader<T> implements Batches<T> {
   private long rowsRead;
   private boolean ended;
 
-  private SectionReader(Section section, RowCheck check) {
+  private SectionReader(Section section, RowCheck check, Rows rows) {
     this.section = section;
     this.check = check;
-    rows = section.open();
+    this.rows = rows;
   }
 
   static Batches<Strings> values(Section section) {
-    return new OfValues(section);
+    return values(section, section.open());
+  }
+
+  static OfValues values(Section section, Rows parser) {
+    return new OfValues(section, section.check(), parser, SectionReader::addOwnValue);
   }
 
   static Batches<Codes> codes(Section section) {
     return new OfCodes(section);
   }
 
-  /** See {@link TableFile#repeat}. No cell becomes a value, so none is doubted. */
+  /** See {@link TableFile#repeat}. */
   static Batches<Strings> repeating(Section section, byte @Nullable [] value) {
-    Strings batch = new Strings();
-    return new SectionReader<>(section, _ -> {}) {
-      @Override
-      int fill() {
-        batch.clear();
-        while (batch.count() < ROWS && rows.next()) {
+    return repeating(section, value, section.open());
+  }
+
+  /** No cell becomes a value, so none is doubted. */
+  static OfValues repeating(Section section, byte @Nullable [] value, Rows parser) {
+    return new OfValues(
+        section,
+        _ -> {},
+        parser,
+        (rows, batch) -> {
           if (value == null || rows.isEmptyLine()) {
             batch.addNull();
           } else {
             batch.add(value, 0, value.length);
           }
-        }
-        return batch.count();
-      }
+        });
+  }
 
-      @Override
-      Strings batch() {
-        return batch;
-      }
-    };
+  private static void addOwnValue(Rows rows, Strings batch) {
+    if (rows.valueLength == Rows.NULL) {
+      batch.addNull();
+    } else if (rows.valueLength <= Strings.MAX_VALUE_BYTES) {
+      batch.add(rows.value, rows.valueStart, rows.valueLength);
+    } else {
+      throw new BadRow(
+          "the value is too long. It has %d bytes, and the most allowed is %d."
+              .formatted(rows.valueLength, Strings.MAX_VALUE_BYTES));
+    }
   }
 
   /** Reads the next batch, and gives its number of rows. */
@@ -70,15 +83,18 @@ abstract class SectionReader<T> implements Batches<T> {
     } catch (BadRow e) {
       throw section.errorAt(rows, e);
     }
+    endBatch(count);
+    return ended ? null : batch();
+  }
+
+  void endBatch(int count) {
     rowsRead += count;
     section.noteProgress(rows.window);
-    if (count > 0) {
-      return batch();
+    if (count == 0) {
+      check.finish();
+      section.finishPass(rowsRead);
+      ended = true;
     }
-    check.finish();
-    section.finishPass(rowsRead);
-    ended = true;
-    return null;
   }
 
   @Override
@@ -86,16 +102,27 @@ abstract class SectionReader<T> implements Batches<T> {
     rows.window.close();
   }
 
-  private static final class OfValues extends SectionReader<Strings> {
+  /** It may lead the readers of other columns, which parse each row again in its window. */
+  static final class OfValues extends SectionReader<Strings> {
     private final Strings batch = new Strings();
+    private final BiConsumer<Rows, Strings> addValue;
+    private @Nullable OfValues follower;
 
-    OfValues(Section section) {
-      super(section, section.check());
+    private OfValues(
+        Section section, RowCheck check, Rows parser, BiConsumer<Rows, Strings> addValue) {
+      super(section, check, parser);
+      this.addValue = addValue;
+    }
+
+    void lead(OfValues next) {
+      follower = next;
     }
 
     @Override
     int fill() {
-      batch.clear();
+      for (OfValues each = this; each != null; each = each.follower) {
+        each.batch.clear();
+      }
       boolean hasMore = true;
       while (hasMore && batch.count() < ROWS) {
         hasMore = addStride();
@@ -103,27 +130,38 @@ abstract class SectionReader<T> implements Batches<T> {
       return batch.count();
     }
 
-    /** False once the rows have ended, or the batch has enough bytes. */
+    /** False once the rows have ended, or a batch has enough bytes. */
     private boolean addStride() {
       for (int i = 0; i < STRIDE; i++) {
-        if (batch.totalBytes() >= BYTES || !rows.next()) {
+        if (!rows.next() || !addRow()) {
           return false;
-        }
-        check.check(rows);
-        if (rows.valueLength == Rows.NULL) {
-          batch.addNull();
-        } else if (rows.valueLength <= Strings.MAX_VALUE_BYTES) {
-          batch.add(rows.value, rows.valueStart, rows.valueLength);
-        } else {
-          throw new BadRow(
-              "the value is too long. It has "
-                  + rows.valueLength
-                  + " bytes, and the most allowed is "
-                  + Strings.MAX_VALUE_BYTES
-                  + ".");
         }
       }
       return true;
+    }
+
+    /** Says whether there is room for another. */
+    private boolean addRow() {
+      check.check(rows);
+      addValue.accept(rows, batch);
+      return (follower == null || follower.addRowOf(rows)) && batch.totalBytes() < BYTES;
+    }
+
+    private boolean addRowOf(Rows leader) {
+      int end = rows.window.position;
+      rows.window.position = leader.rowStart;
+      if (!rows.next() || rows.window.position != end) {
+        throw new IllegalStateException("Two columns disagree on where a row ends.");
+      }
+      return addRow();
+    }
+
+    @Override
+    void endBatch(int count) {
+      super.endBatch(count);
+      if (follower != null) {
+        follower.endBatch(count);
+      }
     }
 
     @Override
@@ -137,7 +175,7 @@ abstract class SectionReader<T> implements Batches<T> {
     private int count;
 
     OfCodes(Section section) {
-      super(section, section.check());
+      super(section, section.check(), section.open());
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.permacode.formats.Rewrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One column of a text file, in any dialect. */
@@ -27,6 +28,15 @@ final class TextInput implements Input {
       int number = sections.size();
       sections.add(new Section(file, dialect, span, number == 0, () -> checks.apply(number)));
     }
+  }
+
+  Section section(int index) {
+    return sections.get(index);
+  }
+
+  boolean hasRowsOf(TextInput other) {
+    return sections() == other.sections()
+        && IntStream.range(0, sections()).allMatch(i -> section(i).hasRowsOf(other.section(i)));
   }
 
   @Override

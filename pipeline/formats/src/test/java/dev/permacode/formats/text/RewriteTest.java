@@ -3,6 +3,8 @@ package dev.permacode.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.core.strings.Strings;
+import dev.permacode.formats.Batches;
 import dev.permacode.formats.Destination;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,5 +63,21 @@ class RewriteTest {
         .writeValues(
             new Destination(out), (column, section) -> columns.get(column).readValues(section));
     assertThat(out.toString(UTF_8).replace('\n', '/')).isEqualTo(expected);
+
+    if (columns.size() > 1) {
+      try (Batches<List<Strings>> together = SharedRead.of(columns).orElseThrow().readValues(0)) {
+        List<Strings> batches = together.next();
+        for (int i = 0; i < columns.size(); i++) {
+          try (Batches<Strings> alone = columns.get(i).readValues(0)) {
+            assertThat(textsOf(batches.get(i))).isEqualTo(textsOf(alone.next()));
+          }
+        }
+        assertThat(together.next()).isNull();
+      }
+    }
+  }
+
+  private static List<String> textsOf(Strings batch) {
+    return IntStream.range(0, batch.count()).mapToObj(batch::text).toList();
   }
 }

@@ -271,6 +271,12 @@ final class S3Location implements Location {
     bucket.delete(key);
   }
 
+  /** Each may hold a few megabytes. */
+  @Override
+  public int requestsAtOnce() {
+    return Math.clamp(Runtime.getRuntime().maxMemory() / (32 << 20), 4, 64);
+  }
+
   /** A write that S3 has confirmed is durable. */
   @Override
   public void flush() {}

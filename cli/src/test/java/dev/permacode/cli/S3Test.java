@@ -159,6 +159,14 @@ final class S3Test extends Workbench {
   }
 
   @Test
+  void aPrefixWithNoObjectsIsAnEmptyHour() throws Exception {
+    run("load", lake + "/hour=7").failed(1);
+    run("load", lake + "/hour=7/a.csv", "--allow-empty").failed(1, "no such file");
+    run("load", lake + "/hour=7", "--allow-empty", "--out", lake + "/out").succeeded();
+    assertThat(committedLoads()).hasSize(1);
+  }
+
+  @Test
   void aPolicyMayAllowOnlyOnePrefix() throws Exception {
     upload("org/team/in/a.txt", write("a.txt", "ann\n"));
     proxy.follow(

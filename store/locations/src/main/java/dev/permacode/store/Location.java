@@ -90,6 +90,11 @@ public interface Location {
     return status != null && status.kind == Kind.FOLDER;
   }
 
+  /** Whether nothing is here, in a store where a folder with no files leaves no trace. */
+  default boolean mayBeAnEmptyFolder() throws IOException {
+    return false;
+  }
+
   /** The folder's entries whose names start so. A folder that doesn't exist has none. */
   SortedMap<String, Status> list(String prefix) throws IOException;
 

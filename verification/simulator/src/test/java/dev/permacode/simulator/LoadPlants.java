@@ -17,6 +17,10 @@ final class LoadPlants {
                       + " found.codes[found.misses[i]] = offer.base().size() + 1 + i;"
                       + " candidates.add(")),
           new Plant(
+              "a load commits while its writer withholds that",
+              "test PreparedLoadTest aRerunTakesThePlaceOfAWriterThatDiedThen",
+              new Edit("server.leader.Coordinator", "proposal.terms().withheld()", "false")),
+          new Plant(
               "R4 a stale replica answers",
               new Edit(
                   "server.replica.Replica", "holding.provenThrough(version)", "holding.chain()")),

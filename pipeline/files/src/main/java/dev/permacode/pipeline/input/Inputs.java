@@ -39,12 +39,20 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
 
   /** For a load or an encoder. A writer that is given a part of an output needs no other part. */
   public static Inputs ofValues(Selection selection, Part reader) throws IOException {
-    return ofValuesOrNone(selection, reader).requireFiles();
+    return find(selection, false, reader).requireFiles();
   }
 
   /** The same, but its folders may have no files. */
   public static Inputs ofValuesOrNone(Selection selection, Part reader) throws IOException {
-    return find(selection, false, reader);
+    List<Location> paths = new ArrayList<>();
+    for (Location path : selection.paths()) {
+      if (FileNames.hasKnownEnding(path.name()) || !path.mayBeAnEmptyFolder()) {
+        paths.add(path);
+      }
+    }
+    return paths.isEmpty() && selection.piped() == null
+        ? new Inputs(selection, List.of(), Set.of())
+        : find(selection.withPaths(paths), false, reader);
   }
 
   /** There may be none, as a finished output may have no files. */

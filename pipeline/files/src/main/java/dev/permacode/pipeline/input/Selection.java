@@ -36,6 +36,10 @@ public record Selection(
     this(paths, piped, format, hidden, allowIncomplete, "");
   }
 
+  Selection withPaths(List<Location> others) {
+    return new Selection(others, piped, format, hidden, allowIncomplete, reader);
+  }
+
   public Selection readBy(String request) {
     return new Selection(paths, piped, format, hidden, allowIncomplete, request);
   }

@@ -117,9 +117,9 @@ final class LogWriter {
     }
   }
 
-boolean flushesEachDraftIn(OutputFolder folder) {
-return flushes && !bulkFlushes.containsKey(folder.location());
-}
+  boolean flushesEachDraftIn(OutputFolder folder) {
+    return flushes && !bulkFlushes.containsKey(folder.location());
+  }
 
   /** Whichever process writes it, this one discards it unless an entry comes to name it. */
   Location nameDraft(OutputFolder folder) {

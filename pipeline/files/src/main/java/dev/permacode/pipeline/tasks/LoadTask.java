@@ -246,10 +246,11 @@ public record LoadTask(
   }
 
   private Inputs listInputs() throws IOException, InterruptedException {
-    Inputs table = Inputs.ofValuesOrNone(coding.selection(), split ? Part.WHOLE : part);
-    if (!terms.allowsEmpty()) {
-      table.requireFiles();
-    }
+    Part reader = split ? Part.WHOLE : part;
+    Inputs table =
+        terms.allowsEmpty()
+            ? Inputs.ofValuesOrNone(coding.selection(), reader)
+            : Inputs.ofValues(coding.selection(), reader);
     if (outlet != null) {
       outlet.checkApart(table);
     }

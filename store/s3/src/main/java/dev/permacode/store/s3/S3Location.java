@@ -116,6 +116,11 @@ final class S3Location implements Location {
     }
   }
 
+  @Override
+  public boolean mayBeAnEmptyFolder() throws IOException {
+    return bucket.first(inside()) == null && object() == null;
+  }
+
   /** Of the object with this very key. */
   @Nullable Status object() throws IOException {
     try {

@@ -121,6 +121,9 @@ final class LoadJob {
       List<RowStream> streams = new ArrayList<>();
       files.subList(0, crew == null ? 2 : 1).forEach(_ -> streams.add(load.newStream()));
       writer.parallel(streams.size(), 2, i -> workload.feed(writer, streams.get(i), files.get(i)));
+      if (Math.floorMod(id.hashCode() + input.part(), 4) == 0) {
+        var _ = load.prepare(crew == null ? Crew.NONE : crew);
+      }
       LoadResult result = load.commit(crew == null ? Crew.NONE : crew);
       saved = true;
       cluster.world.log(writer.name(), () -> "is told of version " + result.version());

@@ -137,7 +137,7 @@ public record LoadTask(
                 });
         return terms.isDryRun()
             ? rehearse(loads, coder, means.progress(), phases)
-            : commitAndWrite(loads, coder, means.progress(), tables, out, phases);
+            : commitAndWrite(loads, coder, means.progress(), out, phases);
       }
     }
   }
@@ -181,7 +181,6 @@ public record LoadTask(
       PendingLoads loads,
       Coder coder,
       Progress progress,
-      List<Table> tables,
       @Nullable Output out,
       Map<String, Duration> phases)
       throws IOException, InterruptedException {

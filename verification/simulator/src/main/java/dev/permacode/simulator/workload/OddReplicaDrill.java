@@ -52,7 +52,7 @@ public final class OddReplicaDrill implements Observer {
     cluster.world.log("FAULT", () -> odd + " acknowledges other strings than it has");
     cluster.world.allowLoggedErrors(true);
     cluster.network.garbleRepliesOf(odd, drill::garble);
-    workload.newJob().start();
+    workload.newJob().committingAtOnce().start();
     workload.checks.recovery().await(workload::unfinished);
     cluster.network.garbleRepliesOf(odd, UnaryOperator.identity());
     cluster.world.runFor(Duration.ofSeconds(1));

@@ -161,17 +161,72 @@ public final class PackedBlock {
       if (header.labels != null) {
         return header.unpackLabelled(block, header.labels, keys, into);
       }
-      keys.clear();
-      keys.reserve(header.count, block.length + header.count);
-      if ((header.uniform ? header.addTags(block, keys) : header.split(block, keys))
-          != header.plainBytes) {
-        throw malformed();
-      }
-      into.reserve(header.count, header.plainBytes);
-      Keys packed = new Keys(header.table, keys);
-      packed.unpack(into);
+      int before = into.totalBytes();
+      Keys packed = header.unpack(block, 0, header.count, keys, into);
+      header.requirePlainBytes(into.totalBytes() - before);
       return packed;
     } catch (IndexOutOfBoundsException e) {
+      throw malformed();
+    }
+  }
+
+  /** Unpacks a block a part at a time, so that the strings stay in the processor's cache. */
+  public static final class Parts {
+    private static final int STRINGS = 256 * GROUP;
+
+    private final byte[] block;
+    private final PackedBlock header;
+    private int done;
+    private int plainBytes;
+
+    public Parts(byte[] block) {
+      this.block = block;
+      try {
+        this.header = new PackedBlock(block, 0);
+      } catch (IndexOutOfBoundsException e) {
+        throw malformed();
+      }
+    }
+
+    public int left() {
+      return header.count - done;
+    }
+
+    /** Replaces the strings with the next part's. */
+    public void next(Strings keys, Strings strings) {
+      strings.clear();
+      if (header.labels != null) {
+        unpack(block, keys, strings);
+      } else {
+        try {
+          header.unpack(block, done, done + Math.min(STRINGS, left()), keys, strings);
+        } catch (IndexOutOfBoundsException e) {
+          throw malformed();
+        }
+      }
+      done += strings.count();
+      plainBytes += strings.totalBytes();
+      if (left() == 0) {
+        header.requirePlainBytes(plainBytes);
+      }
+    }
+  }
+
+  /** The first of the strings must start a group. */
+  private Keys unpack(byte[] block, int from, int to, Strings keys, Strings into) {
+    keys.clear();
+    long plain = uniform ? addTags(block, from, to, keys) : split(block, from, to, keys);
+    if (plain > plainBytes) {
+      throw malformed();
+    }
+    into.reserve(to - from, (int) plain);
+    Keys packed = new Keys(table, keys);
+    packed.unpack(into);
+    return packed;
+  }
+
+  private void requirePlainBytes(int unpacked) {
+    if (unpacked != plainBytes) {
       throw malformed();
     }
   }
@@ -253,29 +308,36 @@ public final class PackedBlock {
   }
 
   /** Returns the plain bytes. */
-  private long addTags(byte[] block, Strings keys) {
+  private long addTags(byte[] block, int from, int to, Strings keys) {
     int stride = table.shapes[0].packedLength;
-    for (int i = 0; i < count; i++) {
-      int at = keys.extend(1 + stride);
-      keys.bytes()[at] = 0;
-      Bytes.copy(block, headerLength + i * stride, keys.bytes(), at + 1, stride);
+    Objects.checkFromIndexSize(headerLength, to * stride, block.length);
+    keys.extendEvenly(to - from, 1 + stride);
+    byte[] target = keys.bytes();
+    for (int i = from, at = 0; i < to; i++, at += 1 + stride) {
+      target[at] = 0;
+      Bytes.copy(block, headerLength + i * stride, target, at + 1, stride);
     }
-    return (long) count * table.shapes[0].length;
+    return (long) (to - from) * table.shapes[0].length;
   }
 
   /** Returns the plain bytes. */
-  private long split(byte[] block, Strings keys) {
-    int start = Bytes.getInt(block, headerLength);
+  private long split(byte[] block, int from, int to, Strings keys) {
+    int start = Bytes.getInt(block, (int) placeOfOffset(from));
+    int end = Bytes.getInt(block, (int) placeOfOffset(to + GROUP - 1));
+    Objects.checkFromToIndex(start, end, block.length);
+    keys.reserve(to - from, end - start);
     int at = start;
     long plain = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       checkOffset(block, i, at);
       plain += table.plainLength(block, at);
       int length = table.keyLength(block, at);
       keys.extend(length);
       at += length;
     }
-    checkOffset(block, (count + GROUP - 1) / GROUP * GROUP, at);
+    if (at != end) {
+      throw malformed();
+    }
     System.arraycopy(block, start, keys.bytes(), 0, at - start);
     return plain;
   }

@@ -279,6 +279,16 @@ public final class Strings {
     }
   }
 
+  /** Adds values of one length for the caller to fill in. */
+  void extendEvenly(int added, int length) {
+    reserve(added, added * length);
+    int[] ends = offsets;
+    for (int i = count + 1, end = ends[count] + length; i <= count + added; i++, end += length) {
+      ends[i] = end;
+    }
+    count += added;
+  }
+
   /** Adds values of these lengths for the caller to fill in. */
   void extend(int[] lengths, int added) {
     reserve(added, 0);

@@ -35,7 +35,13 @@ final class ChainCheck {
     }
     ShardHolding holding = holdings.shard(chain.links().getFirst().slab().header().shard());
     // A run that fails is built again, so it is no damage to report.
-    holdings.indexes().reading(() -> holding.index.runs().forEach(RunScan::check));
+    Indexes indexes = holdings.indexes();
+    indexes.reading(
+        () ->
+            indexes
+                .viewFor(holding, chain, size, Integer.MAX_VALUE)
+                .runs()
+                .forEach(RunScan::check));
     ChainCheck check = new ChainCheck(holdings, ranks, holding.shard(), size);
     ranks.scan(spec.hash(), 0, count, check::encode);
     long wrong = check.misencodedRank;

@@ -23,6 +23,9 @@ final class Lookup {
   /** Strings that are no further apart than this are asked for as one range. */
   private static final int NEAR_RANKS = 32;
 
+  /** Comparing a string straight after it is unpacked stalls the processor. */
+  private static final int READ_AT_ONCE = 64;
+
   /** The keys {@code from} to {@code to} of a list, and where to look for them. */
   record Probe(Ranks ranks, Run run, int from, int to) {}
 
@@ -36,16 +39,20 @@ final class Lookup {
 
   private final int shards;
   private final Cache cache;
+  private final KeyedHash hash;
   private final Run.Copy copy;
   private final RunReader index;
   private final StringSearch stored;
   private final Ranges ranges = new Ranges();
+  private final Strings read = new Strings();
+  private final long[] codesRead = new long[READ_AT_ONCE];
   private final Pairs matches = new Pairs();
   private final List<Group> groups = new ArrayList<>();
 
   Lookup(PackHoldings holdings, KeyedHash hash, Run.Copy copy) {
     this.shards = holdings.spec().shards();
     this.cache = holdings.cache();
+    this.hash = hash;
     this.copy = copy;
     this.index = new RunReader(shards, copy);
     this.stored =
@@ -117,11 +124,28 @@ final class Lookup {
   }
 
   private void compareRanks(Group group, Strings strings, Outcome outcome) {
+    int end = group.to;
     // A run may be newer than the chain.
-    long end = group.ranks.count();
-    for (int match = group.from; match < group.to && rankOf(group, match) < end; match++) {
-      int key = keyOf(match);
-      outcome.accept(key, stored.codeAt(group.ranks, rankOf(group, match), strings, key));
+    while (end > group.from && rankOf(group, end - 1) >= group.ranks.count()) {
+      end--;
+    }
+    for (int from = group.from; from < end; from += READ_AT_ONCE) {
+      read(group, from, Math.min(end, from + READ_AT_ONCE));
+      compareRead(from, strings, outcome);
+    }
+  }
+
+  private void read(Group group, int from, int to) {
+    read.clear();
+    for (int match = from; match < to; match++) {
+      codesRead[match - from] = stored.read(group.ranks, rankOf(group, match), read);
+    }
+  }
+
+  private void compareRead(int from, Strings strings, Outcome outcome) {
+    for (int i = 0; i < read.count(); i++) {
+      int key = keyOf(from + i);
+      outcome.accept(key, hash.same(read, i, strings, key) ? codesRead[i] : Codes.NONE);
     }
   }
 

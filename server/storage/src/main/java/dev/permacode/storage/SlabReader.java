@@ -66,14 +66,19 @@ final class SlabReader {
 
   private Strings readOne(int ordinal) {
     stored.clear();
+    readWanted(ordinal, stored);
+    return stored;
+  }
+
+  /** Adds a string to a list, from the bytes that {@link #want} names. */
+  void readWanted(int ordinal, Strings into) {
     PackedBlock header = enterBlockOf(ordinal);
     int index = indexInBlock(ordinal);
     if (fromDisk && header.hasOffsets()) {
-      header.read(offsets, data, keyOffsets(), blockOffset(), index, index + 1, stored);
+      header.read(offsets, data, keyOffsets(), blockOffset(), index, index + 1, into);
     } else {
-      header.read(offsets, data, blockOffset(), index, stored);
+      header.read(offsets, data, blockOffset(), index, into);
     }
-    return stored;
   }
 
   /** Adds the bytes that {@link #holds} and {@link #hashAt} need for these strings. */

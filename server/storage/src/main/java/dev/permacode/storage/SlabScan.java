@@ -1,13 +1,15 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a range of a slab's strings, and hashes them, a block at a time. */
+/** Reads a range of a slab's strings, and hashes them, a part of a block at a time. */
 final class SlabScan {
-  /** Takes a block whose strings {@code from} to {@code to} are in the range that was asked for. */
+  /** Takes a part whose strings {@code from} to {@code to} are in the range that was asked for. */
   interface Visitor {
     void visit(Strings strings, long[] hashes, int from, int to, int firstOrdinal);
   }
@@ -21,6 +23,7 @@ final class SlabScan {
   private final Strings keys = new Strings(0, 0);
   private final Strings strings = new Strings(0, 0);
   private long[] hashes = new long[0];
+  private PackedBlock.@Nullable Parts parts;
   private int nextBlock;
   private int first;
   private int end;
@@ -45,21 +48,38 @@ final class SlabScan {
     }
   }
 
-  /** Reads the range's next block, if there is one. */
+  /** Reads the range's next part, if there is one. */
   boolean next() {
     int[] firsts = reader.contents().blockOrdinals();
-    while (nextBlock < firsts.length && firsts[nextBlock] < toOrdinal) {
-      int block = nextBlock++;
-      first = firsts[block];
-      end = nextBlock < firsts.length ? firsts[nextBlock] : count;
-      if (end > fromOrdinal) {
-        strings.clear();
-        PackedBlock.unpack(reader.block(block, priority), keys, strings);
-        hashes = hash.ofAll(strings);
-        return true;
+    while (end < toOrdinal) {
+      if (parts != null && parts.left() > 0) {
+        parts.next(keys, strings);
+        first = end;
+        end += strings.count();
+        if (end > fromOrdinal) {
+          hashes = hashes.length == strings.count() ? hashes : new long[strings.count()];
+          hash.ofRange(strings, 0, hashes.length, hashes, 0);
+          return true;
+        }
+      } else if (nextBlock < firsts.length) {
+        enterBlock(firsts, nextBlock++);
+      } else {
+        break;
       }
     }
     return false;
+  }
+
+  private void enterBlock(int[] firsts, int block) {
+    int endOfBlock = block + 1 < firsts.length ? firsts[block + 1] : count;
+    if (endOfBlock > fromOrdinal) {
+      parts = new PackedBlock.Parts(reader.block(block, priority));
+      end = firsts[block];
+      if (end + parts.left() != endOfBlock) {
+        throw PermacodeException.damaged(
+            "A block has another number of strings than its slab says.");
+      }
+    }
   }
 
   void show(Visitor visitor) {

@@ -67,17 +67,16 @@ final class StringSearch {
     want(ranks, from, Math.min(to, ranks.count()), ranges);
   }
 
-  /** The code of a rank, if its string is the given one (R3). */
-  long codeAt(Ranks ranks, long rank, Strings strings, int index) {
+  /** Adds the string of a rank to a list, and returns its code. */
+  long read(Ranks ranks, long rank, Strings into) {
     Ranks.Place at = enter(ranks, rank);
     int ordinal = at.ordinalOf(rank);
     try {
-      return readerOf(at.slab()).holds(ordinal, strings, index, hash)
-          ? at.link().codeOf(ordinal)
-          : Codes.NONE;
+      readerOf(at.slab()).readWanted(ordinal, into);
     } catch (IndexOutOfBoundsException e) {
       throw at.slab().markChanged();
     }
+    return at.link().codeOf(ordinal);
   }
 
   /** The string's code, if it is in the part of the cell that the chain has. */

@@ -22,6 +22,8 @@ final class GroupSearch {
   /** A piece whose strings have been checked, and start at {@code from} among the group's. */
   private record Opened(Waiting offer, Keys keys, long[] hashes, int from) {}
 
+  private static final int LARGE_PIECE_BYTES = 64 << 10;
+
   private final Holdings holdings;
   private final Candidates candidates;
   private final Lookups lookups;
@@ -48,11 +50,14 @@ final class GroupSearch {
   void answer(List<Waiting> group) {
     Strings all = new Strings(0, 0);
     List<Opened> together = new ArrayList<>();
+    // One run's pieces seldom share a string or a page, so only small ones gain by merging.
+    boolean oneRun = group.stream().allMatch(offer -> offer.run() == group.getFirst().run());
     for (Waiting offer : group) {
       try {
-        Opened piece = open(offer, group.size() == 1 ? keyBuffer : new Strings(0, 0), all.count());
+        Opened piece =
+            open(offer, oneRun && isLarge(offer) ? keyBuffer : new Strings(0, 0), all.count());
         // Equal strings may differ in their labels.
-        if (group.size() == 1 || strings.hasLabels()) {
+        if (group.size() == 1 || (oneRun && isLarge(offer)) || strings.hasLabels()) {
           finish(piece, search(offer.target(), strings, piece.hashes));
         } else {
           all.addAll(strings, 0, strings.count());
@@ -65,6 +70,10 @@ final class GroupSearch {
     if (!together.isEmpty()) {
       searchTogether(together, all);
     }
+  }
+
+  private static boolean isLarge(Waiting offer) {
+    return offer.piece().strings().length >= LARGE_PIECE_BYTES;
   }
 
   private Opened open(Waiting offer, Strings forKeys, int from) {

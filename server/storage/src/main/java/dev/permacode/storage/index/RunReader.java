@@ -13,6 +13,11 @@ public final class RunReader {
   /** With a key for every so many pages, nearly each block of the disk is wanted. */
   private static final int DENSE_PAGES = 4;
 
+  private static final int KEYS_AT_ONCE = 128;
+
+  /** Any bit or entry of a page is numbered in so many. */
+  private static final int PLACE_BITS = 12;
+
   private final int shards;
   private final Run.Copy copy;
   private final RunPage page = new RunPage();
@@ -22,6 +27,12 @@ public final class RunReader {
 
   private int lowBits;
   private int lanes;
+
+  /** The fingerprints of the keys that are being probed on one page. */
+  private final long[] fingerprints = new long[KEYS_AT_ONCE];
+
+  /** For each of those that may match: its place there, its bucket's first entry and bit. */
+  private final int[] suspects = new int[KEYS_AT_ONCE + 1];
 
   public RunReader(int shards, Run.Copy copy) {
     this.shards = shards;
@@ -82,19 +93,44 @@ public final class RunReader {
     }
   }
 
-  /** Takes the first key, and those after it that can be on no other page. Returns their end. */
+  /** Takes the first key, and some after it that can be on no other page. Returns their end. */
   private int probePage(long[] hashes, int[] keys, int from, int to, Pairs matches) {
+    int count = gather(hashes, keys, from, Math.min(to, from + KEYS_AT_ONCE));
+    int mask = (1 << PLACE_BITS) - 1;
+    for (int i = 0, end = sift(count); i < end; i++) {
+      int key = suspects[i] >>> (2 * PLACE_BITS);
+      int entry = (suspects[i] >>> PLACE_BITS) & mask;
+      collect(fingerprints[key], suspects[i] & mask, entry, keys[from + key], matches);
+    }
+    return from + count;
+  }
+
+  private int gather(long[] hashes, int[] keys, int from, int to) {
+    fingerprints[0] = KeyedHash.placeInRange(hashes[keys[from]], shards);
+    long least = Math.max(fingerprints[0], page.lowest + 1);
+    int count = 1;
+    for (; count < to - from; count++) {
+      long fingerprint = KeyedHash.placeInRange(hashes[keys[from + count]], shards);
+      if (fingerprint < least || fingerprint >= page.highest) {
+        break;
+      }
+      fingerprints[count] = fingerprint;
+      least = fingerprint;
+    }
+    return count;
+  }
+
+  /** Lists the suspects, with no branch on what it finds: the processor could not predict it. */
+  private int sift(int count) {
     byte[] bytes = page.bytes;
     long firstBucket = page.lowest >>> lowBits;
     int word = RunPage.HEADER_BYTES;
     long starts = ~Bytes.getLong(bytes, word);
     int bucketsBefore = 0;
-    int next = from;
-    long fingerprint = KeyedHash.placeInRange(hashes[keys[next]], shards);
-    long previous;
-    do {
+    int found = 0;
+    for (int i = 0; i < count; i++) {
       // Those past the last bucket go to the empty one that closes the list.
-      int bucket = (int) Math.min((fingerprint >>> lowBits) - firstBucket, page.buckets);
+      int bucket = Math.min((int) ((fingerprints[i] >>> lowBits) - firstBucket), page.buckets);
       while (bucket - bucketsBefore >= Long.bitCount(starts)) {
         bucketsBefore += Long.bitCount(starts);
         word += Long.BYTES;
@@ -105,40 +141,30 @@ public final class RunReader {
               + Long.numberOfTrailingZeros(Long.expand(1L << (bucket - bucketsBefore), starts));
       int entry = start - RunPage.BUCKETS_AT - bucket;
       int size = Long.numberOfTrailingZeros(~page.bitsAt(start + 1));
-      if (size > lanes) {
-        probeCrowded(fingerprint, start + 1, entry, keys[next], matches);
-      } else {
-        probeLanes(fingerprint, entry, size, keys[next], matches);
-      }
-      if (++next == to) {
-        break;
-      }
-      previous = fingerprint;
-      fingerprint = KeyedHash.placeInRange(hashes[keys[next]], shards);
-    } while (fingerprint >= previous && fingerprint > page.lowest && fingerprint < page.highest);
-    return next;
+      suspects[found] = (i << PLACE_BITS | entry) << PLACE_BITS | (start + 1);
+      found += (int) ((-equalLanes(fingerprints[i], entry, size) | (lanes - size)) >>> 63);
+    }
+    return found;
   }
 
-  private void probeCrowded(long fingerprint, int firstBit, int entry, int key, Pairs matches) {
-    for (int done = 0, size; ; done += size) {
+  private void collect(long fingerprint, int firstBit, int entry, int key, Pairs matches) {
+    for (int done = 0, size = lanes; size == lanes; done += size) {
       size = Math.min(lanes, Long.numberOfTrailingZeros(~page.bitsAt(firstBit + done)));
-      if (size == 0) {
-        return;
+      for (long equal = equalLanes(fingerprint, entry + done, size);
+          equal != 0;
+          equal &= equal - 1) {
+        int lane = Long.bitCount(laneEnds & (equal ^ (equal - 1))) - 1;
+        matches.add(Pairs.of(page.valueOf(entry + done + lane), key));
       }
-      probeLanes(fingerprint, entry + done, size, key, matches);
     }
   }
 
-  /** Compares the lows of a few entries in one word, since a loop's end can't be predicted. */
-  private void probeLanes(long fingerprint, int entry, int size, int key, Pairs matches) {
+  /** Compares the lows of a few entries in one word, and sets the top bit of those that match. */
+  private long equalLanes(long fingerprint, int entry, int size) {
     long tops = laneEnds << (lowBits - 1);
     long rests = tops - laneEnds;
     long wanted = (fingerprint & ((1L << lowBits) - 1)) * laneEnds;
     long differing = page.bitsAt(page.lowsAt + entry * lowBits) ^ wanted;
-    long equal = ~(((differing & rests) + rests) | differing) & tops;
-    for (equal &= (1L << (size * lowBits)) - 1; equal != 0; equal &= equal - 1) {
-      int lane = Long.bitCount(tops & (Long.lowestOneBit(equal) - 1));
-      matches.add(Pairs.of(page.valueOf(entry + lane), key));
-    }
+    return ~(((differing & rests) + rests) | differing) & tops & ((1L << (size * lowBits)) - 1);
   }
 }

@@ -24,6 +24,7 @@ import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.PackFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -160,7 +161,7 @@ class StagingMemoryTest {
       return new ForwardingFile(create(name)) {
         @Override
         public void write(long position, byte[] from, int offset, int length) {
-          if (length >= LEAST_EXTENT_BYTES) {
+          if (length >= LEAST_EXTENT_BYTES && name.contains(PackFile.SUFFIX)) {
             mostAtOnce.accumulateAndGet(waiting.incrementAndGet(), Math::max);
             scheduler.sleep(Duration.ofMillis(200));
             waiting.decrementAndGet();

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
+import dev.permacode.core.protocol.NodeRequest;
+import dev.permacode.core.protocol.Request;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Host;
+import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.Damage;
+import dev.permacode.simulator.world.SimProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -53,14 +58,23 @@ class RottenStringTest {
 
   @Test
   void aBitThatFlipsInEveryCacheIsNoDamage() {
-    List<String> packs = scene.host(0).drive().packs();
+    List<Request<?>> requests = new ArrayList<>();
+    scene.cluster.observe(
+        new Observer() {
+          @Override
+          public void request(SimProcess from, SimProcess to, Request<?> request) {
+            requests.add(request);
+          }
+        });
     // Some flips land in padding, or in the directory.
     for (int round = 0; round < 10; round++) {
       scene.cluster.hosts().forEach(host -> host.drive().flipCachedBits(100));
       assertThat(decode()).isCompletedWithValue(value);
     }
     scene.world.runFor(Duration.ofSeconds(10));
-    assertThat(scene.host(0).drive().packs()).as("after no repair").isEqualTo(packs);
+    assertThat(requests)
+        .hasAtLeastOneElementOfType(NodeRequest.Decode.class)
+        .doesNotHaveAnyElementsOfTypes(NodeRequest.Salvage.class);
   }
 
   @Test

@@ -10,14 +10,20 @@ import java.util.List;
  * a few keys for each node, and its cost is in the messages, so it asks just these.
  */
 record CoveringNodes(Layout layout, BitSet nodes) {
-  /** Below this, reading from every replica would cost more page cache than it saves messages. */
+  /** Below this, reading from every replica would cost more cache than it saves messages. */
   private static final int FEWEST_NODES = 48;
 
   private static final int MOST_KEYS_A_NODE = 32;
 
-  static boolean pays(Layout layout, List<? extends Router.Parcel> parcels) {
+  /** About what a cache of 3 GB holds. Past it, only a shard's server has the shard in memory. */
+  private static final long MOST_STRINGS_A_NODE = 1L << 27;
+
+  static boolean pays(ShardMap shardMap, List<? extends Router.Parcel> parcels) {
+    Layout layout = shardMap.layout();
     int nodes = layout.ring().length;
     return nodes >= FEWEST_NODES
+        && shardMap.seen.strings(shardMap.spec) / nodes * shardMap.spec.replicas()
+            <= MOST_STRINGS_A_NODE
         && parcels.stream().mapToLong(Router.Parcel::count).sum()
             <= (long) MOST_KEYS_A_NODE * nodes;
   }

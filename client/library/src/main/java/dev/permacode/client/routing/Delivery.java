@@ -122,7 +122,7 @@ final class Delivery<P extends Parcel> {
   }
 
   void run(List<P> parcels) {
-    if (choice.anyHolder && CoveringNodes.pays(shardMap.layout(), parcels)) {
+    if (choice.anyHolder && CoveringNodes.pays(shardMap, parcels)) {
       // In a large cluster some node is always late, and asking twice made the others late too.
       soonestSecondTry = router.liveness.pauseAllowed;
     }

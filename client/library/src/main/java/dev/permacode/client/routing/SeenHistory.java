@@ -75,6 +75,11 @@ public final class SeenHistory {
         .map(Sighting::head);
   }
 
+  /** About how many strings the dictionary had when this client last looked. */
+  public long strings(DictionarySpec spec) {
+    return newest.get().size() - spec.emptyHead().size();
+  }
+
   /** The versions that the cluster must account for. Take them before asking it. */
   public List<Head> heads() {
     Map<String, Sighting> stored = file.map(StateFile::read).orElse(Map.of());

@@ -76,7 +76,7 @@ public final class ServerChoice {
 
   private IntUnaryOperator servers(List<? extends Parcel> parcels, Routing routing) {
     Layout layout = routing.layout();
-    if (!anyHolder || !CoveringNodes.pays(layout, parcels)) {
+    if (!anyHolder || !CoveringNodes.pays(shardMap, parcels)) {
       return routing::serverOf;
     }
     CoveringNodes few = coverOf(layout);

@@ -135,7 +135,7 @@ final class PageTable {
         frame <= capacity;
         frame = frames.nextClearBit(frame + 1)) {
       if (order.isAtLeast(frame, Tier.KEPT)) {
-        move(frame, keys.get(frame), Tier.ASKED);
+        move(frame, keys.get(frame), Tier.SPARE);
       }
     }
   }

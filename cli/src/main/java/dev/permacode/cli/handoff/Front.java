@@ -1,4 +1,6 @@
 package dev.permacode.cli.handoff;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -116,9 +118,14 @@ public final class Front {
 
   private int cutShort(String cause) {
     boolean isLoad = arguments[0].equals("load");
-    String toDo = advice.isEmpty() ? "Run the same command again." : advice;
+    String toDo = advice.isEmpty() ? "Run the same command again" + withItsId() + "." : advice;
     System.err.println("permacode: " + Terminal.message(cause + " " + toDo));
     return isLoad || !advice.isEmpty() ? Exit.UNSETTLED : Exit.FAILED;
+  }
+
+  private String withItsId() {
+    Matcher id = Pattern.compile("\0--id[\0=]([^\0]*)").matcher(String.join("\0", arguments));
+    return id.find() ? ", with --id " + id.group(1) : "";
   }
 
   /** As {@link Signals#askedToStop}, without the time that it takes to link a native call. */

@@ -22,6 +22,7 @@ final class CommandLine {
   /** Does nothing to a running command. A meddler returns whether it tried to end it. */
   static final Predicate<Process> UNDISTURBED = _ -> false;
 
+  private static final int FILES_TO_SHARE = 4;
   private static final JsonMapper JSON = new JsonMapper();
 
   private record Ended(int status, boolean signalled, String out, String errors, Call call) {}
@@ -29,6 +30,7 @@ final class CommandLine {
   private final Launcher launcher;
   private final Recorder recorder;
   private final Path folder;
+  private boolean usesWorkers;
   private volatile boolean anOutputWasRead;
 
   CommandLine(Launcher launcher, Recorder recorder, Path folder) {
@@ -37,29 +39,32 @@ final class CommandLine {
     this.folder = folder;
   }
 
+  CommandLine usingWorkers() {
+    CommandLine other = new CommandLine(launcher, recorder, folder);
+    other.usesWorkers = true;
+    return other;
+  }
+
   /** All parts and runs of a load share one output folder, as they would in a user's job. */
   Outcome load(Subject subject, Input input, int timeoutSeconds, Predicate<Process> meddler) {
     try {
       Path home = Files.createDirectories(folder.resolve(input.loadId()));
-      Path file = home.resolve("rows-" + input.part() + ".txt");
+      boolean isShared = usesWorkers && input.parts() == 1;
+      List<Path> files = write(input, home, isShared ? FILES_TO_SHARE : 1);
       Path out = outputOf(input.loadId());
-      if (!Files.exists(file)) {
-        Files.write(file, input.values().stream().map(v -> Objects.toString(v, "")).toList());
-      }
-      Ended ended =
-          run(
-              subject,
-              meddler,
-              "load",
-              file.toString(),
+      List<String> options = new ArrayList<>(List.of(
               "--id=" + input.loadId(),
-              "--part=" + input.part() + "/" + input.parts(),
+              isShared ? "--on-workers" : "--part=" + input.part() + "/" + input.parts(),
               "--out=" + out,
               // The traffic has values that look like a header, or like a whole row.
               "--exact",
-              "--memory=256m",
-              "--timeout=" + timeoutSeconds);
-      List<@Nullable Long> codes = readCodes(out.resolve(file.getFileName()));
+              "--timeout=" + timeoutSeconds));
+      files.forEach(file -> options.add(file.toString()));
+      if (!usesWorkers) {
+options.add("--memory=256m");
+      }
+      Ended ended = run(subject, meddler, "load", options.toArray(String[]::new));
+      List<@Nullable Long> codes = readCodes(out, files);
       Outcome outcome = outcomeOf(ended, input, codes != null);
       Version version =
           outcome == Outcome.COMMITTED ? Answer.versionIn(JSON.readTree(ended.out())) : null;
@@ -135,12 +140,28 @@ final class CommandLine {
     };
   }
 
-  private static @Nullable List<@Nullable Long> readCodes(Path file) throws IOException {
-    if (!Files.exists(file)) {
-      return null;
+  private static List<Path> write(Input input, Path home, int count) throws IOException {
+    List<String> lines = input.values().stream().map(v -> Objects.toString(v, "")).toList();
+    List<Path> files = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      files.add(home.resolve("rows-" + (input.part() + i) + ".txt"));
+      if (!Files.exists(files.get(i))) {
+        Files.write(files.get(i), lines.subList(lines.size() * i / count, lines.size() * (i + 1) / count));
+      }
     }
+    return files;
+  }
+
+  /** Null unless every input has its output. */
+  private static @Nullable List<@Nullable Long> readCodes(Path out, List<Path> inputs) throws IOException {
     List<@Nullable Long> codes = new ArrayList<>();
-    Files.readAllLines(file).forEach(line -> codes.add(line.isEmpty() ? null : Long.valueOf(line)));
+    for (Path input : inputs) {
+      Path file = out.resolve(input.getFileName());
+      if (!Files.exists(file)) {
+        return null;
+      }
+      Files.readAllLines(file).forEach(line -> codes.add(line.isEmpty() ? null : Long.valueOf(line)));
+    }
     return codes;
   }
 

@@ -156,6 +156,15 @@ public final class Workload {
         });
   }
 
+  /** Adds writers that hand their commands, and their files, to workers. */
+  public void addUsersOfWorkers() {
+    for (int i = 0; i < 2; i++) {
+      SplittableRandom own = random.split();
+      CommandWriter writer = new CommandWriter(commandLine.usingWorkers(), recorder, own);
+      repeat(own, 100, () -> writer.step(subjects.getFirst()));
+    }
+  }
+
   /** Adds a writer whose output folders are read, after each run and at the end. */
   public void addOutputs() {
     SplittableRandom own = random.split();

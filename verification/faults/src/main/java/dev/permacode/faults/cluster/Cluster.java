@@ -51,6 +51,8 @@ public final class Cluster implements Closeable {
   /** The nodes that {@link #mend} keeps running. */
   public final List<Node> nodes = new CopyOnWriteArrayList<>();
 
+  public final List<Daemon> workers = new ArrayList<>();
+
   public final Network network;
 
   private final Path permacode;
@@ -113,6 +115,9 @@ public final class Cluster implements Closeable {
     }
     this.transport = new NettyTransport(1, credential("admin").map(Credential::read).orElse(null));
     this.gateway = has(Feature.GATEWAY) ? newGateway() : null;
+    if (has(Feature.WORKERS)) {
+addWorkers();
+}
     Permacode console = connect(CLIENT_PLACES - 1, Duration.ofSeconds(15)).permacode;
     this.operator = new Operator(console, size, nodes, recorder);
   }
@@ -215,6 +220,22 @@ public final class Cluster implements Closeable {
     return new Daemon("gateway", command, folder.resolve("gateway.log"), recorder);
   }
 
+  /** The clients' inputs and outputs. */
+  public Path files() {
+    return folder.resolve("files");
+  }
+
+  private void addWorkers() throws IOException {
+    addWorker("local-worker", server(clientParty(0), "worker", "--memory=512m"));
+    for (int i = 0; i < 3; i++) {
+      addWorker("worker-" + i, server(clientParty(i % 2), "worker", "--memory=512m", "--root=" + files()));
+    }
+  }
+
+  private void addWorker(String name, ProcessBuilder command) {
+    workers.add(new Daemon(name, command, folder.resolve(name + ".log"), recorder));
+  }
+
   private ProcessBuilder server(int party, String... arguments) throws IOException {
     List<String> all = new ArrayList<>(List.of(arguments));
     credential("node").ifPresent(file -> all.add("--credential=" + file));
@@ -308,6 +329,9 @@ public final class Cluster implements Closeable {
     if (gateway != null) {
       gateway.mend();
     }
+    for (Daemon worker : workers) {
+      worker.mend();
+    }
   }
 
   public void killAll() {
@@ -321,6 +345,7 @@ public final class Cluster implements Closeable {
     if (gateway != null) {
       gateway.kill();
     }
+    workers.forEach(Daemon::kill);
     transport.close();
     network.close();
   }

@@ -1,4 +1,5 @@
 package dev.permacode.faults.cluster;
+import java.util.regex.Pattern;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -93,6 +94,14 @@ public class Daemon {
 
   boolean wasStartedAfter(long micros) {
     return startMicros > micros;
+  }
+
+  public boolean hasLogged(String pattern) {
+    try {
+      return Pattern.compile(pattern).matcher(Files.readString(logFile)).find();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public boolean isRunning() {

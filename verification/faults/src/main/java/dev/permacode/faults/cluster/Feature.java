@@ -7,6 +7,8 @@ public enum Feature {
   TLS,
   /** A gateway, which is failed too, and its callers. */
   GATEWAY,
+  /** Commands use a local worker and three of the cluster's, which are failed too. */
+  WORKERS,
   /** Loads whose strings are contributed by other clients. */
   CREWS,
   /** Rival loads that are large for their writers' memory: they spill, and join in turns. */

@@ -1,4 +1,5 @@
 package dev.permacode.faults.trials;
+import dev.permacode.faults.cluster.Daemon;
 
 import dev.permacode.faults.cluster.Cluster;
 import dev.permacode.faults.cluster.Feature;
@@ -65,6 +66,11 @@ final class Arsenal {
     if (cluster.has(Feature.STOPS)) {
       outages.add(new Fault("SIGTERM", 6, Node::askToStop));
       outages.add(new Fault("SIGTERM every node", 1, _ -> cluster.nodes.forEach(Node::askToStop)));
+    }
+    for (Daemon worker : cluster.workers) {
+      outages.add(new Fault(worker + ": kill", 3, _ -> worker.kill()));
+      outages.add(new Fault(worker + ": pause", 3, _ -> worker.pause()));
+      outages.add(new Fault(worker + ": SIGTERM", 1, _ -> worker.askToStop()));
     }
     if (cluster.has(Feature.GATEWAY)) {
       outages.add(new Fault("gateway: kill", 2, _ -> cluster.gateway().kill()));

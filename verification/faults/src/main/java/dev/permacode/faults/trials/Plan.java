@@ -48,7 +48,8 @@ public record Plan(
             Stream.of(
                 new Plan("steady-loads", 5, HASTY, Maintenance::moveUnderSteadyLoads),
                 new Plan("failed-disks", 5, Duration.ofSeconds(20), FailedNodes::failDisks),
-                new Plan("dead-neighbours", 5, NEVER, FailedNodes::killNeighbours)))
+                new Plan("dead-neighbours", 5, NEVER, FailedNodes::killNeighbours),
+new Plan("workers", 3, NEVER, Nemesis.of(100), Feature.WORKERS)))
         .flatMap(plans -> plans)
         .toList();
   }

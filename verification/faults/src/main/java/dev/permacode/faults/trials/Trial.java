@@ -1,4 +1,5 @@
 package dev.permacode.faults.trials;
+import dev.permacode.faults.cluster.Daemon;
 
 import dev.permacode.client.ClientOptions;
 import dev.permacode.core.PermacodeException;
@@ -58,7 +59,7 @@ public final class Trial {
             recorder,
             probe,
             cluster.launcher(cluster.clientParty(0)),
-            folder.resolve("files"),
+            cluster.files(),
             seed);
     this.audit = workload.audit;
     this.random = new SplittableRandom(~seed);
@@ -133,6 +134,9 @@ public final class Trial {
     if (cluster.has(Feature.OUTPUTS)) {
       workload.addOutputs();
     }
+    if (cluster.has(Feature.WORKERS)) {
+workload.addUsersOfWorkers();
+}
     if (cluster.has(Feature.SPELLINGS)) {
       workload.addSpellings(clients(ClientOptions.defaults()));
     }
@@ -155,6 +159,9 @@ public final class Trial {
     }
     if (cluster.has(Feature.OUTPUTS)) {
       workload.awaitOutputRead();
+    }
+    for (Daemon worker : cluster.workers) {
+      recorder.expectSoon("every worker gets work", () -> worker.hasLogged(": (Reading|Ran load) ") ? "" : worker + " has had none.");
     }
   }
 

@@ -105,6 +105,20 @@ s3_libraries() {
   printf ':%s' "$1"/s3/*.jar
 }
 
+# Has launcher $1 hand a command to a worker of the jars in $2, and puts that front's cache in $3.
+# $4 is a scratch folder. Where no worker can run there is no cache, and no need for one.
+train_front() (
+  # Nobody calls that address. It only names the worker's socket.
+  launch=(env "PERMACODE_LIB=$2" "PERMACODE_CLUSTER=training-$BASHPID.invalid:1" PERMACODE_LOCAL= "$1")
+  "${launch[@]}" worker &>"$4/worker.log" &
+  trap 'kill $! 2>/dev/null && wait' EXIT
+  while kill -0 $! 2>/dev/null && ! grep -qs Ready "$4/worker.log"; do
+    sleep 0.1
+  done
+  PERMACODE_RECORD_TO=$4 "${launch[@]}" count - </dev/null &>"$4/front.log" || true
+  [[ ! -f $4/front.aot ]] || { mv "$4/front.aot" "$3/front.new" && mv "$3/front.new" "$3/front.aot"; }
+)
+
 # Records a short run of the jars in $2 on a real cluster, and makes a cache for each role in $3.
 # The caches' names start with $4. If that has "tls-", the cluster uses TLS. If it has "s3-", the
 # commands use S3 too, and only theirs is made.
@@ -138,6 +152,9 @@ train() (
       "-XX:AOTCache=$into/$prefix$role.new" -cp "$lib/permacode-cli.jar$libraries" &>"$scratch/$role.log" &&
       mv "$into/$prefix$role.new" "$into/$prefix$role.aot" &
   done
+  if [[ $prefix != *s3-* ]]; then
+    train_front "$permacode" "$lib" "$into" "$scratch" &
+  fi
   wait
   for role in "${roles[@]}"; do
     if [[ ! -f $into/$prefix$role.aot ]]; then

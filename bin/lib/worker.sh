@@ -8,7 +8,10 @@ HANDED_OVER='load|encode|decode|mark|export|bitmap|count|versions|verify'
 # shellcheck disable=SC2034 # The caller reads it.
 FRONT_FLAGS=(
   -XX:+UseSerialGC -Xmx64m -XX:TieredStopAtLevel=1 -XX:-UsePerfData -XX:+DisableAttachMechanism
-  -XX:+DisplayVMOutputToStderr -Xlog:disable
+  -XX:+DisplayVMOutputToStderr -Xlog:disable --enable-native-access=ALL-UNNAMED
+  -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0 -XX:-AOTReplayTraining
+  # Otherwise every jar is opened, in search of another.
+  -Djava.nio.channels.spi.SelectorProvider=sun.nio.ch.EPollSelectorProvider
 )
 
 # Sets socket_prefix, which starts the names of the sockets of the workers for a command's cluster.

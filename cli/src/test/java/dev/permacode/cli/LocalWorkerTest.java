@@ -171,7 +171,12 @@ final class LocalWorkerTest extends Workbench {
   void aPausedWorkerHoldsNothingUpAndRunsNothingLater() throws Exception {
     Cli.signal("STOP", worker());
     try {
+      Running stopped = start("load", write("b.txt", "b\n"));
+      Path name = Path.of("/proc/" + stopped.process().pid() + "/comm");
+      Cli.waitUntil(() -> Files.readString(name).equals("java\n"));
+      stopped.signal("TERM");
       byItself(start("load", write("a.txt", "a\n"))).succeeded();
+      byItself(stopped).failed(1, "Interrupted");
     } finally {
       Cli.signal("CONT", worker());
     }
@@ -227,6 +232,26 @@ final class LocalWorkerTest extends Workbench {
     awaitBegun("both");
     byItself(start("load", write("b.txt", "b\n"), "--id", "both", "--part", "1/2")).succeeded();
     inWorker(first).succeeded();
+  }
+
+  @Test
+  void anIdleWorkerGivesItsMemoryBackToAMachineThatIsShort() throws Exception {
+    Path machine = folder.resolve(write("meminfo", "MemTotal: 800000 kB\nMemAvailable: 1 kB\n"));
+    // By another name, so that the commands find only this worker.
+    cli =
+        cli.with("PERMACODE_JAVA_OPTS", "-Dpermacode.meminfo=" + machine)
+            .with("PERMACODE_CLUSTER", cluster.address().replace("127.0.0.1", "localhost"));
+    try (Running worker = cli.start("worker", "--memory", "4g")) {
+      Cli.waitUntil(() -> Files.readString(worker.err()).contains("Ready"));
+      write("a.txt", users(1_000_000, 0, 1_000_000));
+      Cli.waitUntil(
+          () -> {
+            run("load", "a.txt").succeeded();
+            Thread.sleep(1500);
+            return Files.readString(worker.err()).matches("(?s).*Restarting.*Ready.*Ran load.*");
+          });
+      worker.signal("TERM").await().succeeded();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.permacode.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.TestWorkers;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli.Running;
 import dev.permacode.testkit.HttpProxy;
@@ -79,6 +80,24 @@ final class S3Test extends Workbench {
     run("restore", "--from", lake + "/backup").succeeded();
     run("resume").succeeded();
     assertThat(loadAndCheck(values).get("new").asLong()).isZero();
+  }
+
+  @Test
+  void workersShareObjectsUnderTheirPrefix() throws Exception {
+    List<String> values = users(4_000, 0, 3_000);
+    upload("ours/in/a.txt", write("a.txt", values.subList(0, 2_000)));
+    upload("ours/in/b.txt", write("b.txt", values.subList(2_000, 4_000)));
+    upload("ours-not/c.txt", "a.txt");
+    try (TestWorkers workers = new TestWorkers(cli)) {
+      workers.start(2, "--root", lake + "/ours");
+      run("load", lake + "/ours-not", "--on-workers").failed(1, "--root");
+      run("load", lake + "/ours/i*", "--on-workers", "--out", lake + "/ours/out").succeeded();
+    }
+    model.load(values);
+    assertThat(minio.curl(bucket + "/ours/out/b.txt").lines().toList())
+        .isEqualTo(model.codes(lines("b.txt")));
+    run("decode", lake + "/ours/out", "--out", "back").succeeded();
+    assertThat(lines("back/a.txt")).isEqualTo(lines("a.txt"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.permacode.cli.commands;
 
+import dev.permacode.cli.handoff.Libc;
 import dev.permacode.cli.handoff.LocalWorker;
 import dev.permacode.cli.local.WorkerProcess;
 import dev.permacode.cli.support.Exit;
@@ -8,6 +9,7 @@ import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.StateFolder;
 import dev.permacode.core.env.Address;
 import dev.permacode.pipeline.manifest.Job;
+import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.worker.Roots;
 import dev.permacode.pipeline.worker.Worker;
@@ -20,6 +22,7 @@ import java.net.SocketException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -57,6 +60,7 @@ final class WorkerCommand implements Callable<Integer> {
 
   private final Invocation invocation = Invocation.current();
   private final Exit exit;
+  private boolean restarts;
 
   WorkerCommand(Exit exit) {
     this.exit = exit;
@@ -76,6 +80,11 @@ final class WorkerCommand implements Callable<Integer> {
     } else {
       serveCluster(namePrefix);
     }
+    if (restarts) {
+      // The collector that suits loads best never shrinks the heap.
+      Logger.getLogger(WorkerCommand.class.getName()).info("Restarting, to give memory back.");
+      Libc.relaunch(invocation.arguments());
+    }
     return Exit.DONE;
   }
 
@@ -83,7 +92,7 @@ final class WorkerCommand implements Callable<Integer> {
     try (LocalWorker worker = new LocalWorker(namePrefix, Commands::run)) {
       worker.start();
       Logger.getLogger(WorkerCommand.class.getName()).info(WorkerProcess.READY);
-      exit.awaitSignal();
+      awaitSignalOr(worker::holdsWantedMemory);
     }
   }
 
@@ -117,8 +126,14 @@ final class WorkerCommand implements Callable<Integer> {
             cluster.clientOptions().withSpillFolder(memory.spillFolder()),
             allowed,
             Runtime.getRuntime().maxMemory());
-    try (Worker _ = new Worker(settings)) {
-      exit.awaitSignal();
+    try (Worker worker = new Worker(settings)) {
+      awaitSignalOr(worker::holdsWantedMemory);
+    }
+  }
+
+  private void awaitSignalOr(Parallel.Pending<Boolean> holdsWantedMemory) {
+    while (!restarts && !exit.awaitSignal(Duration.ofSeconds(1))) {
+      restarts = holdsWantedMemory.getUnchecked();
     }
   }
 

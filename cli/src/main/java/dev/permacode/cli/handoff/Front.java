@@ -1,6 +1,4 @@
 package dev.permacode.cli.handoff;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -23,12 +21,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The process that bin/permacode starts when a worker is idle. It hands over the command, and then
@@ -63,10 +62,7 @@ public final class Front {
         Runtime.getRuntime().halt(front.serve());
       }
     }
-    List<String> command = new ArrayList<>(List.of("env", "PERMACODE_LOCAL=1"));
-    command.add(System.getProperty("permacode.launcher"));
-    command.addAll(List.of(arguments));
-    Libc.replaceProcess(command);
+    Libc.relaunch(List.of(arguments));
   }
 
   private boolean isAccepted(SocketChannel channel, Path socket) throws IOException {

@@ -8,19 +8,23 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 
 /** What the JDK can't do to its own process. */
 @SuppressWarnings("restricted")
-final class Libc {
+public final class Libc {
   private Libc() {}
 
   static void setUmask(int mask) {
     call("umask", FunctionDescriptor.of(JAVA_INT, JAVA_INT), mask);
   }
 
-  /** The command keeps this process's id, streams and pending signals. */
-  static void replaceProcess(List<String> command) throws IOException {
+  /** Becomes a new run of the launcher, with this process's id, streams and pending signals. */
+  public static void relaunch(List<String> arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of("env", "PERMACODE_LOCAL=1"));
+    command.add(System.getProperty("permacode.launcher"));
+    command.addAll(arguments);
     MemorySegment words = Arena.global().allocate(ADDRESS, command.size() + 1L);
     for (int i = 0; i < command.size(); i++) {
       words.setAtIndex(ADDRESS, i, Arena.global().allocateFrom(command.get(i)));

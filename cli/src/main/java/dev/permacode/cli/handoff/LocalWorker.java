@@ -70,6 +70,10 @@ public final class LocalWorker implements Closeable {
     Thread.ofPlatform().daemon().name("socket").start(this::acceptAll);
   }
 
+  public boolean holdsWantedMemory() throws IOException {
+    return current == null && heap.isWantedElsewhere();
+  }
+
   private void acceptAll() {
     try (socket) {
       while (true) {
@@ -181,6 +185,10 @@ public final class LocalWorker implements Closeable {
           Runtime.getRuntime().halt(Exit.FAILED);
         }
       }
+      // Only now has the front heard its status, which a collection would have held up.
+      if (current == null) {
+        heap.tidy();
+      }
     }
 
     private void run() {
@@ -205,7 +213,6 @@ public final class LocalWorker implements Closeable {
       // First, so that the script's next command finds the worker idle.
       endTurn();
       caller.exit(status);
-      heap.tidy();
     }
 
     private void endTurn() {

@@ -113,7 +113,12 @@ public final class Exit {
     toldToStop.join();
   }
 
-  /** As {@link #awaitSignal}, but throws the server's own reason to stop if that comes first. */
+  /** Returns whether one has come. */
+  public boolean awaitSignal(Duration atMost) {
+    return new SystemScheduler().await(toldToStop, atMost);
+  }
+
+  /** As {@link #awaitSignal()}, but throws the server's own reason to stop if that comes first. */
   public void awaitSignalOr(CompletableFuture<? extends RuntimeException> failure) {
     if (CompletableFuture.anyOf(toldToStop, failure).join() instanceof RuntimeException reason) {
       throw reason;

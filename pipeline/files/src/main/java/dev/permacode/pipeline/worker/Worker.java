@@ -182,18 +182,24 @@ public final class Worker implements AutoCloseable {
 
   private void end(long id) {
     WorkerJob job;
-    boolean isIdle;
     synchronized (this) {
       job = jobs.remove(id);
-      isIdle = jobs.isEmpty();
     }
     if (job != null) {
       job.close();
     }
-    if (isIdle) {
+    if (isIdle()) {
       // Not before the answer has left, since a collection stops every thread.
       var _ = timers.schedule(heap::tidy, 50, TimeUnit.MILLISECONDS);
     }
+  }
+
+  public boolean holdsWantedMemory() throws IOException {
+    return isIdle() && heap.isWantedElsewhere();
+  }
+
+  private synchronized boolean isIdle() {
+    return jobs.isEmpty();
   }
 
   private void endAbandoned() {

@@ -52,16 +52,18 @@ final class CommandLine {
       boolean isShared = usesWorkers && input.parts() == 1;
       List<Path> files = write(input, home, isShared ? FILES_TO_SHARE : 1);
       Path out = outputOf(input.loadId());
-      List<String> options = new ArrayList<>(List.of(
-              "--id=" + input.loadId(),
-              isShared ? "--on-workers" : "--part=" + input.part() + "/" + input.parts(),
-              "--out=" + out,
-              // The traffic has values that look like a header, or like a whole row.
-              "--exact",
-              "--timeout=" + timeoutSeconds));
+      List<String> options =
+          new ArrayList<>(
+              List.of(
+                  "--id=" + input.loadId(),
+                  isShared ? "--on-workers" : "--part=" + input.part() + "/" + input.parts(),
+                  "--out=" + out,
+                  // The traffic has values that look like a header, or like a whole row.
+                  "--exact",
+                  "--timeout=" + timeoutSeconds));
       files.forEach(file -> options.add(file.toString()));
       if (!usesWorkers) {
-options.add("--memory=256m");
+        options.add("--memory=256m");
       }
       Ended ended = run(subject, meddler, "load", options.toArray(String[]::new));
       List<@Nullable Long> codes = readCodes(out, files);
@@ -146,21 +148,24 @@ options.add("--memory=256m");
     for (int i = 0; i < count; i++) {
       files.add(home.resolve("rows-" + (input.part() + i) + ".txt"));
       if (!Files.exists(files.get(i))) {
-        Files.write(files.get(i), lines.subList(lines.size() * i / count, lines.size() * (i + 1) / count));
+        Files.write(
+            files.get(i), lines.subList(lines.size() * i / count, lines.size() * (i + 1) / count));
       }
     }
     return files;
   }
 
   /** Null unless every input has its output. */
-  private static @Nullable List<@Nullable Long> readCodes(Path out, List<Path> inputs) throws IOException {
+  private static @Nullable List<@Nullable Long> readCodes(Path out, List<Path> inputs)
+      throws IOException {
     List<@Nullable Long> codes = new ArrayList<>();
     for (Path input : inputs) {
       Path file = out.resolve(input.getFileName());
       if (!Files.exists(file)) {
         return null;
       }
-      Files.readAllLines(file).forEach(line -> codes.add(line.isEmpty() ? null : Long.valueOf(line)));
+      Files.readAllLines(file)
+          .forEach(line -> codes.add(line.isEmpty() ? null : Long.valueOf(line)));
     }
     return codes;
   }

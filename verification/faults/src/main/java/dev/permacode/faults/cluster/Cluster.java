@@ -116,8 +116,8 @@ public final class Cluster implements Closeable {
     this.transport = new NettyTransport(1, credential("admin").map(Credential::read).orElse(null));
     this.gateway = has(Feature.GATEWAY) ? newGateway() : null;
     if (has(Feature.WORKERS)) {
-addWorkers();
-}
+      addWorkers();
+    }
     Permacode console = connect(CLIENT_PLACES - 1, Duration.ofSeconds(15)).permacode;
     this.operator = new Operator(console, size, nodes, recorder);
   }
@@ -228,7 +228,9 @@ addWorkers();
   private void addWorkers() throws IOException {
     addWorker("local-worker", server(clientParty(0), "worker", "--memory=512m"));
     for (int i = 0; i < 3; i++) {
-      addWorker("worker-" + i, server(clientParty(i % 2), "worker", "--memory=512m", "--root=" + files()));
+      addWorker(
+          "worker-" + i,
+          server(clientParty(i % 2), "worker", "--memory=512m", "--root=" + files()));
     }
   }
 

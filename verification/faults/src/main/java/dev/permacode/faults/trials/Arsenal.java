@@ -1,7 +1,7 @@
 package dev.permacode.faults.trials;
-import dev.permacode.faults.cluster.Daemon;
 
 import dev.permacode.faults.cluster.Cluster;
+import dev.permacode.faults.cluster.Daemon;
 import dev.permacode.faults.cluster.Feature;
 import dev.permacode.faults.cluster.Folders;
 import dev.permacode.faults.cluster.Network;

@@ -1,5 +1,4 @@
 package dev.permacode.faults.trials;
-import dev.permacode.faults.cluster.Daemon;
 
 import dev.permacode.client.ClientOptions;
 import dev.permacode.core.PermacodeException;
@@ -14,6 +13,7 @@ import dev.permacode.faults.clients.Library;
 import dev.permacode.faults.clients.Recorder;
 import dev.permacode.faults.clients.Workload;
 import dev.permacode.faults.cluster.Cluster;
+import dev.permacode.faults.cluster.Daemon;
 import dev.permacode.faults.cluster.Feature;
 import dev.permacode.faults.cluster.Node;
 import java.io.IOException;
@@ -56,11 +56,7 @@ public final class Trial {
     this.probe = cluster.connect(PROBE, Duration.ofSeconds(15));
     this.workload =
         new Workload(
-            recorder,
-            probe,
-            cluster.launcher(cluster.clientParty(0)),
-            cluster.files(),
-            seed);
+            recorder, probe, cluster.launcher(cluster.clientParty(0)), cluster.files(), seed);
     this.audit = workload.audit;
     this.random = new SplittableRandom(~seed);
     this.coldStarts = new ColdStarts(cluster, audit, folder);
@@ -135,8 +131,8 @@ public final class Trial {
       workload.addOutputs();
     }
     if (cluster.has(Feature.WORKERS)) {
-workload.addUsersOfWorkers();
-}
+      workload.addUsersOfWorkers();
+    }
     if (cluster.has(Feature.SPELLINGS)) {
       workload.addSpellings(clients(ClientOptions.defaults()));
     }
@@ -161,7 +157,9 @@ workload.addUsersOfWorkers();
       workload.awaitOutputRead();
     }
     for (Daemon worker : cluster.workers) {
-      recorder.expectSoon("every worker gets work", () -> worker.hasLogged(": (Reading|Ran load) ") ? "" : worker + " has had none.");
+      recorder.expectSoon(
+          "every worker gets work",
+          () -> worker.hasLogged(": (Reading|Ran load) ") ? "" : worker + " has had none.");
     }
   }
 

@@ -53,6 +53,11 @@ public final class Meter {
     return measure(List.of(), List.of(), work);
   }
 
+  /** The same for commands, which the cluster's worker may run. */
+  public static <T> Measured<T> alone(Cluster cluster, Work<T> work) throws IOException {
+    return measure(List.of(), cluster.worker(), work);
+  }
+
   public static double secondsSince(long startNanos) {
     return (System.nanoTime() - startNanos) / 1e9;
   }

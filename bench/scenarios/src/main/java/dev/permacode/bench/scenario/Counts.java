@@ -130,14 +130,16 @@ public final class Counts extends Scenario {
   private static Figures bitmap(Lab lab, Path coded, Path out) throws IOException {
     FileUtils.deleteDirectory(out.toFile());
     List<String> columns = List.of("--column", Input.CODE_COLUMN, "--by", CAMPAIGN, "--table");
-    return Meter.alone(() -> lab.cluster().run("bitmap", coded, columns, "--out", out))
+    return Meter.alone(
+            lab.cluster(), () -> lab.cluster().run("bitmap", coded, columns, "--out", out))
         .figures()
         .with("output_mb", FileUtils.sizeOfDirectory(out.toFile()) / 1e6);
   }
 
   private static Measured<JsonNode> count(Lab lab, Path bitmaps, List<String> options)
       throws IOException {
-    return Meter.alone(() -> lab.cluster().run("count", bitmaps, "--by", CAMPAIGN, options));
+    return Meter.alone(
+        lab.cluster(), () -> lab.cluster().run("count", bitmaps, "--by", CAMPAIGN, options));
   }
 
   private static Figures duckDbAgreeing(Lab lab, String script, Path events, JsonNode counts)

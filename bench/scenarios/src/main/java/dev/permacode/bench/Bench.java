@@ -14,6 +14,7 @@ import dev.permacode.bench.scenario.Memory;
 import dev.permacode.bench.scenario.MovingIn;
 import dev.permacode.bench.scenario.Overlap;
 import dev.permacode.bench.scenario.Reads;
+import dev.permacode.bench.scenario.Rebuild;
 import dev.permacode.bench.scenario.Scale;
 import dev.permacode.bench.scenario.SmallLoads;
 import dev.permacode.bench.scenario.Spark;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       Commands.class,
       Decode.class,
       MovingIn.class,
+      Rebuild.class,
       Counts.class,
       DirtyHours.class,
       Gateway.class,

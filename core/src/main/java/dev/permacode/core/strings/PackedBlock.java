@@ -116,6 +116,14 @@ public final class PackedBlock {
         new PackedBlock(outline, 0), Bytes.getInt(outline, outline.length - Integer.BYTES));
   }
 
+  public static int countOf(byte[] block) {
+    try {
+      return new PackedBlock(block, 0).count;
+    } catch (IndexOutOfBoundsException e) {
+      throw malformed();
+    }
+  }
+
   public static boolean isLabelled(byte[] block) {
     return block.length > 0 && (block[0] & LABELLED) != 0;
   }

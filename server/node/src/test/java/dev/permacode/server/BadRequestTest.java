@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -167,7 +168,9 @@ class BadRequestTest {
   @Test
   void aSmallRequestThatStandsForBillionsOfStringsIsRefused() {
     NodeRequest.Encode real = sample(NodeRequest.Encode.class);
-    byte[] block = Packer.pack(Strings.of(Collections.nCopies(PackedBlock.MAX_COUNT, "user-1")));
+    // One shape of fixed bytes, so its keys take none.
+    byte[] block = HexFormat.of().parseHex("0114000000808004808018010618757365722d3100000000");
+    assertThat(PackedBlock.unpack(block).text(PackedBlock.MAX_COUNT - 1)).isEqualTo("user-1");
     List<byte[]> blocks = Collections.nCopies(100_000, block);
     assertRefused(
         List.of(addressed(new NodeRequest.Encode(real.dictionary(), real.at(), blocks)).encode()),

@@ -5,7 +5,6 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
-import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Cache;
 import java.util.Collection;
 import java.util.List;
@@ -95,7 +94,7 @@ public interface Holdings extends AutoCloseable {
    * @param unconfirmed in the last resort: reads the first range from slabs that the catalog has
    *     not vouched for
    */
-  Strings salvage(int shard, long[] firstCodes, int[] counts, boolean unconfirmed);
+  byte[] salvage(int shard, long[] firstCodes, int[] counts, boolean unconfirmed);
 
   // Writing.
 

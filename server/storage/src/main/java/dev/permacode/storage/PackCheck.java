@@ -100,8 +100,12 @@ final class PackCheck {
     Optional<String> damage =
         new PackCheck(pack, pack.name() + PackFile.UNFINISHED, pack.slabs(), _ -> {}).markFaults();
     if (damage.isPresent()) {
-      throw PermacodeException.damaged("The disk changed what was written. " + damage.get());
+      throw changedByDisk(damage.get());
     }
+  }
+
+  static PermacodeException changedByDisk(String how) {
+    return PermacodeException.damaged("The disk changed what was written. " + how);
   }
 
   static void reconsider(PackHoldings holdings) {

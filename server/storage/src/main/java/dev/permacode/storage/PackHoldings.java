@@ -9,7 +9,6 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.KeyedHash;
-import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Cache;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -461,12 +460,10 @@ final class PackHoldings implements Holdings {
   }
 
   @Override
-  public Strings salvage(int shard, long[] firstCodes, int[] counts, boolean unconfirmed) {
-    Strings found =
-        unconfirmed
-            ? Salvage.readUnconfirmed(this, shard, firstCodes, counts)
-            : Salvage.read(this, shard, firstCodes, counts);
-    return erased.applyTo(found, hash, shard, firstCodes, counts);
+  public byte[] salvage(int shard, long[] firstCodes, int[] counts, boolean unconfirmed) {
+    return unconfirmed
+        ? Salvage.readUnconfirmed(this, shard, firstCodes, counts)
+        : Salvage.read(this, shard, firstCodes, counts);
   }
 
   @Override

@@ -106,13 +106,11 @@ final class PackWriter implements AutoCloseable {
     return seal(_ -> {});
   }
 
-  /** As {@link #seal()}, for repaired slabs: the file must first read back whole and right. */
+  /**
+   * As {@link #seal()}, for slabs that have been checked: the disk must first give them back whole.
+   */
   Optional<PackFile> sealChecked() {
-    return seal(
-        file -> {
-          PackCheck.requireSound(file);
-          checkMerged(file, _ -> {});
-        });
+    return seal(PackCheck::requireSound);
   }
 
   /** The threads for going through slabs in the background. */

@@ -3,6 +3,8 @@ package dev.permacode.storage;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import java.util.List;
 
@@ -12,13 +14,16 @@ public final class RepairWriter {
   private final Gap gap;
   private final Erased erased;
   private final SlabWriter slab;
-  private final SegmentProof proof;
+
   private final Spans.Builder spans = new Spans.Builder();
   private int step;
 
+  /** How many of that step's strings are here. */
+  private int done;
+
   /** Consecutive segments that a shard lacks. If there are several, they are small. */
   public record Gap(int shard, long parentDigest, List<Step> steps) {
-    static final int MOST_STRINGS = 1 << 17;
+    static final int MOST_STRINGS = 1 << 19;
   }
 
   RepairWriter(PackWriter pack, Gap gap, Erased erased) {
@@ -26,7 +31,6 @@ public final class RepairWriter {
     this.spec = pack.spec();
     this.gap = gap;
     this.slab = new SlabWriter(pack, gap.shard());
-    this.proof = new SegmentProof(spec, gap.shard(), gap.parentDigest());
   }
 
   public boolean isComplete() {
@@ -36,13 +40,13 @@ public final class RepairWriter {
   /** The first code of each range that is still wanted. */
   public long[] wantedFirstCodes() {
     long[] codes = wanted().stream().mapToLong(next -> next.segment().firstCode()).toArray();
-    codes[0] += proof.count();
+    codes[0] += done;
     return codes;
   }
 
   public int[] wantedCounts() {
     int[] counts = wanted().stream().mapToInt(next -> next.segment().count()).toArray();
-    counts[0] -= proof.count();
+    counts[0] -= done;
     return counts;
   }
 
@@ -50,33 +54,63 @@ public final class RepairWriter {
     return gap.steps().subList(step, gap.steps().size());
   }
 
-  /** Adds the next of the wanted strings. Their source may not have heard of every erasure. */
-  public void add(Strings fetched) {
+  /** Adds a block of the next wanted strings. Its source may not have heard of every erasure. */
+  public void add(byte[] block) {
+    long[] firstCodes = wantedFirstCodes();
+    int[] counts = wantedCounts();
+    int count = PackedBlock.countOf(block);
+    long lastCode = advance(count);
+    if (count >= SlabWriter.MIN_COPIED_BLOCK
+        && erased.digest(gap.shard(), firstCodes[0] - 1, lastCode) == 0) {
+      slab.addBlock(block, count);
+      return;
+    }
     Strings strings =
-        erased.isEmpty()
-            ? fetched
-            : erased.applyTo(fetched, spec.hash(), gap.shard(), wantedFirstCodes(), wantedCounts());
-    long[] hashes = spec.hash().ofAll(strings);
-    for (int i = 0; i < hashes.length; i++) {
+        erased.applyTo(PackedBlock.unpack(block), spec.hash(), gap.shard(), firstCodes, counts);
+    for (int i = 0; i < count; i++) {
       slab.add(strings, i);
-      proof.add(strings, hashes, i, i + 1);
+    }
+  }
+
+  /** Passes so many of the wanted strings, and returns the last one's code. */
+  private long advance(int count) {
+    long lastCode = Codes.NONE;
+    for (int passed = 0, taken; passed < count; passed += taken) {
+      if (isComplete()) {
+        throw wrongCopy("It has too many strings.");
+      }
       Change.Segment segment = gap.steps().get(step).segment();
-      if (proof.count() == segment.count()) {
-        endSegment(segment);
+      if (done == 0) {
+        spans.add(slab.count() + passed, segment.count(), segment.firstCode());
+      }
+      taken = Math.min(count - passed, segment.count() - done);
+      done += taken;
+      lastCode = segment.firstCode() + done - 1;
+      if (done == segment.count()) {
+        step++;
+        done = 0;
       }
     }
+    return lastCode;
   }
 
-  private void endSegment(Change.Segment segment) {
-    proof.endSegment(segment.firstCode());
-    if (!proof.proves(segment.shardDigest())) {
-      throw PermacodeException.damaged(
-          "A copy of shard " + gap.shard() + " does not match the catalog's digest.");
+  private PermacodeException wrongCopy(String how) {
+    return PermacodeException.damaged(
+        "A copy of shard " + gap.shard() + " does not match the catalog's digest. " + how);
+  }
+
+  private void check(Slab built) {
+    try {
+      SlabCheck.check(spec, Link.merged(built));
+    } catch (PermacodeException e) {
+      e.rethrowUnless(PermacodeException.Kind.DAMAGED);
+      throw built.mayRecover()
+          ? PackCheck.changedByDisk(e.getMessage())
+          : wrongCopy(e.getMessage());
     }
-    spans.add(slab.count() - segment.count(), segment.count(), segment.firstCode());
-    step++;
   }
 
+  /** Reads the slab back, and throws {@code DAMAGED} unless it has the catalog's digest. */
   public void finish() {
     Step last = gap.steps().getLast();
     long before = gap.steps().getFirst().parent().size();
@@ -87,6 +121,7 @@ public final class RepairWriter {
             last.head(),
             before,
             erased.digest(gap.shard(), before, last.head().size())),
-        spans.build());
+        spans.build(),
+        this::check);
   }
 }

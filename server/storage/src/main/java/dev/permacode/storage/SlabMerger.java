@@ -12,9 +12,6 @@ import java.util.Set;
 /** Merges consecutive links of one shard, by putting their strings end to end. */
 final class SlabMerger {
 
-  /** Smaller blocks are packed again, to share their shapes and headers. */
-  private static final int MIN_COPIED_BLOCK = 4096;
-
   private final SlabWriter output;
   private final Spans.Builder outputSpans = new Spans.Builder();
 
@@ -68,7 +65,7 @@ final class SlabMerger {
       int end = block + 1 < firsts.length ? firsts[block + 1] : link.slab().header().count();
       int first = firsts[block];
       Set<Integer> inBlock = toErase.subSet(first, end);
-      if (!hasDrops && inBlock.isEmpty() && end - firsts[block] >= MIN_COPIED_BLOCK) {
+      if (!hasDrops && inBlock.isEmpty() && end - firsts[block] >= SlabWriter.MIN_COPIED_BLOCK) {
         output.addBlock(reader.block(block, Priority.UPKEEP), end - firsts[block]);
         continue;
       }

@@ -13,6 +13,9 @@ import java.util.stream.LongStream;
 final class SlabWriter {
   static final int MAX_COUNT = 2_000_000_000;
 
+  /** Smaller blocks are packed again, to share their shapes and headers. */
+  static final int MIN_COPIED_BLOCK = 4096;
+
   private static final int LONG_RUN = 256;
 
   private final PackWriter pack;

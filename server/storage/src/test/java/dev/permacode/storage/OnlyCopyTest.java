@@ -3,6 +3,7 @@ package dev.permacode.storage;
 import static dev.permacode.storage.Reference.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import java.util.List;
 import java.util.Map;
@@ -150,7 +151,9 @@ class OnlyCopyTest {
     loadVersions(0, 8);
     replica.holdings.place(new int[] {1});
 
-    Strings found = Salvage.readUnconfirmed(replica.holdings, 0, new long[] {1}, new int[] {5});
+    Strings found =
+        PackedBlock.unpack(
+            Salvage.readUnconfirmed(replica.holdings, 0, new long[] {1}, new int[] {5}));
 
     assertThat(found.count()).isEqualTo(5);
   }

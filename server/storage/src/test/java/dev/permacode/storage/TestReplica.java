@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply.Acknowledgement;
+import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.testkit.InlineScheduler;
 import java.time.Duration;
@@ -178,9 +179,9 @@ final class TestReplica {
   private static void fill(RepairWriter writer, int shard, TestReplica[] sources) {
     for (int turn = 0, misses = 0; !writer.isComplete(); turn++) {
       PackHoldings source = sources[turn % sources.length].holdings;
-      Strings read = Salvage.read(source, shard, writer.wantedFirstCodes(), writer.wantedCounts());
+      byte[] read = Salvage.read(source, shard, writer.wantedFirstCodes(), writer.wantedCounts());
       writer.add(read);
-      misses = read.count() > 0 ? 0 : misses + 1;
+      misses = PackedBlock.countOf(read) > 0 ? 0 : misses + 1;
       if (misses == sources.length) {
         return;
       }

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.RepairWriter;
 import java.time.Duration;
@@ -62,24 +63,22 @@ final class BackupFeed {
   }
 
   /** The next of the strings that the writer wants, or none. It checks them against the catalog. */
-  Strings read(int shard, RepairWriter writer) {
+  byte[] read(int shard, RepairWriter writer) {
     Want want = new Want(shard, writer.wantedFirstCodes()[0], new CompletableFuture<>());
     if (clientGone.passed() || !await(want)) {
-      return new Strings();
+      return Repair.NO_STRINGS;
     }
     NodeRequest.Supply supply = scheduler.join(want.supply());
-    Strings block = PackedBlock.unpack(supply.block());
-    int from = Math.clamp(supply.skip(), 0, block.count());
+    int count = PackedBlock.countOf(supply.block());
+    int from = Math.clamp(supply.skip(), 0, count);
     int to =
-        (int)
-            Math.min(
-                block.count(), from + Arrays.stream(writer.wantedCounts()).asLongStream().sum());
-    if (to - from == block.count()) {
-      return block;
+        (int) Math.min(count, from + Arrays.stream(writer.wantedCounts()).asLongStream().sum());
+    if (to - from == count) {
+      return supply.block();
     }
     Strings part = new Strings();
-    part.addAll(block, from, to);
-    return part;
+    part.addAll(PackedBlock.unpack(supply.block()), from, to);
+    return Packer.pack(part);
   }
 
   private boolean await(Want want) {

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.RepairFile;
 import dev.permacode.storage.RepairWriter;
@@ -31,6 +32,8 @@ import java.util.function.Predicate;
  * (R9).
  */
 final class Repair {
+  static final byte[] NO_STRINGS = Packer.pack(new Strings());
+
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   /** A dead machine refuses nothing, and commits that wait for a move can't outlast a timeout. */
@@ -40,7 +43,7 @@ final class Repair {
   private static final long STRINGS_PER_PASS = 64 << 20;
 
   private static final int SMALL_GAP = 4096;
-  private static final int SMALL_GAPS_AT_ONCE = 8;
+  private static final int MOST_WAITING_THREADS = 8;
   private static final int INDEX_BYTES = 8;
 
   /** A slab's writer has given the file all but about this much. */
@@ -158,7 +161,7 @@ final class Repair {
     }
   }
 
-  /** Large gaps get half of the cores, so that loads go on. Small ones mostly wait for answers. */
+  /** A thread mostly waits for the disks. Beside loads, large gaps get only half of the cores. */
   private int threadsFor(List<RepairWriter.Gap> gaps) {
     boolean small =
         gaps.stream()
@@ -167,7 +170,9 @@ final class Repair {
                     gap.steps().stream().mapToLong(step -> step.segment().count()).sum()
                         <= SMALL_GAP);
     int heavy = Math.ceilDiv(machine.workers(), 2);
-    return small ? Math.max(heavy, Math.min(machine.lookupThreads(), SMALL_GAPS_AT_ONCE)) : heavy;
+    int waiting =
+        Math.min(Math.max(machine.lookupThreads(), 2 * machine.workers()), MOST_WAITING_THREADS);
+    return (small || !machine.throttle().isAnyLoadOpen()) ? Math.max(heavy, waiting) : heavy;
   }
 
   private void fetch(RepairFile file, RepairWriter.Gap gap) {
@@ -175,19 +180,19 @@ final class Repair {
     List<Integer> sources = sourcesOf(gap.shard());
     try {
       for (int source = 0, misses = 0; !writer.isComplete(); ) {
-        Strings strings =
-            misses == 0 && readsBackup(gap.shard())
+        byte[] block =
+            (misses == 0 && readsBackup(gap.shard()))
                 ? shards.backup.read(gap.shard(), writer)
-                : new Strings();
-        if (strings.count() == 0) {
-          strings = read(sources.get(source), gap.shard(), writer, false);
+                : NO_STRINGS;
+        if (PackedBlock.countOf(block) == 0) {
+          block = read(sources.get(source), gap.shard(), writer, false);
         }
-        if (strings.count() == 0 && misses + 1 == sources.size()) {
-          strings = readUnconfirmed(sources, gap.shard(), writer);
+        if (PackedBlock.countOf(block) == 0 && misses + 1 == sources.size()) {
+          block = readUnconfirmed(sources, gap.shard(), writer);
         }
-        if (strings.count() > 0) {
-          underWay.merge(
-              gap.shard(), strings.totalBytes() + (long) INDEX_BYTES * strings.count(), Long::sum);
+        int count = PackedBlock.countOf(block);
+        if (count > 0) {
+          underWay.merge(gap.shard(), block.length + (long) INDEX_BYTES * count, Long::sum);
           if (wouldReachReserve(file)) {
             trouble =
                 "It has no room for shard %d of '%s'. Free some space, or add nodes."
@@ -196,10 +201,10 @@ final class Repair {
           }
           long code = writer.wantedFirstCodes()[0];
           long start = machine.scheduler().nanoTime();
-          writer.add(strings);
+          writer.add(block);
           machine.throttle().rest(shards.layout(), gap.shard(), code, start);
-          fetched.addAndGet(strings.count());
-          shards.backup.copied.addAndGet(strings.count());
+          fetched.addAndGet(count);
+          shards.backup.copied.addAndGet(count);
           misses = 0;
         } else if (++misses < sources.size()) {
           source = (source + 1) % sources.size();
@@ -212,7 +217,11 @@ final class Repair {
           return;
         }
       }
+      long start = machine.scheduler().nanoTime();
       writer.finish();
+      machine
+          .throttle()
+          .rest(shards.layout(), gap.shard(), gap.steps().getLast().segment().firstCode(), start);
     } catch (PermacodeException e) {
       if (e.kind() != Kind.DAMAGED) {
         throw e;
@@ -253,23 +262,23 @@ final class Repair {
     return sources.stream().distinct().toList();
   }
 
-  private Strings readUnconfirmed(List<Integer> sources, int shard, RepairWriter writer) {
+  private byte[] readUnconfirmed(List<Integer> sources, int shard, RepairWriter writer) {
     Set<Integer> asked = new LinkedHashSet<>(sources);
     if (asksEveryNode) {
       asked.addAll(strays);
       machine.membership().topology().members().forEach(member -> asked.add(member.id()));
     }
     for (int node : asked) {
-      Strings strings = read(node, shard, writer, true);
-      if (strings.count() > 0) {
+      byte[] block = read(node, shard, writer, true);
+      if (PackedBlock.countOf(block) > 0) {
         strays.add(node);
-        return strings;
+        return block;
       }
     }
-    return new Strings();
+    return NO_STRINGS;
   }
 
-  private Strings read(int node, int shard, RepairWriter writer, boolean unconfirmed) {
+  private byte[] read(int node, int shard, RepairWriter writer, boolean unconfirmed) {
     NodeRequest.Salvage request =
         new NodeRequest.Salvage(
             shards.spec.id(), shard, writer.wantedFirstCodes(), writer.wantedCounts(), unconfirmed);
@@ -282,12 +291,12 @@ final class Repair {
       try {
         Reply.Blocks reply = machine.membership().call(node, request).await(patience);
         silent.remove(node);
-        return PackedBlock.unpack(reply.blocks().getFirst());
+        return reply.blocks().getFirst();
       } catch (PermacodeException e) {
         unreachable.add(node);
         silent.add(node);
       }
     }
-    return new Strings();
+    return NO_STRINGS;
   }
 }

@@ -11,7 +11,6 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.protocol.Topology;
-import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Chain;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.ShardHolding;
@@ -124,7 +123,7 @@ final class Shards {
                 .anyMatch(s -> s.shard() == claim.shard() && s.shardDigest() == claim.digest()));
   }
 
-  Strings salvage(NodeRequest.Salvage wanted) {
+  byte[] salvage(NodeRequest.Salvage wanted) {
     return holdings.salvage(
         wanted.shard(), wanted.firstCodes(), wanted.counts(), wanted.unconfirmed());
   }

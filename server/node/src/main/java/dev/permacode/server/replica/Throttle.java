@@ -35,13 +35,17 @@ final class Throttle {
 
   /** Follows the work, begun at the given time, on a block of strings that starts at the code. */
   void rest(Layout layout, int shard, long code, long startNanos) {
-    if (dictionaries.stream().anyMatch(each -> each.openAttempts().length > 0)
+    if (isAnyLoadOpen()
         && layout.moves().stream().anyMatch(move -> move.shard() == shard)
         && hasMajority(layout, shard)
         && isOld(layout, code)) {
       Duration rest = scheduler.since(startNanos).multipliedBy(REST);
       scheduler.sleep(rest.compareTo(LONGEST_REST) < 0 ? rest : LONGEST_REST);
     }
+  }
+
+  boolean isAnyLoadOpen() {
+    return dictionaries.stream().anyMatch(each -> each.openAttempts().length > 0);
   }
 
   private boolean hasMajority(Layout layout, int shard) {

@@ -7,7 +7,7 @@ import dev.permacode.core.protocol.Change;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.StagingId;
-import dev.permacode.core.strings.Strings;
+import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.records.NodeIdentity;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Ledger;
@@ -129,9 +129,9 @@ final class Autopsy {
     try (RepairFile file = holdings.newRepairFile()) {
       RepairWriter writer = file.newWriter(gap);
       while (!writer.isComplete()) {
-        Strings found =
+        byte[] found =
             holdings.salvage(gap.shard(), writer.wantedFirstCodes(), writer.wantedCounts(), false);
-        if (found.count() == 0) {
+        if (PackedBlock.countOf(found) == 0) {
           return false;
         }
         writer.add(found);

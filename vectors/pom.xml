@@ -7,7 +7,11 @@
     <version>0.5.0-dev</version>
   </parent>
   <artifactId>permacode-vectors</artifactId>
-  <description>Hashing, packing and Snappy for processors with AVX-512.</description>
+  <description>Hashing, packing and Snappy for processors with AVX2 or AVX-512.</description>
+
+  <properties>
+    <vectorFlags>--enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.module=ALL-UNNAMED @${maven.multiModuleProjectDirectory}/bin/lib/vectors.flags</vectorFlags>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -37,8 +41,18 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.module=ALL-UNNAMED @${maven.multiModuleProjectDirectory}/bin/lib/vectors.flags</argLine>
+          <argLine>${vectorFlags}</argLine>
         </configuration>
+        <executions>
+          <execution>
+            <id>avx2</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>${vectorFlags} -XX:+IgnoreUnrecognizedVMOptions -XX:UseAVX=2</argLine>
+              <reportNameSuffix>avx2</reportNameSuffix>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -1,5 +1,7 @@
 package dev.permacode.vectors;
 
+import static jdk.incubator.vector.VectorOperators.UGT;
+
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
@@ -10,10 +12,14 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** The only methods that may take or return a vector: see bin/lib/vectors.flags. */
 final class Inlined {
-  static final int WIDTH = 64;
-  static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
-  static final VectorSpecies<Integer> INTS = IntVector.SPECIES_512;
-  static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
+  /** Without its permutations of bytes, AVX-512 is of no more use here than AVX2. */
+  static final VectorSpecies<Byte> BYTES =
+      (ByteVector.SPECIES_PREFERRED.length() == 64 && Vectors.processorHas("avx512vbmi")) ? ByteVector.SPECIES_512 : ByteVector.SPECIES_256;
+
+  static final int WIDTH = BYTES.length();
+  static final boolean WIDE = WIDTH == 64;
+  static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
+  static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
 
   private static final long LOW_HALF = 0xFFFF_FFFFL;
   private static final long PRIME = (1L << 61) - 1;
@@ -47,10 +53,22 @@ final class Inlined {
     return low.and(PRIME).add(low.lanewise(LSHR, 61).or(high.lanewise(LSHL, 3)));
   }
 
+  /** A bit for each byte that is in neither of a pattern's ranges. */
+  static long misfits(ByteVector text, ByteVector lowest, ByteVector more, ByteVector otherLowest, ByteVector otherMore) {
+    return text.sub(otherLowest).compare(UGT, otherMore, text.sub(lowest).compare(UGT, more)).toLong();
+  }
+
   /** Each byte of the result takes one of the values whole, and one as its high half. */
   static ByteVector join(ByteVector values, ByteVector lows, ByteVector highs) {
     IntVector raised = highs.selectFrom(values).reinterpretAsInts().lanewise(LSHL, 4);
     return lows.selectFrom(values).or(raised.reinterpretAsBytes());
+  }
+
+  /** The bytes of input that a tag of Snappy would take if it began at each. */
+  static ByteVector sizesOfTags(ByteVector bytes) {
+    ByteVector kind = bytes.and((byte) 3);
+    ByteVector literal = lower(bytes, 2).and((byte) 63).add((byte) 1);
+    return kind.blend(literal, kind.eq((byte) 0)).add((byte) 1);
   }
 
   /** Leaves the next byte's bits at the top of each. The processor has no shift of bytes. */

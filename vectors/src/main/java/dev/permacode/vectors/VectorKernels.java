@@ -1,5 +1,7 @@
 package dev.permacode.vectors;
 
+import static dev.permacode.vectors.Inlined.misfits;
+
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.load;
 import static jdk.incubator.vector.VectorOperators.UGT;
@@ -17,14 +19,19 @@ final class VectorKernels implements Kernels {
   private static final ThreadLocal<VectorSnappy> SNAPPY =
       ThreadLocal.withInitial(VectorSnappy::new);
 
+  /** What the kernels here look at in one step, and where its second vector starts if it has two. */
+  private static final int STEP = 64;
+
+  private static final int SECOND = STEP - WIDTH;
+
   /** Vectors that are wider than the processor's are a hundred times slower than plain code. */
   static boolean fitProcessor() {
-    return ByteVector.SPECIES_PREFERRED.length() == WIDTH;
+    return ByteVector.SPECIES_PREFERRED.length() >= WIDTH;
   }
 
   @Override
   public Hashing hashing(Hasher64 polymur) {
-    return new VectorHash(polymur);
+    return Inlined.WIDE ? new VectorHash(polymur) : Hashing.oneByOne(polymur);
   }
 
   @Override
@@ -47,10 +54,15 @@ final class VectorKernels implements Kernels {
     ByteVector more = load(pattern.more(), 0);
     ByteVector otherLowest = load(pattern.otherLowest(), 0);
     ByteVector otherMore = load(pattern.otherMore(), 0);
+    ByteVector lowest2 = load(pattern.lowest(), SECOND);
+    ByteVector more2 = load(pattern.more(), SECOND);
+    ByteVector otherLowest2 = load(pattern.otherLowest(), SECOND);
+    ByteVector otherMore2 = load(pattern.otherMore(), SECOND);
     for (int row = from; row < count; row++) {
-      ByteVector text = load(bytes, offsets[row]);
-      VectorMask<Byte> notFirst = text.sub(lowest).compare(UGT, more);
-      long wrong = text.sub(otherLowest).compare(UGT, otherMore, notFirst).toLong();
+      long wrong = misfits(load(bytes, offsets[row]), lowest, more, otherLowest, otherMore);
+      if (!Inlined.WIDE) {
+        wrong |= misfits(load(bytes, offsets[row] + WIDTH), lowest2, more2, otherLowest2, otherMore2);
+      }
       if ((wrong | (offsets[row + 1] - offsets[row] - length)) != 0) {
         return row;
       }
@@ -64,7 +76,7 @@ final class VectorKernels implements Kernels {
     byte[] target = into.bytes();
     int[] ends = into.offsets();
     int first = into.count();
-    int limit = (int) Math.min(end, (long) start + target.length - WIDTH - ends[first]);
+    int limit = (int) Math.min(end, (long) start + target.length - Strings.SLACK - ends[first]);
     int added = first;
     int at = start;
     for (int size = ends[first]; added < first + most && at <= limit - Integer.BYTES; ) {
@@ -74,8 +86,11 @@ final class VectorKernels implements Kernels {
         break;
       }
       at += Integer.BYTES;
-      if (((WIDTH - length) | (source.length - WIDTH - at)) >= 0) {
+      if (((STEP - length) | (source.length - STEP - at)) >= 0) {
         load(source, at).intoArray(target, size);
+ if (!Inlined.WIDE) {
+ load(source, at + WIDTH).intoArray(target, size + WIDTH);
+}
       } else {
         System.arraycopy(source, at, target, size, length);
       }

@@ -1,5 +1,7 @@
 package dev.permacode.vectors;
 
+import static jdk.incubator.vector.VectorOperators.GT;
+
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.join;
 import static dev.permacode.vectors.Inlined.load;
@@ -19,17 +21,22 @@ import jdk.incubator.vector.VectorMask;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs any shape whose keys fit a vector, by two checks of ranges and two permutations. A short
- * plain string counts as one more shape, which spares a branch.
+ * Packs any shape, by two checks of ranges and two permutations for each {@link Span}. A short plain
+ * string counts as one more shape, which spares a branch.
  */
 final class VectorPacking implements Kernels.Packing {
   private static final int TAGS = 256;
+  private static final int SHORT = 64;
+  private static final int LONGS = WIDTH / Long.BYTES;
+  private static final int STEP = 256;
+  private static final long[] NOTHING = new long[LONGS];
+  private static final ThreadLocal<long[]> PARTIAL_SLOTS = ThreadLocal.withInitial(() -> new long[STEP * LONGS]);
   private static final byte[] BUT_LAST = new byte[WIDTH];
-  private static final Span[] PLAIN = new Span[TAGS];
+  private static final Span[][] PLAIN = new Span[TAGS][];
 
   static {
     Arrays.fill(BUT_LAST, 0, Span.BYTES, (byte) 0xFF);
-    for (int length = 0; length < WIDTH; length++) {
+    for (int length = 0; length < SHORT; length++) {
       int[] nibbles = IntStream.range(0, length).map(at -> 2 * at).toArray();
       Kernels.Routes plain = new Kernels.Routes(BytePattern.ofLength(length), nibbles, length);
       PLAIN[Shapes.plainTag(length)] = afterTag(plain);
@@ -37,10 +44,10 @@ final class VectorPacking implements Kernels.Packing {
   }
 
   /** The tags from here on have no span. */
-  private static final int FIRST_WIDE_TAG = Shapes.plainTag(WIDTH);
+  private static final int FIRST_WIDE_TAG = Shapes.plainTag(SHORT);
 
   // By tag.
-  private final Span[] spans = PLAIN.clone();
+  private final Span[][] spans = PLAIN.clone();
   private final int[] lengths = new int[TAGS];
   private final int[] keyLengths = new int[TAGS];
   private final int[] nextToTry = new int[TAGS];
@@ -48,13 +55,13 @@ final class VectorPacking implements Kernels.Packing {
   /** By length. The last stands for all longer ones. */
   private final int[] firstToTry;
 
-  private final @Nullable Span ofSlots;
+  private final Span[] ofSlots;
 
   VectorPacking(List<Kernels.Routes> shapes) {
     int longest = shapes.stream().mapToInt(shape -> shape.pattern().length()).max().orElse(0);
     firstToTry =
-        IntStream.rangeClosed(0, Math.max(WIDTH, longest + 1)).map(Shapes::plainTag).toArray();
-    for (int length = 0; length < WIDTH; length++) {
+        IntStream.rangeClosed(0, Math.max(SHORT, longest + 1)).map(Shapes::plainTag).toArray();
+    for (int length = 0; length < SHORT; length++) {
       lengths[Shapes.plainTag(length)] = length;
       keyLengths[Shapes.plainTag(length)] = 1 + length;
     }
@@ -65,13 +72,12 @@ final class VectorPacking implements Kernels.Packing {
       nextToTry[tag] = firstToTry[lengths[tag]];
       firstToTry[lengths[tag]] = tag;
     }
-    boolean suitsSlots =
-        !shapes.isEmpty() && lengths[0] <= Span.BYTES && keyLengths[0] <= Slots.LONGEST_SHORT_KEY;
-    ofSlots = suitsSlots ? new Span(shapes.getFirst(), 0, Slots::placeOfPackedByte) : null;
+    boolean suitsSlots = !shapes.isEmpty() && keyLengths[0] <= Slots.LONGEST_SHORT_KEY;
+    ofSlots = suitsSlots ? Span.of(shapes.getFirst(), Slots::placeOfPackedByte) : new Span[0];
   }
 
-  private static Span afterTag(Kernels.Routes shape) {
-    return new Span(shape, 0, at -> 1 + at);
+  private static Span[] afterTag(Kernels.Routes shape) {
+    return Span.of(shape, at -> 1 + at);
   }
 
   @Override
@@ -95,15 +101,33 @@ final class VectorPacking implements Kernels.Packing {
     }
   }
 
-  /** Stops at a string whose key is plain and wider than a vector, and returns where. */
+  /** Stops at a string whose key is plain and not short, and returns where. */
   private int packNarrow(
       byte[] bytes, int[] offsets, int from, int to, byte[] keys, int[] keyOffsets, int firstKey) {
+    ByteVector butLast = load(BUT_LAST, 0);
     int at = keyOffsets[firstKey];
     for (int row = from; row < to; row++) {
       int start = offsets[row];
       int tag = firstToTry[Math.min(offsets[row + 1] - start, firstToTry.length - 1)];
-      while (tag < FIRST_WIDE_TAG && !tryShape(spans[tag], bytes, start, keys, at)) {
-        tag = nextToTry[tag];
+      for (int next = 0; tag < FIRST_WIDE_TAG && next < spans[tag].length; ) {
+        Span span = spans[tag][next++];
+        byte[] vectors = span.vectors;
+        ByteVector highs = load(vectors, Span.HIGHS);
+        ByteVector text = load(bytes, start + span.inText);
+        ByteVector first = text.sub(load(vectors, Span.LOWEST));
+        ByteVector other = text.sub(load(vectors, Span.OTHER_LOWEST));
+        VectorMask<Byte> notFirst = first.compare(UGT, load(vectors, Span.MORE));
+        ByteVector values = first.blend(other.add((byte) 10), notFirst).and(butLast);
+        ByteVector key = join(values, load(vectors, Span.LOWS), highs);
+        if (span.sharesKey) {
+          key.or(load(keys, at + span.inKey)).intoArray(keys, at + span.inKey);
+        } else {
+          key.intoArray(keys, at + span.inKey);
+        }
+        if (other.compare(UGT, load(vectors, Span.OTHER_MORE), notFirst).anyTrue()) {
+          tag = nextToTry[tag];
+          next = 0;
+        }
       }
       if (tag >= FIRST_WIDE_TAG) {
         return row;
@@ -115,44 +139,31 @@ final class VectorPacking implements Kernels.Packing {
     return to;
   }
 
-  /** Packs the later spans first, and adds to what they wrote. */
-  private static boolean tryShape(Span span, byte[] bytes, int start, byte[] keys, int at) {
-    if (span.next != null && !tryShape(span.next, bytes, start + Span.BYTES, keys, at)) {
-      return false;
-    }
-    byte[] vectors = span.vectors;
-    ByteVector highs = load(vectors, Span.HIGHS);
-    ByteVector text = load(bytes, start);
-    ByteVector first = text.sub(load(vectors, Span.LOWEST));
-    ByteVector other = text.sub(load(vectors, Span.OTHER_LOWEST));
-    VectorMask<Byte> notFirst = first.compare(UGT, load(vectors, Span.MORE));
-    ByteVector values = first.blend(other.add((byte) 10), notFirst).and(load(BUT_LAST, 0));
-    ByteVector key = join(values, load(vectors, Span.LOWS), highs);
-    if (span.next == null) {
-      key.intoArray(keys, at);
-    } else {
-      key.or(load(keys, at)).intoArray(keys, at);
-    }
-    return !other.compare(UGT, load(vectors, Span.OTHER_MORE), notFirst).anyTrue();
-  }
-
   @Override
   public boolean packSlots(Strings strings, int from, int to, long[] slots) {
-    if (ofSlots == null) {
-      return false;
-    }
-    for (int row = from, end; row < to; row = end + 1) {
-      end = Math.min(to, strings.nextNull(row));
-      int at = Slots.WORDS * (row - from);
-      if (!packEven(ofSlots.vectors, strings.bytes(), strings.offsets(), row, end, slots, at)) {
-        return false;
+    long[] partial = PARTIAL_SLOTS.get();
+    for (int row = from, end; row < to; row = Math.max(end, row + 1)) {
+      end = Math.min(Math.min(to, row + STEP), strings.nextNull(row));
+      for (int i = 0; i < ofSlots.length; i++) {
+        boolean fit =
+            i + 1 < ofSlots.length
+                ? packEven(ofSlots[i], strings, row, end, partial, partial, 0, LONGS)
+                : packEven(ofSlots[i], strings, row, end, partial, slots, Slots.WORDS * (row - from), Slots.WORDS);
+        if (!fit) {
+          return false;
+        }
       }
     }
-    return true;
+    return ofSlots.length > 0;
   }
 
-  private boolean packEven(
-      byte[] vectors, byte[] bytes, int[] offsets, int from, int to, long[] slots, int firstWord) {
+  /** Takes one span of each string, and adds what the earlier spans made of it. */
+  private boolean packEven(Span span, Strings strings, int from, int to, long[] partial, long[] into, int firstWord, int stride) {
+    byte[] vectors = span.vectors;
+    byte[] bytes = strings.bytes();
+    int[] offsets = strings.offsets();
+    long[] earlier = span.sharesKey ? partial : NOTHING;
+    int inText = span.inText;
     ByteVector highs = load(vectors, Span.HIGHS);
     ByteVector lows = load(vectors, Span.LOWS);
     ByteVector lowest = load(vectors, Span.LOWEST);
@@ -160,8 +171,8 @@ final class VectorPacking implements Kernels.Packing {
     ByteVector otherLowest = load(vectors, Span.OTHER_LOWEST);
     ByteVector otherMore = load(vectors, Span.OTHER_MORE);
     ByteVector butLast = load(BUT_LAST, 0);
-    for (int row = from, at = firstWord, length = lengths[0]; row < to; row++, at += Slots.WORDS) {
-      ByteVector text = load(bytes, offsets[row]);
+    for (int row = from, at = firstWord, length = lengths[0]; row < to; row++, at += stride) {
+      ByteVector text = load(bytes, offsets[row] + inText);
       ByteVector first = text.sub(lowest);
       ByteVector other = text.sub(otherLowest);
       VectorMask<Byte> notFirst = first.compare(UGT, more);
@@ -170,7 +181,7 @@ final class VectorPacking implements Kernels.Packing {
         return false;
       }
       ByteVector values = first.blend(other.add((byte) 10), notFirst).and(butLast);
-      join(values, lows, highs).reinterpretAsLongs().intoArray(slots, at);
+      join(values, lows, highs).reinterpretAsLongs().or(load(earlier, ((row - from) * LONGS) & (earlier.length - 1))).intoArray(into, at);
     }
     return true;
   }
@@ -210,18 +221,22 @@ final class VectorPacking implements Kernels.Packing {
       int tag = keys[keyOffsets[row]] & 0xFF;
       int at = end;
       end += lengths[tag];
-      if (((FIRST_WIDE_TAG - 1 - tag) | (bytes.length - WIDTH - end)) < 0) {
+      if (((FIRST_WIDE_TAG - 1 - tag) | (bytes.length - Strings.SLACK - end)) < 0) {
         return row;
       }
       offsets[first + row - from + 1] = end;
-      for (Span span = spans[tag]; span != null; span = span.next, at += Span.BYTES) {
-        ByteVector gaps = load(span.vectors, Span.GAPS);
-        ByteVector packed =
-            load(span.vectors, Span.SOURCES).selectFrom(load(keys, keyOffsets[row]));
-        ByteVector highs = lower(packed, 4).and(load(span.vectors, Span.HIGH_BITS));
-        ByteVector values = packed.and(load(span.vectors, Span.LOW_BITS)).or(highs);
-        ByteVector text = values.add(load(span.vectors, Span.LOWEST));
-        text.add(gaps, values.compare(UGT, (byte) 9)).intoArray(bytes, at);
+      for (Span span : spans[tag]) {
+        byte[] vectors = span.vectors;
+        ByteVector gaps = load(vectors, Span.GAPS);
+        ByteVector packed = load(vectors, Span.SOURCES).selectFrom(load(keys, keyOffsets[row] + span.inKey));
+        ByteVector highs = lower(packed, 4).and(load(vectors, Span.HIGH_BITS));
+        ByteVector values = packed.and(load(vectors, Span.LOW_BITS)).or(highs);
+        ByteVector text = values.add(load(vectors, Span.BASES)).add(gaps, values.compare(GT, (byte) 9));
+        if (span.sharesText) {
+          text.add(load(bytes, at + span.inText)).intoArray(bytes, at + span.inText);
+        } else {
+          text.intoArray(bytes, at + span.inText);
+        }
       }
     }
     return to;

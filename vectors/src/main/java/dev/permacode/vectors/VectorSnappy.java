@@ -1,5 +1,8 @@
 package dev.permacode.vectors;
 
+import static dev.permacode.vectors.VectorTags.WINDOW;
+import static dev.permacode.vectors.VectorTags.MOST_WINDOWS;
+
 import static dev.permacode.vectors.Inlined.BYTES;
 import static dev.permacode.vectors.Inlined.INTS;
 import static dev.permacode.vectors.Inlined.WIDTH;
@@ -21,42 +24,36 @@ import jdk.incubator.vector.VectorMask;
  * output, so that a literal is a move like any other. Every access is checked. For one thread.
  */
 final class VectorSnappy {
-  /** A tag that starts in a window has its first three bytes in the window's vector. */
-  private static final int WINDOW = WIDTH - 2;
-
-  private static final int MOST_WINDOWS = 40;
+  private static final int LONGEST_COPY = 64;
 
   /** For what the last window's last tag may need. */
-  private static final int MARGIN = 2 * WIDTH;
+  private static final int MARGIN = 2 * LONGEST_COPY;
 
   private static final int MOVE = 32;
-  private static final int LANES = 16;
-  private static final int MOST_TAGS = MOST_WINDOWS * WIDTH / 2 + 4 * LANES;
-  private static final int JUMPS = 6 * WIDTH;
+  private static final int LANES = INTS.length();
+  private static final int MOST_TAGS = MOST_WINDOWS * WINDOW / 2 + 4 * LANES;
   private static final int LONGEST_SHORT_LITERAL = 60;
 
   /** Long literals come in crowds, so this many short tags must pass before vectors are tried. */
   private static final int CALM = 8;
 
-  private static final byte[] COUNTING = new byte[WIDTH];
 
   /** For each period, the lanes that repeat so many bytes. */
-  private static final byte[] REPEATS = new byte[(WIDTH + 1) * WIDTH];
+  private static final byte[] REPEATS = new byte[(WIDTH + 1) * LONGEST_COPY];
 
   /** Each lane's neighbour 1, 2, 4 and 8 to the left; negative where it has none. */
   private static final int[] LEFT = new int[4 * LANES];
 
   static {
-    for (int i = WIDTH; i < REPEATS.length; i++) {
-      REPEATS[i] = (byte) (i % WIDTH % (i / WIDTH));
-      COUNTING[i % WIDTH] = (byte) (i % WIDTH);
+    for (int i = LONGEST_COPY; i < REPEATS.length; i++) {
+ REPEATS[i] = (byte) (i % LONGEST_COPY % (i / LONGEST_COPY));
     }
     for (int i = 0; i < LEFT.length; i++) {
       LEFT[i] = i % LANES - (1 << (i / LANES));
     }
   }
 
-  private final byte[] jumps = new byte[MOST_WINDOWS * JUMPS];
+  private final VectorTags finder = new VectorTags();
   private final int[] tags = new int[MOST_TAGS];
   private final int[] sources = new int[MOST_TAGS];
   private final int[] targets = new int[MOST_TAGS];
@@ -99,10 +96,9 @@ final class VectorSnappy {
   }
 
   private boolean takeWindows(byte[] block, int windows, byte[] area, int size) {
-    int input = size + WIDTH;
+    int input = size + LONGEST_COPY;
     System.arraycopy(block, in, area, input, windows * WINDOW + MARGIN);
-    findJumps(area, input, windows, jumps);
-    int count = findTags(area, input, windows, jumps, tags);
+    int count = finder.find(area, input, windows, tags);
     // One more literal, whose move says where the input and the output have got to.
     tags[count] = 0;
     measure(tags, count, sources, targets);
@@ -118,66 +114,6 @@ final class VectorSnappy {
       }
     }
     return true;
-  }
-
-  /**
-   * For each byte of each window, taken as a tag's start: where the next tag is, and then those 1,
-   * 2, 4, 8 and 16 on within the window, whose last tag leads to itself.
-   */
-  private static void findJumps(byte[] area, int input, int windows, byte[] jumps) {
-    ByteVector lanes = load(COUNTING, 0);
-    for (int window = 0; window < windows; window++) {
-      int at = window * JUMPS;
-      ByteVector bytes = load(area, input + window * WINDOW);
-      ByteVector kind = bytes.and((byte) 3);
-      ByteVector literal = lower(bytes, 2).and((byte) 63).add((byte) 1);
-      ByteVector next = kind.blend(literal, kind.eq((byte) 0)).add(lanes.add((byte) 1));
-      ByteVector on1 = lanes.blend(next, next.compare(ULT, (byte) WINDOW));
-      ByteVector on2 = on1.selectFrom(on1);
-      ByteVector on4 = on2.selectFrom(on2);
-      ByteVector on8 = on4.selectFrom(on4);
-      next.intoArray(jumps, at);
-      on1.intoArray(jumps, at + WIDTH);
-      on2.intoArray(jumps, at + 2 * WIDTH);
-      on4.intoArray(jumps, at + 3 * WIDTH);
-      on8.intoArray(jumps, at + 4 * WIDTH);
-      on8.selectFrom(on8).intoArray(jumps, at + 5 * WIDTH);
-    }
-  }
-
-  /**
-   * Lists the first bytes of each tag, up to a long literal, and returns how many tags there are.
-   */
-  private static int findTags(byte[] area, int input, int windows, byte[] jumps, int[] tags) {
-    ByteVector lanes = load(COUNTING, 0);
-    ByteVector inWord = lanes.and((byte) 3);
-    VectorMask<Byte> by1 = lanes.and((byte) 4).compare(NE, (byte) 0);
-    VectorMask<Byte> by2 = lanes.and((byte) 8).compare(NE, (byte) 0);
-    VectorMask<Byte> by4 = lanes.and((byte) 16).compare(NE, (byte) 0);
-    VectorMask<Byte> by8 = lanes.and((byte) 32).compare(NE, (byte) 0);
-    ByteVector entry = ByteVector.zero(BYTES);
-    int count = 0;
-    for (int window = 0; window < windows; window++) {
-      int at = window * JUMPS;
-      ByteVector bytes = load(area, input + window * WINDOW);
-      ByteVector on16 = load(jumps, at + 5 * WIDTH);
-      ByteVector low = entry.blend(entry.selectFrom(load(jumps, at + WIDTH)), by1);
-      low = low.blend(low.selectFrom(load(jumps, at + 2 * WIDTH)), by2);
-      low = low.blend(low.selectFrom(load(jumps, at + 3 * WIDTH)), by4);
-      low = low.blend(low.selectFrom(load(jumps, at + 4 * WIDTH)), by8);
-      ByteVector high = low.selectFrom(on16);
-      ByteVector toLast = on16.selectFrom(on16);
-      ByteVector last = entry.selectFrom(toLast);
-      low.add(inWord).selectFrom(bytes).reinterpretAsInts().intoArray(tags, count);
-      high.add(inWord).selectFrom(bytes).reinterpretAsInts().intoArray(tags, count + LANES);
-      count += (low.lt(last).trueCount() + high.lt(last).trueCount()) >> 2;
-      if ((tags[count] & 0xF3) == 0xF0) {
-        break;
-      }
-      count++;
-      entry = entry.selectFrom(toLast.selectFrom(load(jumps, at)).sub((byte) WINDOW));
-    }
-    return count;
   }
 
   /**
@@ -220,7 +156,9 @@ final class VectorSnappy {
       IntVector sum = size.add(by1.selectFrom(size), by1.compare(GE, 0));
       sum = sum.add(by2.selectFrom(sum), by2.compare(GE, 0));
       sum = sum.add(by4.selectFrom(sum), by4.compare(GE, 0));
-      sum = sum.add(by8.selectFrom(sum), by8.compare(GE, 0));
+if (Inlined.WIDE) {
+ sum = sum.add(by8.selectFrom(sum), by8.compare(GE, 0));
+}
       IntVector before = sum.sub(size);
       IntVector target = outs.add(before.and(0xFFFF));
       IntVector source = target.sub(distance);
@@ -249,7 +187,12 @@ final class VectorSnappy {
   private static boolean moveOdd(byte[] area, int kind, int source, int target) {
     int period = kind == 0 ? WIDTH : Math.min(WIDTH, target - source);
     if (period > 0) {
-      load(REPEATS, period * WIDTH).selectFrom(load(area, source)).intoArray(area, target);
+      load(REPEATS, period * LONGEST_COPY).selectFrom(load(area, source)).intoArray(area, target);
+      if (!Inlined.WIDE) {
+        // What fills a vector goes on in the next one, and what is shorter repeats.
+        ByteVector more = load(area, source + (period & WIDTH));
+        load(REPEATS, period * LONGEST_COPY + WIDTH).selectFrom(more).intoArray(area, target + WIDTH);
+      }
     }
     return period > 0;
   }

@@ -1,5 +1,7 @@
 package dev.permacode.vectors;
 
+import java.util.stream.Stream;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.sun.management.ThreadMXBean;
 import dev.permacode.core.strings.KernelSwitch;
@@ -45,16 +47,24 @@ public final class Vectors {
     KernelSwitch.after(strings, () -> Thread.ofPlatform().name("vectors").daemon().start(change));
   }
 
-  /** Whether the processor has AVX-512 with permutations of bytes, and this JVM can use it. */
+  static boolean processorHas(String flag) {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
+      return lines.filter(line -> line.startsWith("flags")).limit(1).anyMatch(line -> line.contains(flag));
+    } catch (IOException notLinux) {
+      return false;
+    }
+  }
+
+  /** Whether the processor has at least AVX2, and this JVM can use it. */
   static boolean areSupported() {
+    if (!processorHas("avx2")) {
+      return false;
+    }
     try {
-      if (!Files.readString(Path.of("/proc/cpuinfo")).contains("avx512vbmi")) {
-        return false;
-      }
       Class.forName("jdk.internal.module.Modules")
           .getMethod("loadModule", String.class)
           .invoke(null, "jdk.incubator.vector");
-    } catch (IOException | ReflectiveOperationException notHere) {
+    } catch (ReflectiveOperationException notHere) {
       return false;
     }
     return VectorKernels.fitProcessor();
@@ -88,11 +98,11 @@ public final class Vectors {
     List<Runnable> exercises = new ArrayList<>();
     Strings even = Samples.strings(random, ROWS, Samples.UUID);
     String[] shaped = {
-      Samples.UUID, Samples.UUID, Samples.UUID, "X".repeat(36), "x".repeat(70), "xxx"
+      Samples.UUID, Samples.UUID, Samples.UUID, "X".repeat(36), "x".repeat(140), "xxx"
     };
     Strings mixed = Samples.strings(random, ROWS, shaped);
     List<Kernels.Routes> shapes = Shapes.learn(mixed, ROWS).routes();
-    String[] plain = {"", "?".repeat(36), "?".repeat(70), "?" + "x".repeat(69), "?".repeat(200)};
+    String[] plain = {"", "?".repeat(36), "?".repeat(140), "?" + "x".repeat(139), "?".repeat(200)};
     mixed.addAll(Samples.strings(random, ROWS / 4, plain), 0, ROWS / 4);
     Strings sparse = new Strings();
     sparse.addNull();
@@ -111,7 +121,7 @@ public final class Vectors {
   private static Runnable exerciseOf(
       Kernels kernels, List<Kernels.Routes> shapes, Strings strings) {
     Kernels.Hashing hashing = kernels.hashing(Hashing.polymurHash2_0(0, 0));
-    Kernels.Packing packing = Objects.requireNonNull(kernels.packing(shapes));
+    Kernels.Packing packing = kernels.packing(shapes);
     int count = strings.count();
     byte[] prefixed = Samples.prefixed(strings);
     long[] words = Slots.roomFor(count);

@@ -41,7 +41,7 @@ class KernelsTest {
 
   @BeforeAll
   static void compile() {
-    assumeTrue(Vectors.areSupported(), "needs AVX-512");
+    assumeTrue(Vectors.areSupported(), "needs AVX2");
     kernels = Vectors.prepare().orElseThrow();
   }
 

@@ -11,12 +11,19 @@ public interface Kernels {
   /** The room that {@link #expandSnappy} needs after its output. */
   int SNAPPY_SLACK = 4 << 10;
 
-  /** Of a shape that {@link #packing} takes. */
-  int LONGEST_KEY = 64;
-
   /** The twin of {@link KeyedHash#ofRange}, for all 64 bits. */
   interface Hashing {
     void ofRange(Strings strings, int from, int to, long[] into, int at);
+
+    static Hashing oneByOne(Hasher64 hasher) {
+      return (strings, from, to, into, at) -> {
+        byte[] bytes = strings.bytes();
+        int[] offsets = strings.offsets();
+        for (int i = from; i < to; i++) {
+          into[at + i - from] = hasher.hashBytesToLong(bytes, offsets[i], offsets[i + 1] - offsets[i]);
+        }
+      };
+    }
   }
 
   /** The twins of {@link KeyPacker} and {@link KeyUnpacker}, for one table of shapes. */

@@ -34,7 +34,6 @@ public final class Shapes {
 
   private final byte[] firstOfLength;
   private final byte[] nextOfSameLength;
-  private final int mostPacked;
   private volatile Kernels.@Nullable Packing packing;
 
   Shapes(Shape... shapes) {
@@ -42,13 +41,10 @@ public final class Shapes {
     ByteWriter out = new ByteWriter(64);
     out.writeCount(shapes.length);
     int longest = 0;
-    int packed = 0;
     for (Shape shape : shapes) {
       shape.write(out);
       longest = Math.max(longest, shape.length);
-      packed = Math.max(packed, shape.packedLength);
     }
-    this.mostPacked = packed;
     this.encoded = out.toArray();
     this.firstOfLength = new byte[longest + 1];
     this.nextOfSameLength = new byte[shapes.length];
@@ -90,11 +86,14 @@ public final class Shapes {
   /** The kernel for so many strings, if there is one. */
   Kernels.@Nullable Packing packingFor(int strings) {
     Kernels kernels = KernelSwitch.forStrings(strings);
-    if (kernels == null || mostPacked >= Kernels.LONGEST_KEY) {
+    if (kernels == null) {
       return null;
     }
     if (packing == null) {
-      packing = kernels.packing(routes());
+      // Most tables that are learnt from a batch are ones that have been seen before.
+      Shapes shared = parse(encoded, 0, encoded.length);
+      shared.packing = shared.packing != null ? shared.packing : kernels.packing(routes());
+      packing = shared.packing;
     }
     return packing;
   }

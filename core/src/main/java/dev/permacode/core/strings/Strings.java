@@ -17,7 +17,7 @@ public final class Strings {
   public static final int MAX_VALUE_BYTES = 65_535;
 
   /** Spare bytes after the last value, so that any value can be read and written in vectors. */
-  static final int SLACK = 64;
+  public static final int SLACK = 64;
 
   /**
    * Long loops run in pieces of this size: the JIT compiles a method that is called often sooner.

@@ -1,9 +1,8 @@
 package dev.permacode.vectors;
 
-import static jdk.incubator.vector.VectorOperators.UGT;
-
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.UGT;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -14,7 +13,9 @@ import jdk.incubator.vector.VectorSpecies;
 final class Inlined {
   /** Without its permutations of bytes, AVX-512 is of no more use here than AVX2. */
   static final VectorSpecies<Byte> BYTES =
-      (ByteVector.SPECIES_PREFERRED.length() == 64 && Vectors.processorHas("avx512vbmi")) ? ByteVector.SPECIES_512 : ByteVector.SPECIES_256;
+      (ByteVector.SPECIES_PREFERRED.length() == 64 && Vectors.processorHas("avx512vbmi"))
+          ? ByteVector.SPECIES_512
+          : ByteVector.SPECIES_256;
 
   static final int WIDTH = BYTES.length();
   static final boolean WIDE = WIDTH == 64;
@@ -54,8 +55,15 @@ final class Inlined {
   }
 
   /** A bit for each byte that is in neither of a pattern's ranges. */
-  static long misfits(ByteVector text, ByteVector lowest, ByteVector more, ByteVector otherLowest, ByteVector otherMore) {
-    return text.sub(otherLowest).compare(UGT, otherMore, text.sub(lowest).compare(UGT, more)).toLong();
+  static long misfits(
+      ByteVector text,
+      ByteVector lowest,
+      ByteVector more,
+      ByteVector otherLowest,
+      ByteVector otherMore) {
+    return text.sub(otherLowest)
+        .compare(UGT, otherMore, text.sub(lowest).compare(UGT, more))
+        .toLong();
   }
 
   /** Each byte of the result takes one of the values whole, and one as its high half. */

@@ -82,7 +82,8 @@ final class Span {
           Arrays.stream(shape.nibbles(), first, Math.min(length, first + BYTES))
               .map(each -> each < 0 ? each : 2 * placeOfPackedByte.applyAsInt(each / 2) + each % 2)
               .toArray();
-      int[] ofKey = IntStream.of(nibbles).filter(each -> each >= 0).map(Span::vectorOf).distinct().toArray();
+      int[] ofKey =
+          IntStream.of(nibbles).filter(each -> each >= 0).map(Span::vectorOf).distinct().toArray();
       for (int inKey : ofKey.length == 0 ? new int[] {0} : ofKey) {
         spans.add(new Span(shape.pattern(), nibbles, first, inKey, spans));
       }

@@ -1,10 +1,8 @@
 package dev.permacode.vectors;
 
-import static dev.permacode.vectors.Inlined.misfits;
-
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.load;
-import static jdk.incubator.vector.VectorOperators.UGT;
+import static dev.permacode.vectors.Inlined.misfits;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.permacode.core.Bytes;
@@ -13,13 +11,14 @@ import dev.permacode.core.strings.Kernels;
 import dev.permacode.core.strings.Strings;
 import java.util.List;
 import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.VectorMask;
 
 final class VectorKernels implements Kernels {
   private static final ThreadLocal<VectorSnappy> SNAPPY =
       ThreadLocal.withInitial(VectorSnappy::new);
 
-  /** What the kernels here look at in one step, and where its second vector starts if it has two. */
+  /**
+   * What the kernels here look at in one step, and where its second vector starts if it has two.
+   */
   private static final int STEP = 64;
 
   private static final int SECOND = STEP - WIDTH;
@@ -61,7 +60,8 @@ final class VectorKernels implements Kernels {
     for (int row = from; row < count; row++) {
       long wrong = misfits(load(bytes, offsets[row]), lowest, more, otherLowest, otherMore);
       if (!Inlined.WIDE) {
-        wrong |= misfits(load(bytes, offsets[row] + WIDTH), lowest2, more2, otherLowest2, otherMore2);
+        wrong |=
+            misfits(load(bytes, offsets[row] + WIDTH), lowest2, more2, otherLowest2, otherMore2);
       }
       if ((wrong | (offsets[row + 1] - offsets[row] - length)) != 0) {
         return row;
@@ -88,9 +88,9 @@ final class VectorKernels implements Kernels {
       at += Integer.BYTES;
       if (((STEP - length) | (source.length - STEP - at)) >= 0) {
         load(source, at).intoArray(target, size);
- if (!Inlined.WIDE) {
- load(source, at + WIDTH).intoArray(target, size + WIDTH);
-}
+        if (!Inlined.WIDE) {
+          load(source, at + WIDTH).intoArray(target, size + WIDTH);
+        }
       } else {
         System.arraycopy(source, at, target, size, length);
       }

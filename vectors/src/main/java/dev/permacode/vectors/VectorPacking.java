@@ -1,11 +1,10 @@
 package dev.permacode.vectors;
 
-import static jdk.incubator.vector.VectorOperators.GT;
-
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.join;
 import static dev.permacode.vectors.Inlined.load;
 import static dev.permacode.vectors.Inlined.lower;
+import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.UGT;
 
 import dev.permacode.core.strings.BytePattern;
@@ -18,11 +17,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorMask;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Packs any shape, by two checks of ranges and two permutations for each {@link Span}. A short plain
- * string counts as one more shape, which spares a branch.
+ * Packs any shape, by two checks of ranges and two permutations for each {@link Span}. A short
+ * plain string counts as one more shape, which spares a branch.
  */
 final class VectorPacking implements Kernels.Packing {
   private static final int TAGS = 256;
@@ -30,7 +28,8 @@ final class VectorPacking implements Kernels.Packing {
   private static final int LONGS = WIDTH / Long.BYTES;
   private static final int STEP = 256;
   private static final long[] NOTHING = new long[LONGS];
-  private static final ThreadLocal<long[]> PARTIAL_SLOTS = ThreadLocal.withInitial(() -> new long[STEP * LONGS]);
+  private static final ThreadLocal<long[]> PARTIAL_SLOTS =
+      ThreadLocal.withInitial(() -> new long[STEP * LONGS]);
   private static final byte[] BUT_LAST = new byte[WIDTH];
   private static final Span[][] PLAIN = new Span[TAGS][];
 
@@ -148,7 +147,15 @@ final class VectorPacking implements Kernels.Packing {
         boolean fit =
             i + 1 < ofSlots.length
                 ? packEven(ofSlots[i], strings, row, end, partial, partial, 0, LONGS)
-                : packEven(ofSlots[i], strings, row, end, partial, slots, Slots.WORDS * (row - from), Slots.WORDS);
+                : packEven(
+                    ofSlots[i],
+                    strings,
+                    row,
+                    end,
+                    partial,
+                    slots,
+                    Slots.WORDS * (row - from),
+                    Slots.WORDS);
         if (!fit) {
           return false;
         }
@@ -158,7 +165,15 @@ final class VectorPacking implements Kernels.Packing {
   }
 
   /** Takes one span of each string, and adds what the earlier spans made of it. */
-  private boolean packEven(Span span, Strings strings, int from, int to, long[] partial, long[] into, int firstWord, int stride) {
+  private boolean packEven(
+      Span span,
+      Strings strings,
+      int from,
+      int to,
+      long[] partial,
+      long[] into,
+      int firstWord,
+      int stride) {
     byte[] vectors = span.vectors;
     byte[] bytes = strings.bytes();
     int[] offsets = strings.offsets();
@@ -181,7 +196,10 @@ final class VectorPacking implements Kernels.Packing {
         return false;
       }
       ByteVector values = first.blend(other.add((byte) 10), notFirst).and(butLast);
-      join(values, lows, highs).reinterpretAsLongs().or(load(earlier, ((row - from) * LONGS) & (earlier.length - 1))).intoArray(into, at);
+      join(values, lows, highs)
+          .reinterpretAsLongs()
+          .or(load(earlier, ((row - from) * LONGS) & (earlier.length - 1)))
+          .intoArray(into, at);
     }
     return true;
   }
@@ -228,10 +246,12 @@ final class VectorPacking implements Kernels.Packing {
       for (Span span : spans[tag]) {
         byte[] vectors = span.vectors;
         ByteVector gaps = load(vectors, Span.GAPS);
-        ByteVector packed = load(vectors, Span.SOURCES).selectFrom(load(keys, keyOffsets[row] + span.inKey));
+        ByteVector packed =
+            load(vectors, Span.SOURCES).selectFrom(load(keys, keyOffsets[row] + span.inKey));
         ByteVector highs = lower(packed, 4).and(load(vectors, Span.HIGH_BITS));
         ByteVector values = packed.and(load(vectors, Span.LOW_BITS)).or(highs);
-        ByteVector text = values.add(load(vectors, Span.BASES)).add(gaps, values.compare(GT, (byte) 9));
+        ByteVector text =
+            values.add(load(vectors, Span.BASES)).add(gaps, values.compare(GT, (byte) 9));
         if (span.sharesText) {
           text.add(load(bytes, at + span.inText)).intoArray(bytes, at + span.inText);
         } else {

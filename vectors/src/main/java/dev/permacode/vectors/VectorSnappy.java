@@ -1,18 +1,13 @@
 package dev.permacode.vectors;
 
-import static dev.permacode.vectors.VectorTags.WINDOW;
-import static dev.permacode.vectors.VectorTags.MOST_WINDOWS;
-
-import static dev.permacode.vectors.Inlined.BYTES;
 import static dev.permacode.vectors.Inlined.INTS;
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.load;
-import static dev.permacode.vectors.Inlined.lower;
+import static dev.permacode.vectors.VectorTags.MOST_WINDOWS;
+import static dev.permacode.vectors.VectorTags.WINDOW;
 import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
-import static jdk.incubator.vector.VectorOperators.NE;
-import static jdk.incubator.vector.VectorOperators.ULT;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -37,7 +32,6 @@ final class VectorSnappy {
   /** Long literals come in crowds, so this many short tags must pass before vectors are tried. */
   private static final int CALM = 8;
 
-
   /** For each period, the lanes that repeat so many bytes. */
   private static final byte[] REPEATS = new byte[(WIDTH + 1) * LONGEST_COPY];
 
@@ -46,7 +40,7 @@ final class VectorSnappy {
 
   static {
     for (int i = LONGEST_COPY; i < REPEATS.length; i++) {
- REPEATS[i] = (byte) (i % LONGEST_COPY % (i / LONGEST_COPY));
+      REPEATS[i] = (byte) (i % LONGEST_COPY % (i / LONGEST_COPY));
     }
     for (int i = 0; i < LEFT.length; i++) {
       LEFT[i] = i % LANES - (1 << (i / LANES));
@@ -156,9 +150,9 @@ final class VectorSnappy {
       IntVector sum = size.add(by1.selectFrom(size), by1.compare(GE, 0));
       sum = sum.add(by2.selectFrom(sum), by2.compare(GE, 0));
       sum = sum.add(by4.selectFrom(sum), by4.compare(GE, 0));
-if (Inlined.WIDE) {
- sum = sum.add(by8.selectFrom(sum), by8.compare(GE, 0));
-}
+      if (Inlined.WIDE) {
+        sum = sum.add(by8.selectFrom(sum), by8.compare(GE, 0));
+      }
       IntVector before = sum.sub(size);
       IntVector target = outs.add(before.and(0xFFFF));
       IntVector source = target.sub(distance);
@@ -191,7 +185,9 @@ if (Inlined.WIDE) {
       if (!Inlined.WIDE) {
         // What fills a vector goes on in the next one, and what is shorter repeats.
         ByteVector more = load(area, source + (period & WIDTH));
-        load(REPEATS, period * LONGEST_COPY + WIDTH).selectFrom(more).intoArray(area, target + WIDTH);
+        load(REPEATS, period * LONGEST_COPY + WIDTH)
+            .selectFrom(more)
+            .intoArray(area, target + WIDTH);
       }
     }
     return period > 0;

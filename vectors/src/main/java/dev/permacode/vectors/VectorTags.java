@@ -1,21 +1,15 @@
 package dev.permacode.vectors;
 
-import dev.permacode.core.Bytes;
-import static dev.permacode.vectors.Inlined.sizesOfTags;
-
 import static dev.permacode.vectors.Inlined.BYTES;
 import static dev.permacode.vectors.Inlined.INTS;
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.load;
-import static dev.permacode.vectors.Inlined.lower;
-import static jdk.incubator.vector.VectorOperators.GE;
-import static jdk.incubator.vector.VectorOperators.LSHL;
-import static jdk.incubator.vector.VectorOperators.LSHR;
+import static dev.permacode.vectors.Inlined.sizesOfTags;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.ULT;
 
+import dev.permacode.core.Bytes;
 import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 
 /** Finds where Snappy's tags are, which only the one before can say of each. For one thread. */
@@ -109,5 +103,4 @@ final class VectorTags {
     }
     return count;
   }
-
 }

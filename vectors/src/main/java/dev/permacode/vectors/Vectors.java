@@ -1,7 +1,5 @@
 package dev.permacode.vectors;
 
-import java.util.stream.Stream;
-
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.sun.management.ThreadMXBean;
 import dev.permacode.core.strings.KernelSwitch;
@@ -17,11 +15,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Loads the vector kernels, and runs them on made-up input until the JIT has compiled them. */
 public final class Vectors {
@@ -49,7 +47,10 @@ public final class Vectors {
 
   static boolean processorHas(String flag) {
     try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-      return lines.filter(line -> line.startsWith("flags")).limit(1).anyMatch(line -> line.contains(flag));
+      return lines
+          .filter(line -> line.startsWith("flags"))
+          .limit(1)
+          .anyMatch(line -> line.contains(flag));
     } catch (IOException notLinux) {
       return false;
     }

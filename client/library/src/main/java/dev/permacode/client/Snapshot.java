@@ -215,6 +215,9 @@ public final class Snapshot {
   /** The codes in use, rising: those from the one at index {@code from} up to {@code to}. */
   public LongStream codes(long from, long to) {
     long end = Math.min(to, count());
+    if (count() == size() - firstCode() + 1) {
+      return LongStream.range(firstCode() + from, firstCode() + end);
+    }
     LongUnaryOperator position = lineage.passingRetired().compose(index -> firstCode() + index);
     if (lineage.imports().stream().allMatch(each -> each.retired() == 0)) {
       return LongStream.range(from, end).map(position);

@@ -20,7 +20,8 @@ public interface Kernels {
         byte[] bytes = strings.bytes();
         int[] offsets = strings.offsets();
         for (int i = from; i < to; i++) {
-          into[at + i - from] = hasher.hashBytesToLong(bytes, offsets[i], offsets[i + 1] - offsets[i]);
+          into[at + i - from] =
+              hasher.hashBytesToLong(bytes, offsets[i], offsets[i + 1] - offsets[i]);
         }
       };
     }

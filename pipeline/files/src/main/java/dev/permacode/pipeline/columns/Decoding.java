@@ -25,13 +25,23 @@ public final class Decoding implements Batches<Strings> {
   private final Decoder decoder;
   private final Vouching vouching;
   private Iterator<Decoder.Part> parts = Collections.emptyIterator();
+  private final @Nullable ValueTable table;
+  private final Strings fromTable = new Strings();
+  private Codes inHand = new Codes(new long[0]);
+  private int rowsDone;
   private long rowsBefore;
 
   public Decoding(
-      Column column, int section, Snapshot snapshot, boolean assumeSame, LongAdder rowsDecoded) {
+      Column column,
+      int section,
+      Snapshot snapshot,
+      @Nullable ValueTable table,
+      boolean assumeSame,
+      LongAdder rowsDecoded) {
     this.column = column;
     this.section = section;
     this.snapshot = snapshot;
+    this.table = table;
     this.rowsDecoded = rowsDecoded;
     decoder = snapshot.decoder();
     vouching = new Vouching(column, assumeSame);
@@ -40,19 +50,23 @@ public final class Decoding implements Batches<Strings> {
 
   @Override
   public @Nullable Strings next() {
-    while (!parts.hasNext()) {
+    while (rowsDone == inHand.count()) {
       Codes codes = batches.next();
       if (codes == null) {
         return null;
       }
       snapshot.checkCodes(codes, row -> placeOf(rowsBefore + row));
       vouching.check(codes);
-      parts = decoder.decode(codes);
+      parts = table == null ? decoder.decode(codes) : parts;
+      inHand = codes;
+      rowsDone = 0;
     }
-    Decoder.Part part = parts.next();
-    rowsBefore += part.codes().count();
-    rowsDecoded.add(part.codes().count());
-    return part.values();
+    Strings values =
+        table == null ? parts.next().values() : table.valuesOf(inHand.array(), rowsDone, fromTable);
+    rowsDone += values.count();
+    rowsBefore += values.count();
+    rowsDecoded.add(values.count());
+    return values;
   }
 
   private String placeOf(long rowInSection) {

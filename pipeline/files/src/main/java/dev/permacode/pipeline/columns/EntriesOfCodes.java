@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries for a sequence of codes. Where files are fewer than cores, it decodes ahead. */
 public final class EntriesOfCodes implements Batches<Entries> {
+  /** Enough that a request costs little beside them. */
+  private static final int CODES_AT_ONCE = 1 << 15;
+
   private final Decoder decoder;
   private final PrimitiveIterator.OfLong codes;
   private final LongAdder done;
@@ -46,9 +49,9 @@ public final class EntriesOfCodes implements Batches<Entries> {
   }
 
   private @Nullable Supplier<Iterator<Decoder.Part>> nextDecoding() {
-    long[] some = new long[ROWS];
+    long[] some = new long[CODES_AT_ONCE];
     int count = 0;
-    while (count < ROWS && codes.hasNext()) {
+    while (count < CODES_AT_ONCE && codes.hasNext()) {
       some[count++] = codes.nextLong();
     }
     Codes batch = new Codes(Arrays.copyOf(some, count));

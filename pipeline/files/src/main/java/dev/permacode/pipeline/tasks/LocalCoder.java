@@ -12,6 +12,7 @@ import dev.permacode.pipeline.columns.Decoding;
 import dev.permacode.pipeline.columns.Encoding;
 import dev.permacode.pipeline.columns.Pass;
 import dev.permacode.pipeline.columns.Table;
+import dev.permacode.pipeline.columns.ValueTable;
 import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.output.Output;
 import java.io.IOException;
@@ -97,6 +98,11 @@ public final class LocalCoder implements Coder {
       throws IOException, InterruptedException {
     List<Column> first = work.columns().getFirst();
     means.progress().show("Decoding", () -> Column.bytesRead(first), Column.totalBytes(first));
+    List<@Nullable ValueTable> values = new ArrayList<>();
+    for (Snapshot snapshot : snapshots) {
+      long memoryBytes = means.memoryBytes() / 3 / snapshots.size();
+      values.add(ValueTable.of(work.columns().get(values.size()), snapshot, memoryBytes));
+    }
     out.write(
         snapshots.getFirst().mark(),
         work.originsOf(snapshots).subList(1, snapshots.size()),
@@ -109,7 +115,12 @@ public final class LocalCoder implements Coder {
                   to,
                   (i, section) ->
                       new Decoding(
-                          table.columns().get(i), section, snapshots.get(i), assumeSame, cells));
+                          table.columns().get(i),
+                          section,
+                          snapshots.get(i),
+                          values.get(i),
+                          assumeSame,
+                          cells));
           long rows = cells.sum() / snapshots.size();
           rowsDecoded.add(rows);
           return rows;

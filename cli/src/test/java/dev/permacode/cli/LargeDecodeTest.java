@@ -2,6 +2,8 @@ package dev.permacode.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.cli.harness.Model;
+import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.TestCluster;
 import java.util.ArrayList;
 import java.util.List;

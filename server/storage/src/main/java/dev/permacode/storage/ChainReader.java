@@ -14,6 +14,7 @@ final class ChainReader {
   private static final int BATCH = 1024;
 
   private static final int NEAR = 64;
+  private static final int PAGES_IN_A_STEP = 8;
 
   private final Ranges ranges = new Ranges();
   private final boolean fromDisk;
@@ -32,8 +33,12 @@ final class ChainReader {
     Cache cache = chains[0].links().getFirst().slab().file().cache();
     Slab[] slabs = new Slab[Math.min(codes.length, Math.min(BATCH, cache.batchPages()))];
     int[] ordinals = new int[slabs.length];
-    for (int from = 0; from < codes.length && !PackedBlock.isFull(into); from += slabs.length) {
-      int count = Math.min(slabs.length, codes.length - from);
+    for (int from = 0, count; from < codes.length && !PackedBlock.isFull(into); from += count) {
+      count = readStretch(cache, chains, codes, from, into);
+      if (count > 0) {
+        continue;
+      }
+      count = Math.min(slabs.length, codes.length - from);
       if (!locate(chains, codes, from, count, slabs, ordinals)) {
         return false;
       }
@@ -44,6 +49,48 @@ final class ChainReader {
       }
     }
     return true;
+  }
+
+  /**
+   * Reads the codes from one on that rise in small steps through one segment, as those of an export
+   * do, and returns their count. It reads none if they are few.
+   */
+  @SuppressWarnings("ReferenceEquality") // The rows of one shard share their chain.
+  private int readStretch(Cache cache, Chain[] chains, long[] codes, int from, Strings into) {
+    Link link = chains[from].linkReaching(codes[from]);
+    int first = link == null ? -1 : link.ordinalOf(codes[from]);
+    if (link == null || first < 0) {
+      return 0;
+    }
+    SlabHeader header = link.slab().header();
+    long inPage = Math.max(1, header.count() / header.pages());
+    long lastCode =
+        codes[from] + (long) Math.min(BATCH, cache.batchPages()) * header.count() / header.pages();
+    int to = from + 1;
+    while (to < codes.length
+        && chains[to] == chains[from]
+        && codes[to] > codes[to - 1]
+        && codes[to] <= Math.min(lastCode, codes[to - 1] + PAGES_IN_A_STEP * inPage)) {
+      to++;
+    }
+    // A link skips either ordinals or codes, never both, so if the ends agree all between do.
+    while (to - from >= NEAR
+        && link.ordinalOf(codes[to - 1]) - first != codes[to - 1] - codes[from]) {
+      to = (from + to) >>> 1;
+    }
+    if (to - from < NEAR) {
+      return 0;
+    }
+    SlabReader strings = readerOf(link.slab());
+    strings.want(first, first + (int) (codes[to - 1] - codes[from]) + 1, ranges);
+    for (int i = from; fromDisk && i < to; i++) {
+      strings.wantOffset(first + (int) (codes[i] - codes[from]), ranges);
+    }
+    fetch(cache);
+    for (int i = from; i < to && !PackedBlock.isFull(into); i++) {
+      strings.read(first + (int) (codes[i] - codes[from]), into);
+    }
+    return to - from;
   }
 
   /** Strings that lie close together share the reads of their offsets. */

@@ -18,8 +18,13 @@ public final class UniformSort {
   /** Returns an array, valid until the next call, that starts with the sorted keys. Spoils them. */
   public long[] sort(long[] keys, int count) {
     long differing = 0;
-    for (int i = 0; i < count; i++) {
+    long falls = 0;
+    for (int i = 1; i < count; i++) {
       differing |= keys[i] ^ keys[0];
+      falls |= keys[i] - keys[i - 1];
+    }
+    if (falls >= 0) {
+      return keys;
     }
     int top = bitLength(differing);
     int bits = Math.min(top, bitLength(count) + SPARE_BITS);

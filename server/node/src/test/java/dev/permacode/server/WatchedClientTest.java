@@ -457,18 +457,20 @@ class WatchedClientTest {
   }
 
   @Test
-  void manyStreamsAndWavesKeepFewBuildersAndPiecesInMemory() throws JMException {
+  void manyStreamsAndWavesKeepFewLanesAndPiecesInMemory() throws JMException {
     int rows = 1_500;
     Dictionary users =
         watched(create(512), ClientOptions.defaults().withMemoryBytes(1 << 20), _ -> {});
     try (Load load = users.begin(LoadOptions.defaults())) {
       List<RowStream> streams = Stream.generate(load::newStream).limit(200).toList();
+      long lanes = 0;
       for (int i = 0; i < streams.size(); i++) {
         streams.get(i).add(ids(i * rows, (i + 1) * rows, WatchedClientTest::lower));
+        // There are none just after a wave.
+        lanes = Math.max(lanes, i < streams.size() - 2 ? 0 : instancesOf("Lane"));
       }
-      long builders = instancesOf("ChunkBuilder");
       streams.forEach(RowStream::end);
-      assertThat(List.of(builders, instancesOf("Piece")))
+      assertThat(List.of(lanes, instancesOf("Piece")))
           .satisfiesExactly(
               few -> assertThat(few).isBetween(1L, 100L), few -> assertThat(few).isLessThan(2_000));
       assertThat(load.commit().added()).isEqualTo(200L * rows);

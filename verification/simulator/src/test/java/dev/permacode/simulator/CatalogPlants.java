@@ -32,8 +32,7 @@ final class CatalogPlants {
               "test LatestTest aLeaderThatWasReplacedInItsSleepDoesNotAnswer",
               new Edit(
                   "server.leader.Leader",
-                  "office.barrier(); Reply.Versions newest =",
-                  "Reply.Versions newest =")),
+                  "office.barrier(); catalog.requireNamed(dictionary,", "catalog.requireNamed(dictionary,")),
           new Plant(
               "the word on one dictionary opens all after lost disks",
               "test OldCatalogTest theWordOnOneDictionaryOpensNoOther",

@@ -32,6 +32,15 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "Merges and repairs need room. Add nodes." }
+      - alert: PermacodeDictionaryStale
+        expr: time() - (permacode_dictionary_changed_timestamp_seconds > 0) > 3 * 3600
+        labels: { severity: ticket }
+        annotations: { summary: "No load has committed for three hours. Leave out dictionaries that are not loaded hourly." }
+      - alert: PermacodeBackupOld
+        expr: time() - permacode_dictionary_backup_timestamp_seconds > 86400
+        for: 6h
+        labels: { severity: ticket }
+        annotations: { summary: "The dictionary has had no backup for over a day. Run 'permacode backup'." }
       - alert: PermacodeCredentialExpiring
         expr: permacode_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: ticket }

@@ -246,6 +246,26 @@ final class OnWorkersTest extends Workbench {
                 "--credential",
                 keys.resolve("read.pem"))
             .failed(1, "'load'");
+        admin
+            .run(
+                "credential",
+                "issue",
+                "other",
+                "--role",
+                "load",
+                "--dictionary",
+                "e",
+                "--dir",
+                keys)
+            .succeeded();
+        admin
+            .run("credential", "issue", "blind", "--role", "load", "--no-decode", "--dir", keys)
+            .succeeded();
+        List<String> decode =
+            List.of(
+                "decode", "d", "lake/out", "--on-workers", "--out", "lake/values", "--credential");
+        admin.run(decode, keys.resolve("other.pem")).failed(1, "only for these");
+        admin.run(decode, keys.resolve("blind.pem")).failed(1, "--no-decode");
         assertWroteNothing("lake/values");
       }
     }

@@ -46,6 +46,46 @@ class SecurityTest {
   }
 
   @Test
+  void aLimitedCredentialUsesOnlyItsDictionariesAndReadsNoValue() throws Exception {
+    try (TestCluster cluster = TestCluster.of(3, "--tls")) {
+      Cli admin = as(cluster, "admin");
+      List<Object> limits =
+          List.of(
+              "--dictionary",
+              "ours",
+              "--no-decode",
+              "--dir",
+              cluster.folder().resolve("credentials"));
+      admin.run("credential", "issue", "team", "--role", "load", limits).succeeded();
+      admin.run("credential", "issue", "owner", "--role", "admin", limits).succeeded();
+      admin
+          .run("credential", "issue", "server", "--role", "node", limits)
+          .failed(1, "can't be limited");
+      Cli team = as(cluster, "team");
+      Cli owner = as(cluster, "owner");
+      Path ids = values("ids.txt", "id-", 1000);
+      owner.run("create", "ours").succeeded();
+      admin.run("create", "theirs").succeeded();
+
+      team.run("load", "ours", ids, "--out", "codes").succeeded();
+      team.run("encode", "ours", values("more.txt", "id-", 2000), "--missing", "null", "--out", "-")
+          .succeeded();
+      assertThat(team.run("versions", "ours", "--json").json().get(0).get("credential").asString())
+          .isEqualTo("team");
+      team.run("decode", "ours", "codes", "--out", "-", NO_HURRY).failed(1, "--no-decode");
+      team.run("export", "ours", "--out", "all", NO_HURRY).failed(1, "--no-decode");
+      owner.run("backup", "ours", "--to", "b", NO_HURRY).failed(1, "--no-decode");
+      String refusal = "only for these dictionaries: ours";
+      team.run("load", "theirs", ids, NO_HURRY).failed(1, refusal);
+      owner.run("drop", "theirs", "--confirm", "theirs", NO_HURRY).failed(1, refusal);
+      owner.run("rename", "theirs", "ours", NO_HURRY).failed(1, refusal);
+      owner
+          .run("drain", Address.parseList(cluster.address()).getFirst(), NO_HURRY)
+          .failed(1, refusal);
+    }
+  }
+
+  @Test
   void eachRoleDoesItsOwnWorkAndMistakesAreExplained() throws Exception {
     try (TestCluster cluster = TestCluster.of(3, "--tls")) {
       Cli reader = as(cluster, "read");

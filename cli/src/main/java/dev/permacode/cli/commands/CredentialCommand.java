@@ -5,8 +5,10 @@ import dev.permacode.authority.BrowserFile;
 import dev.permacode.authority.CredentialFolder;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Table;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.Identity;
+import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.Role;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.Locations;
@@ -43,7 +45,14 @@ final class CredentialCommand {
 
     @Mixin final Printer printer = new Printer();
 
-    record Row(String name, String role, String expires, String state, String file) {}
+    record Row(
+        String name,
+        String role,
+        String expires,
+        String state,
+        String file,
+        List<String> dictionaries,
+        boolean noDecode) {}
 
     CredentialFolder folder() {
       UsageException.check(!folder.isEmpty(), "--dir is empty.");
@@ -57,12 +66,22 @@ final class CredentialCommand {
           identity.role().toString(),
           identity.expires().toString(),
           withdrawn ? "withdrawn" : expired ? "expired" : "valid",
-          folder().file(identity.name()).toString());
+          folder().file(identity.name()).toString(),
+          identity.limits().dictionaries(),
+          identity.limits().noDecode());
     }
 
     int print(List<Row> rows) {
-      Table table = new Table("NAME", "ROLE", "EXPIRES", "STATE", "FILE");
-      rows.forEach(row -> table.add(row.name, row.role, row.expires, row.state, row.file));
+      Table table = new Table("NAME", "ROLE", "EXPIRES", "STATE", "FILE", "LIMITS");
+      rows.forEach(
+          row ->
+              table.add(
+                  row.name,
+                  row.role,
+                  row.expires,
+                  row.state,
+                  row.file,
+                  String.join(" ", new Limits(row.dictionaries, row.noDecode).units())));
       printer.print(rows, table.toString());
       return Exit.DONE;
     }
@@ -105,9 +124,20 @@ final class CredentialCommand {
     @Option(names = "--role", required = true, description = "${COMPLETION-CANDIDATES}.")
     Role role = Role.READ;
 
+    @Option(
+        names = "--dictionary",
+        paramLabel = "DICT",
+        description = "Let it use only this dictionary. It may be repeated.")
+    List<String> dictionaries = new ArrayList<>();
+
+    @Option(names = "--no-decode", description = "Let it neither decode nor export.")
+    boolean noDecode;
+
     @Override
     public Integer call() throws IOException {
-      return print(List.of(row(folder().issue(name, role, hosts, life()), false)));
+      dictionaries.forEach(DictionarySpec::checkName);
+      Limits limits = new Limits(dictionaries, noDecode);
+      return print(List.of(row(folder().issue(name, role, limits, hosts, life()), false)));
     }
   }
 

@@ -19,13 +19,15 @@ final class ListCommand extends ClientCommand {
       long size,
       long strings,
       @Nullable String changed,
+      @Nullable String backedUp,
       int shards,
       int replicas) {}
 
   @Override
   void run(Permacode permacode) {
     List<Row> rows = cluster.firstAnswer(permacode::list).stream().map(ListCommand::row).toList();
-    Table table = new Table("DICTIONARY", "STATE", "VERSION", "STRINGS", "CHANGED", "IDENTITY");
+    Table table =
+        new Table("DICTIONARY", "STATE", "VERSION", "STRINGS", "CHANGED", "BACKUP", "IDENTITY");
     for (Row row : rows) {
       table.add(
           row.dictionary(),
@@ -33,6 +35,7 @@ final class ListCommand extends ClientCommand {
           row.version(),
           row.strings(),
           Objects.toString(row.changed(), "-"),
+          Objects.toString(row.backedUp(), "-"),
           row.identity());
     }
     printer.print(rows, table.toString());
@@ -47,6 +50,7 @@ final class ListCommand extends ClientCommand {
         it.size(),
         it.strings(),
         Times.instant(it.changedMillis()),
+        Times.instant(it.backedUpMillis()),
         it.shards(),
         it.replicas());
   }

@@ -4,9 +4,11 @@ import static dev.permacode.gateway.RawFlight.batch;
 import static dev.permacode.gateway.RawFlight.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.permacode.authority.CredentialFolder;
 import dev.permacode.core.security.Credential;
+import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.Role;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -66,6 +69,37 @@ final class CallersRightsTest {
           .isIn(Status.Code.PERMISSION_DENIED, Status.Code.UNAVAILABLE);
     }
     assertThat(cli.run("versions", "expiring", "--json").json()).hasSize(1);
+  }
+
+  @Test
+  void aCredentialsLimitsHoldOnBothPorts() throws Exception {
+    cli.run("create", "ours", "--replicas", 1).succeeded();
+    credentials.issue(
+        "team", Role.LOAD, new Limits(List.of("ours"), true), List.of(), Duration.ofDays(1));
+    credentials.issue(
+        "blind", Role.READ, new Limits(List.of(), true), List.of(), Duration.ofDays(1));
+
+    assertThat(json("team", "encode", "\"values\": [\"7\"]"))
+        .contains("only for these")
+        .endsWith("403");
+    assertThat(json("blind", "decode", "\"codes\": [1]")).contains("--no-decode").endsWith("403");
+    try (RawFlight flight = flightAs("team")) {
+      BiFunction<String, String, Status.Code> call =
+          (op, dictionary) ->
+              assertDoesNotThrow(
+                      () ->
+                          flight.call(
+                              List.of(
+                                  command(
+                                      "{\"op\": \"%s\", \"dictionary\": \"%s\"}"
+                                          .formatted(op, dictionary)),
+                                  batch("ann"),
+                                  RawFlight.commit())))
+                  .getCode();
+      assertThat(call.apply("load", "ours")).isEqualTo(Status.Code.OK);
+      assertThat(call.apply("load", "bytes")).isEqualTo(Status.Code.PERMISSION_DENIED);
+      assertThat(call.apply("decode", "ours")).isEqualTo(Status.Code.PERMISSION_DENIED);
+    }
   }
 
   @Test

@@ -37,6 +37,10 @@ public interface Caller {
     return Optional.empty();
   }
 
+  default Limits limits() {
+    return identity().map(Identity::limits).orElse(Limits.NONE);
+  }
+
   /** Whether its connection has closed, or it has given up an answer that was reserved. */
   boolean isGone();
 

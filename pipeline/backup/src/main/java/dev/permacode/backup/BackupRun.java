@@ -97,6 +97,7 @@ public final class BackupRun {
         || !Arrays.equals(rules, Frame.encode(RuleRecord.class, last.get().rules()))) {
       write(last, Frame.decode(RuleRecord.class, rules, "A rule"), head, versions, watcher);
     }
+    context.ask(new CatalogRequest.NoteBackup(spec.id()));
     return Summary.of(spec, head, strings.get(), bytes.get());
   }
 
@@ -188,7 +189,7 @@ public final class BackupRun {
             return block;
           }
         } catch (PermacodeException e) {
-          if (e.kind() == Kind.NOT_FOUND) {
+          if (e.kind() == Kind.NOT_FOUND || e.kind() == Kind.DENIED) {
             throw e;
           }
           failedNodes.add(node);

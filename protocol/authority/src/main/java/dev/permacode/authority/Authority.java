@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Credential;
+import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.Pem;
 import dev.permacode.core.security.Role;
 import java.io.IOException;
@@ -113,7 +114,14 @@ public final class Authority {
 
   /** {@code hosts} are the names by which browsers and other stock clients reach a node. */
   public Credential issue(String name, Role role, List<String> hosts, Instant expires) {
-    if (role != Role.NODE && !hosts.isEmpty()) {
+    return issue(name, role, Limits.NONE, hosts, expires);
+  }
+
+  public Credential issue(
+      String name, Role role, Limits limits, List<String> hosts, Instant expires) {
+    if (role == Role.NODE && !limits.equals(Limits.NONE)) {
+      throw PermacodeException.invalid("A node's credential can't be limited.");
+    } else if (role != Role.NODE && !hosts.isEmpty()) {
       throw PermacodeException.invalid("Only a node's credential names hosts.");
     }
     GeneralName[] hostNames =
@@ -121,8 +129,9 @@ public final class Authority {
             .distinct()
             .map(Authority::hostName)
             .toArray(GeneralName[]::new);
-    X500Name subject =
-        new X500NameBuilder().addRDN(BCStyle.OU, role.toString()).addRDN(BCStyle.CN, name).build();
+    X500NameBuilder units = new X500NameBuilder().addRDN(BCStyle.OU, role.toString());
+    limits.units().forEach(unit -> units.addRDN(BCStyle.OU, unit));
+    X500Name subject = units.addRDN(BCStyle.CN, name).build();
     Instant end = Collections.min(List.of(expires, certificate.getNotAfter().toInstant()));
     return surely(
         () -> {

@@ -8,6 +8,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.Identity;
+import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.Pem;
 import dev.permacode.core.security.Role;
 import java.io.IOException;
@@ -103,6 +104,11 @@ public final class CredentialFolder {
 
   public Identity issue(String name, Role role, List<String> hosts, Duration life)
       throws IOException {
+    return issue(name, role, Limits.NONE, hosts, life);
+  }
+
+  public Identity issue(String name, Role role, Limits limits, List<String> hosts, Duration life)
+      throws IOException {
     Authority authority = authority();
     try (FileChannel lock = openLock()) {
       lock.lock();
@@ -112,7 +118,7 @@ public final class CredentialFolder {
             "There is already a credential called '%s'. Give another name, such as '%s-2'."
                 .formatted(name, name));
       }
-      Credential credential = authority.issue(name, role, hosts, Instant.now().plus(life));
+      Credential credential = authority.issue(name, role, limits, hosts, Instant.now().plus(life));
       save(credential, withdrawals(authority));
       return credential.identity();
     }

@@ -27,4 +27,5 @@ public record CatalogSnapshot(
     @Tag(55) List<RuleRecord> rules,
     @Tag(31) StoredPosition lastResumeAt,
     @Tag(400) List<Hold> holds,
-    @Tag(600) List<UnfinishedRestore> restores) {}
+    @Tag(600) List<UnfinishedRestore> restores,
+    @Tag(601) List<LastBackup> backups) {}

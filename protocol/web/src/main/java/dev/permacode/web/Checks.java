@@ -1,6 +1,7 @@
 package dev.permacode.web;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.Role;
 import java.io.IOException;
 import java.util.List;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes that supervisors and load balancers poll. */
 public final class Checks {
-  private static final String HEALTH = "/health";
+  static final String HEALTH = "/health";
   private static final String READY = "/ready";
 
   private Checks() {}
@@ -35,7 +36,7 @@ public final class Checks {
 
   private static int statusOf(Route check) throws IOException {
     try {
-      return check.handler().answer(new byte[0]).status();
+      return check.handler().answer(new WebRequest(new byte[0], Limits.NONE)).status();
     } catch (PermacodeException e) {
       return WebResponse.statusOf(e.kind());
     }

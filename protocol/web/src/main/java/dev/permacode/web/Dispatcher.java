@@ -5,6 +5,8 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsExchange;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.security.Identity;
+import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import java.io.IOException;
@@ -13,7 +15,9 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each request, and takes it to its route. */
@@ -61,6 +65,11 @@ final class Dispatcher implements HttpHandler {
     security.checkUser(exchange.getLocalAddress(), exchange.getRemoteAddress());
     guard.checkOrigin(method, exchange.getRequestHeaders());
     Route route = routeFor(exchange);
+    if (isProbe(exchange, method)) {
+      exchange.getResponseHeaders().set("Connection", "close");
+      send(exchange, WebResponse.text(200, ""));
+      return;
+    }
     Role caller = roleOf(exchange);
     if (route == null) {
       String paths = String.join(", ", routes.keySet());
@@ -98,11 +107,26 @@ final class Dispatcher implements HttpHandler {
     return Checks.underAnyName(route).orElseThrow(SiteGuard::unknownName);
   }
 
+  /** Kubernetes can show no certificate, and learns only that the process answers. */
+  private static boolean isProbe(HttpExchange exchange, String method) {
+    if (!(exchange instanceof HttpsExchange tls
+        && method.equals("GET")
+        && Checks.HEALTH.equals(exchange.getRequestURI().getPath()))) {
+      return false;
+    }
+    try {
+      return tls.getSSLSession().getPeerCertificates().length == 0;
+    } catch (SSLPeerUnverifiedException none) {
+      return true;
+    }
+  }
+
+  private Optional<Identity> identityOf(HttpExchange exchange) {
+    return security.credential().map(own -> own.admit(((HttpsExchange) exchange).getSSLSession()));
+  }
+
   private Role roleOf(HttpExchange exchange) {
-    return security
-        .credential()
-        .map(own -> own.admit(((HttpsExchange) exchange).getSSLSession()).role())
-        .orElse(Role.NODE);
+    return identityOf(exchange).map(Identity::role).orElse(Role.NODE);
   }
 
   /** Answers, unless the body is too large. */
@@ -123,7 +147,10 @@ final class Dispatcher implements HttpHandler {
     byte[] body = exchange.getRequestBody().readNBytes(route.maxBodyBytes() + 1);
     // The credential may have expired while the request waited, or its body came.
     roleOf(exchange).require(route.role());
-    return body.length > route.maxBodyBytes() ? null : workers.answer(route, body);
+    Limits limits = identityOf(exchange).map(Identity::limits).orElse(Limits.NONE);
+    return body.length > route.maxBodyBytes()
+        ? null
+        : workers.answer(route, new WebRequest(body, limits));
   }
 
   private static void refuse(HttpExchange exchange, int status, Kind kind, String why)

@@ -9,7 +9,7 @@ public record Route(
   /** It may block. A {@code PermacodeException} becomes a status and its sentence. */
   @FunctionalInterface
   public interface Handler {
-    WebResponse answer(byte[] body) throws IOException;
+    WebResponse answer(WebRequest request) throws IOException;
   }
 
   /** It must change nothing, since a link on any site can lead a browser here. */

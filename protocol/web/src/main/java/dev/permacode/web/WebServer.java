@@ -126,7 +126,8 @@ public final class WebServer implements AutoCloseable {
           public void configure(HttpsParameters parameters) {
             SSLParameters tls = context.getDefaultSSLParameters();
             tls.setProtocols(new String[] {Credential.PROTOCOL});
-            tls.setNeedClientAuth(true);
+            // The dispatcher refuses a caller that has none, but for a liveness probe.
+            tls.setWantClientAuth(true);
             parameters.setSSLParameters(tls);
           }
         });

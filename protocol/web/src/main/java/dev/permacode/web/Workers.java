@@ -52,7 +52,7 @@ final class Workers implements Executor {
   }
 
   /** Keeps this thread from making way while it does the server's own work. */
-  WebResponse answer(Route route, byte[] body) throws IOException {
+  WebResponse answer(Route route, WebRequest request) throws IOException {
     synchronized (this) {
       if (!waiting.remove(Thread.currentThread())) {
         throw PermacodeException.unavailable("Too many requests are open.");
@@ -60,7 +60,7 @@ final class Workers implements Executor {
       working++;
     }
     try {
-      return route.handler().answer(body);
+      return route.handler().answer(request);
     } finally {
       synchronized (this) {
         working--;

@@ -48,9 +48,9 @@ class WebServerTest {
               "/load",
               Role.LOAD,
               4,
-              body -> {
+              request -> {
                 loads.incrementAndGet();
-                return WebResponse.json(body);
+                return WebResponse.json(request.body());
               }));
 
   private WebServer start(PortSecurity security) {
@@ -215,8 +215,16 @@ class WebServerTest {
       assertThat(ask(as(leaked), server, "GET /d/a", "", HOST)).contains(" 403 ", "withdrawn");
       assertThat(ask(loader, server, "POST /load", "1", HOST, JSON, "Origin: https://b.example"))
           .contains(" 403 ");
-      for (SocketFactory refused :
-          List.of(PLAIN, nameless.getSocketFactory(), as(stranger), as(expired))) {
+      SocketFactory probe = nameless.getSocketFactory();
+      assertThat(ask(probe, server, "GET /health", "", HOST))
+          .contains(" 200 ")
+          .doesNotContain("running");
+      for (String request : List.of("POST /load", "GET /d/a", "GET /none")) {
+        assertThat(ask(probe, server, request, "1", HOST, JSON))
+            .contains(" 403 ")
+            .doesNotContain("/health");
+      }
+      for (SocketFactory refused : List.of(PLAIN, as(stranger), as(expired))) {
         assertThat(ask(refused, server, "POST /load", "1", HOST, JSON)).doesNotContain("HTTP");
       }
       assertThat(loads).hasValue(0);

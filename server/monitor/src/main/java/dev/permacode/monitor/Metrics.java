@@ -174,6 +174,14 @@ final class Metrics {
         "The newest version.",
         byName(largest, DictionaryStatus::version));
     page.gauge(
+        "permacode_dictionary_changed_timestamp_seconds",
+        "When the newest version was committed, or 0.",
+        byName(largest, each -> each.changedMillis() / 1e3));
+    page.gauge(
+        "permacode_dictionary_backup_timestamp_seconds",
+        "When the last backup finished, or 0.",
+        byName(largest, each -> each.backedUpMillis() / 1e3));
+    page.gauge(
         "permacode_dictionary_skew_ratio",
         "Strings in the largest shard, over the mean.",
         byName(largest, each -> each.largestShard() / Math.max(1.0, (double) each.meanShard())));

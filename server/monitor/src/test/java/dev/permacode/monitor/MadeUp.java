@@ -107,6 +107,8 @@ record MadeUp(int nodes, int dictionaries, boolean degraded) {
         degraded ? 320 : 0,
         degraded ? 700 - 300 * (number % 3) : 0,
         degraded ? 1100 + 300 * (number % 3) : 0,
-        sizes);
+        sizes,
+        0,
+        0);
   }
 }

@@ -32,7 +32,8 @@ final class CatalogPlants {
               "test LatestTest aLeaderThatWasReplacedInItsSleepDoesNotAnswer",
               new Edit(
                   "server.leader.Leader",
-                  "office.barrier(); catalog.requireNamed(dictionary,", "catalog.requireNamed(dictionary,")),
+                  "office.barrier(); catalog.requireNamed(dictionary,",
+                  "catalog.requireNamed(dictionary,")),
           new Plant(
               "the word on one dictionary opens all after lost disks",
               "test OldCatalogTest theWordOnOneDictionaryOpensNoOther",

@@ -14,6 +14,7 @@ import dev.permacode.core.env.Meter;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.Role;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
@@ -44,7 +45,7 @@ public final class BulkCalls {
     this.lanes = budget.lanes(scheduler.parallelism());
   }
 
-  void answer(Exchange exchange, Role caller) {
+  void answer(Exchange exchange, Role caller, Limits limits) {
     Fields fields = new Fields(exchange.command());
     String op = fields.requiredText("op");
     Runnable call =
@@ -59,6 +60,7 @@ public final class BulkCalls {
               throw PermacodeException.invalid(
                   "\"op\" must be \"load\", \"encode\" or \"decode\".");
         };
+    fields.within(limits, op);
     meter.measure(
         "flight_" + op,
         () -> {

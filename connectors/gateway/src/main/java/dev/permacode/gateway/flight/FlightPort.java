@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.permacode.core.security.Credential;
+import dev.permacode.core.security.Identity;
+import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.gateway.Settings;
@@ -30,6 +32,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.apache.arrow.flight.impl.Flight.FlightData;
@@ -113,7 +116,7 @@ public final class FlightPort implements AutoCloseable {
 
   private Status serve(ServerCall<?, ?> call, Exchange exchange, CallEnd end) {
     try {
-      Role caller = roleOf(call);
+      Optional<Identity> caller = identityOf(call);
       try (Gate.Pass turn = end.enter(turns)) {
         Status status = answer(exchange, caller);
         boolean keepsTurn = !turn.tradeForRoom(exchange.finish());
@@ -126,9 +129,13 @@ public final class FlightPort implements AutoCloseable {
     }
   }
 
-  private Status answer(Exchange exchange, Role caller) {
+  /** Every role may read. Without TLS, whoever is let in may also load. */
+  private Status answer(Exchange exchange, Optional<Identity> caller) {
     try {
-      calls.answer(exchange, caller);
+      calls.answer(
+          exchange,
+          caller.map(Identity::role).orElse(Role.LOAD),
+          caller.map(Identity::limits).orElse(Limits.NONE));
       return Status.OK;
     } catch (RuntimeException | Error e) {
       return Statuses.of(e);
@@ -138,12 +145,11 @@ public final class FlightPort implements AutoCloseable {
   /** A call may last longer than its caller's credential. */
   private void checkDates(ServerCall<?, ?> call) {
     if (settings.security().credential().isPresent()) {
-      roleOf(call);
+      identityOf(call);
     }
   }
 
-  /** Every role may read. Without TLS, whoever is let in may also load. */
-  private Role roleOf(ServerCall<?, ?> call) {
+  private Optional<Identity> identityOf(ServerCall<?, ?> call) {
     settings
         .security()
         .checkUser(
@@ -155,10 +161,8 @@ public final class FlightPort implements AutoCloseable {
         .map(
             own ->
                 own.admit(
-                        Objects.requireNonNull(
-                            call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)))
-                    .role())
-        .orElse(Role.LOAD);
+                    Objects.requireNonNull(
+                        call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION))));
   }
 
   public void refuseNewCalls() {

@@ -50,7 +50,10 @@ public final class JsonCalls {
         "/v1/" + op,
         role,
         CallBudget.JSON_BYTES,
-        body -> meter.measure("json_" + op, () -> line(call.apply(new Fields(body)))));
+        request ->
+            meter.measure(
+                "json_" + op,
+                () -> line(call.apply(new Fields(request.body()).within(request.limits(), op)))));
   }
 
   private static WebResponse line(Map<String, Object> answer) {

@@ -1,6 +1,7 @@
 package dev.permacode.gateway.service;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.security.Limits;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.Utf8;
 import java.util.LinkedHashSet;
@@ -97,5 +98,14 @@ public final class Fields {
 
   private static PermacodeException absent(String name) {
     return PermacodeException.invalid("The request needs the field \"" + name + "\".");
+  }
+
+  /** The gateway asks the cluster as a node, so only this holds a caller to its limits. */
+  public Fields within(Limits limits, String op) {
+    limits.requireDictionary(requiredText("dictionary"));
+    if (op.equals("decode")) {
+      limits.requireDecoding();
+    }
+    return this;
   }
 }

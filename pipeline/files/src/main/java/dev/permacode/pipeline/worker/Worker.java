@@ -120,7 +120,9 @@ public final class Worker implements AutoCloseable {
     try {
       // Even a job that only decodes can replace files.
       caller.role().require(Role.LOAD);
-      return answer(Messages.decode(Call.class, message));
+      Call call = Messages.decode(Call.class, message);
+      call.request().checkAgainst(caller.limits());
+      return answer(call);
     } catch (PermacodeException e) {
       return new WorkerReply.Failure(e.kind(), e.getMessage());
     } catch (UsageException e) {

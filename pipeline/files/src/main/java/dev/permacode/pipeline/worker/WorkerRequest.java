@@ -3,6 +3,7 @@ package dev.permacode.pipeline.worker;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.security.Limits;
 import dev.permacode.core.values.Reading;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input.Layout;
@@ -26,6 +27,23 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @SuppressWarnings("UnusedTypeParameter") // It types the answer in Team.
 sealed interface WorkerRequest<R extends WorkerReply> {
+  /** A worker asks the cluster as a node, so only this holds a caller to its limits. */
+  default void checkAgainst(Limits limits) {
+    List<Batch.Subject> targets =
+        switch (this) {
+          case Deliver it -> it.batch().targets();
+          case WriteCodes it -> it.batch().targets();
+          case Encode it -> it.batch().targets();
+          case Decode it -> {
+            limits.requireDecoding();
+            yield it.batch().targets();
+          }
+          case ReadOwn it -> it.targets();
+          case Join _, End _, Cancel _, InvalidRows _, FinishOwn _ -> List.of();
+        };
+    targets.forEach(target -> limits.requireDictionary(target.dictionary()));
+  }
+
   /** Takes a place for the job, or keeps it. A job that stops asking is ended. */
   record Join(Duration timeout) implements WorkerRequest<WorkerReply.Joined> {}
 

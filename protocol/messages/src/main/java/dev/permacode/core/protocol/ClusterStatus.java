@@ -166,7 +166,9 @@ public record ClusterStatus(
       @Tag(12) int replicasMoving,
       @Tag(13) int replicasMoved,
       @Tag(14) int replicasToMove,
-      @Tag(15) long[] recentSizes) {}
+      @Tag(15) long[] recentSizes,
+      @Tag(600) long changedMillis,
+      @Tag(601) long backedUpMillis) {}
 
   /** A worker stays on the list, up or down, until it is drained. */
   public record WorkerStatus(

@@ -12,6 +12,7 @@ import java.util.Locale;
  * @param formerNames oldest first
  * @param size its highest code
  * @param changedMillis when its newest version was committed, since 1970; or 0 if that is unknown
+ * @param backedUpMillis when its last backup finished, or 0
  */
 public record DictionaryInfo(
     @Tag(1) long id,
@@ -24,7 +25,8 @@ public record DictionaryInfo(
     @Tag(8) long strings,
     @Tag(9) long changedMillis,
     @Tag(10) int shards,
-    @Tag(11) int replicas) {
+    @Tag(11) int replicas,
+    @Tag(12) long backedUpMillis) {
   public enum State {
     @Tag(0)
     OPEN,

@@ -45,7 +45,7 @@ public record DictionarySpec(
     this(id, name, seed, shards, replicas, hashBits, firstCode, id, List.of());
   }
 
-  static void checkName(String name) {
+  public static void checkName(String name) {
     require(
         NAME.matcher(name).matches(),
         "A dictionary's name is 1 to 128 letters, digits, '_', '-' or '.', and can't start with"

@@ -91,9 +91,10 @@ public final class Facts {
         lineage.head().version(),
         lineage.head().size(),
         lineage.count(spec),
-        catalog.read(spec.id(), VersionLog::changedMillis),
+        catalog.changedMillis(spec.id()),
         spec.shards(),
-        spec.replicas());
+        spec.replicas(),
+        catalog.backedUpMillis(spec.id()));
   }
 
   private DictionaryInfo.State stateOf(long dictionary) {

@@ -6,6 +6,7 @@ import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.TestCluster;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,6 +57,69 @@ final class BackupsTest extends Workbench {
           .isEqualTo(Long.toString(first.stream().distinct().count() + 1));
       run("decode", "load-3", "--out", "wrong").failed(1, "different histories");
     }
+  }
+
+  @Test
+  void aFirmMovesInLosesItsClusterAndStillCountsExactly() throws Exception {
+    String secret = "Zoe~Quixote";
+    write("old/pairs.csv", "id,id_code\nann,3\n" + secret + ",1\nbob,2\n");
+    try (TestCluster first = TestCluster.of(3)) {
+      create(first, new Model(), "--shards", 4);
+      run("import", "old", "--column", "id", "--code-column", "id_code").succeeded();
+      run("mark", "old", "--column", "id", "--out", "coded/sunday").succeeded();
+      cli.run("bitmap", "coded/sunday", "--column", "id_code", "--out", "bits/sunday").succeeded();
+      run("resume").succeeded();
+      loadDay("monday", "bob", "cy", secret);
+      run("backup", "--to", "b").succeeded();
+      assertThat(bytesOf("b")).contains(secret);
+      run("erase", write("gone.txt", List.of(secret)), "--confirm", dictionary).succeeded();
+      run("backup", "--to", "b").succeeded();
+      assertThat(bytesOf("b")).doesNotContain(secret);
+      loadDay("tuesday", "cy", "dee", "eve");
+    }
+    try (TestCluster second = TestCluster.of(3)) {
+      cli = second.cli(folder);
+      run("restore", "--from", "b", "--version", 1).succeeded();
+      assertThat(run("decode", write("codes.txt", "1\n2\n"), "--out", "-").succeeded().out())
+          .isEqualTo("\nbob\n");
+      run("drop", "--confirm", dictionary).succeeded();
+
+      run("restore", "--from", "b").succeeded();
+      run("import", "coded/tuesday", "--column", "id", "--code-column", "id_code").succeeded();
+      run("resume").succeeded();
+      loadDay("wednesday", "eve", "fay", "ann", secret);
+      cli.run("count", "bits").failed(1, "different histories");
+      run("mark", "coded/tuesday", "--column", "id", "--out", "again").succeeded();
+      cli.run("bitmap", "again", "--column", "id_code", "--out", "tuesday").succeeded();
+
+      assertThat(
+              cli.run("count", "bits/sunday", "bits/monday", "tuesday", "bits/wednesday")
+                  .succeeded()
+                  .out())
+          .isEqualTo("7\n");
+      assertThat(run("decode", "codes.txt", "--out", "-").succeeded().out()).isEqualTo("\nbob\n");
+    }
+  }
+
+  private void loadDay(String day, String... ids) throws Exception {
+    run(
+            "load",
+            write(day + ".csv", "id\n" + String.join("\n", ids) + "\n"),
+            "--column",
+            "id",
+            "--out",
+            "coded/" + day)
+        .succeeded();
+    cli.run("bitmap", "coded/" + day, "--column", "id_code", "--out", "bits/" + day).succeeded();
+  }
+
+  private String bytesOf(String backup) throws Exception {
+    StringBuilder all = new StringBuilder();
+    for (String file : filesIn(backup)) {
+      all.append(
+          Files.readString(folder.resolve(backup).resolve(file), StandardCharsets.ISO_8859_1));
+    }
+    return all.toString();
   }
 
   @Test

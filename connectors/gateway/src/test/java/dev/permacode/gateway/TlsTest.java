@@ -66,7 +66,9 @@ final class TlsTest {
     create("json");
     byte[] ann = "{\"dictionary\": \"json\", \"values\": [\"ann\"]}".getBytes(UTF_8);
     List<Object> trust = List.of("--cacert", pem("read"));
-    assertThat(gateway.curl("load", ann, trust).status()).isNotZero();
+    assertThat(gateway.curl("load", ann, trust).out())
+        .contains("needs a credential")
+        .endsWith("403");
     assertThat(gateway.curl("load", ann, trust, "--cert", foreign).status()).isNotZero();
     assertThat(gateway.curl("load", ann, trust, "--cert", pem("read")).out()).endsWith("403");
     assertThat(gateway.curl("load", ann, trust, "--cert", pem("stolen")).out()).endsWith("403");

@@ -67,9 +67,7 @@ public final class Backup {
       throw new PermacodeException(Kind.NOT_FOUND, from + " has no finished backup.");
     }
     List<BackupManifest> runs = new ArrayList<>();
-    for (int run = folder.lastRun();
-        runs.isEmpty() || runs.getLast().versions().size() < runs.getLast().head().version();
-        run--) {
+    for (int run = folder.lastRun(); runs.isEmpty() || run >= runs.getFirst().firstRun(); run--) {
       runs.add(folder.manifest(run));
     }
     return new Backup(folder, runs.reversed(), version);

@@ -7,6 +7,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.records.BackupManifest;
 import dev.permacode.records.Frame;
 import dev.permacode.store.Audience;
+import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,8 +72,8 @@ final class BackupFolder {
     return own.matches() ? Integer.parseInt(own.group(1)) : 0;
   }
 
-  long fileCount() {
-    return names.stream().filter(name -> runOf(name) > 0).count();
+  long filesFrom(int run) {
+    return names.stream().filter(name -> runOf(name) >= run).count();
   }
 
   private static String nameOf(int run, String ending) {
@@ -148,12 +149,15 @@ final class BackupFolder {
     return isNew || Arrays.equals(frame, Frame.encode(BackupManifest.class, manifest(run)));
   }
 
-  /** Deletes what other tries at that run have left, none of which can finish now. */
+  /** Deletes the runs that it has replaced, and what other tries at it have left. */
   void deleteLeftovers(int run, BackupManifest finished) {
     Set<String> kept =
         finished.parts().stream().map(BackupManifest.Part::name).collect(Collectors.toSet());
     for (String name : names) {
-      if (runOf(name) == run && name.endsWith(PART) && !kept.contains(name)) {
+      if ((runOf(name) == run && name.endsWith(PART) && !kept.contains(name))
+          || (runOf(name) > 0 && runOf(name) < finished.firstRun())
+          // A run that was killed may have left an erased value in it.
+          || (run == finished.firstRun() && run > 1 && name.startsWith(LocalFile.TEMPORARY))) {
         access(
             () -> {
               folder.resolve(name).delete();

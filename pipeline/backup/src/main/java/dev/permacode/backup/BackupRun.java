@@ -22,6 +22,7 @@ import dev.permacode.records.RuleRecord;
 import dev.permacode.records.StoredHead;
 import dev.permacode.records.StoredSpec;
 import dev.permacode.records.VersionRecord;
+import dev.permacode.storage.Erased;
 import dev.permacode.store.Location;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +46,13 @@ public final class BackupRun {
   private static final int MOST_THREADS = 32;
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration PAUSE = Duration.ofMillis(200);
+
+  private record Records(RuleRecord rules, List<VersionRecord> versions) {
+    boolean hasOtherRules(BackupManifest last) {
+      return !Arrays.equals(
+          Frame.encode(RuleRecord.class, rules), Frame.encode(RuleRecord.class, last.rules()));
+    }
+  }
 
   private final ClientContext context;
   private final ShardMap shardMap;
@@ -56,6 +65,8 @@ public final class BackupRun {
 
   /** They are asked last, so that a dead one doesn't cost each block a timeout. */
   private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
+
+  private volatile Erased erased = Erased.NONE;
 
   private BackupRun(ShardMap shardMap, BackupFolder folder) {
     this.context = shardMap.context;
@@ -81,24 +92,28 @@ public final class BackupRun {
     last.ifPresent(it -> requireExtensible(it, history));
     last.ifPresent(it -> folder.deleteLeftovers(run - 1, it));
 
-    long first = last.map(it -> it.head().version()).orElse(0L) + 1;
-    List<VersionRecord> versions = new ArrayList<>();
-    byte[] rules;
-    do {
-      Reply.Records page =
-          context.ask(new CatalogRequest.ReadRecords(spec.id(), first + versions.size(), head));
-      page.versions()
-          .forEach(it -> versions.add(Frame.decode(VersionRecord.class, it, "A version")));
-      rules = page.rules();
-    } while (first + versions.size() <= head.version());
-
-    if (last.isEmpty()
-        || !versions.isEmpty()
-        || !Arrays.equals(rules, Frame.encode(RuleRecord.class, last.get().rules()))) {
-      write(last, Frame.decode(RuleRecord.class, rules, "A rule"), head, versions, watcher);
+    Records news = recordsAfter(last.map(it -> it.head().version()).orElse(0L), head);
+    if (last.isPresent() && news.versions().stream().anyMatch(it -> it.erased().isPresent())) {
+      // A few thousand erased values are in nearly every file.
+      write(Optional.empty(), recordsAfter(0, head), head, watcher);
+    } else if (last.isEmpty() || !news.versions().isEmpty() || news.hasOtherRules(last.get())) {
+      write(last, news, head, watcher);
     }
     context.ask(new CatalogRequest.NoteBackup(spec.id()));
     return Summary.of(spec, head, strings.get(), bytes.get());
+  }
+
+  private Records recordsAfter(long version, Head head) {
+    List<VersionRecord> versions = new ArrayList<>();
+    Reply.Records page;
+    do {
+      page =
+          context.ask(
+              new CatalogRequest.ReadRecords(spec.id(), version + versions.size() + 1, head));
+      page.versions()
+          .forEach(it -> versions.add(Frame.decode(VersionRecord.class, it, "A version")));
+    } while (version + versions.size() < head.version());
+    return new Records(Frame.decode(RuleRecord.class, page.rules(), "A rule"), versions);
   }
 
   private void requireExtensible(BackupManifest last, Lineage history) {
@@ -110,18 +125,17 @@ public final class BackupRun {
       throw PermacodeException.invalid(
           "%s holds a version %d that '%s' lacks, so it is from another history. Keep it, and use another folder."
               .formatted(folder, last.head().version(), spec.name()));
-    } else if (folder.fileCount() < last.filesInAll()) {
+    } else if (folder.filesFrom(last.firstRun()) < last.filesInAll()) {
       throw folder.damaged("some of its files have gone. Use another folder");
     }
   }
 
-  private void write(
-      Optional<BackupManifest> last,
-      RuleRecord rules,
-      Head head,
-      List<VersionRecord> versions,
-      Watcher watcher) {
+  private void write(Optional<BackupManifest> last, Records records, Head head, Watcher watcher) {
     folder.claim();
+    List<VersionRecord> versions = records.versions();
+    versions.stream()
+        .flatMap(it -> it.erased().stream())
+        .forEach(places -> erased = erased.plus(places.shards(), places.positions()));
     List<Segments> shards = Segments.byShard(spec, versions);
     watcher.watch(strings::get, shards.stream().mapToLong(Segments::count).sum());
     long[] digests = last.map(BackupManifest::shardDigests).orElse(new long[spec.shards()]);
@@ -135,7 +149,14 @@ public final class BackupRun {
     long files = last.map(BackupManifest::filesInAll).orElse(0L) + parts.size() + 1;
     BackupManifest manifest =
         new BackupManifest(
-            StoredSpec.of(spec), rules, StoredHead.of(head), versions, digests, parts, files);
+            StoredSpec.of(spec),
+            records.rules(),
+            StoredHead.of(head),
+            versions,
+            digests,
+            parts,
+            files,
+            last.map(BackupManifest::firstRun).orElse(run));
     if (!folder.addManifest(run, manifest)) {
       throw new PermacodeException(
           Kind.EXISTS, "Another backup to " + folder + " has just finished. Run this again.");
@@ -185,7 +206,7 @@ public final class BackupRun {
               shardMap.call(node, request).await(PATIENCE.multipliedBy(round)).blocks().getFirst();
           unpacked.clear();
           PackedBlock.unpack(block, unpacked);
-          if (unpacked.count() > 0) {
+          if (unpacked.count() > 0 && hidesAllErased(request, unpacked)) {
             return block;
           }
         } catch (PermacodeException e) {
@@ -203,6 +224,19 @@ public final class BackupRun {
         "No running node has code %d, of shard %d of '%s'. %s"
             .formatted(request.firstCodes()[0], request.shard(), spec.name(), trouble)
             .strip());
+  }
+
+  /** A node may not have heard of an erasure yet. */
+  private boolean hidesAllErased(NodeRequest.Salvage request, Strings found) {
+    return erased.isEmpty()
+        || tombstonesIn(found)
+            == tombstonesIn(
+                erased.applyTo(
+                    found, spec.hash(), request.shard(), request.firstCodes(), request.counts()));
+  }
+
+  private static long tombstonesIn(Strings strings) {
+    return IntStream.range(0, strings.count()).filter(strings::isErased).count();
   }
 
   /** One thread's files. */

@@ -50,7 +50,7 @@ class PermissionsTest {
   private static final String ADMINISTERS =
       LOADS
           + " Create Alter Rename Drop PlanImport Erase CheckErased Drain Init GiveUp Resume Upgrade Verify ListFiles CheckFile"
-          + " ReadRecords BeginRestore ContinueRestore Salvage Feed";
+          + " ReadRecords NoteBackup BeginRestore ContinueRestore Salvage Feed";
 
   private static final Map<Class<?>, Object> PLAIN_VALUES =
       Map.of(

@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
  * so whoever writes a slab goes by one list from start to end.
  */
 public final class Erased {
-  static final Erased NONE = new Erased(Map.of());
+  public static final Erased NONE = new Erased(Map.of());
 
   private static final InShard NONE_IN_SHARD = InShard.of(LongStream.empty());
 
@@ -45,7 +45,7 @@ public final class Erased {
     this.byShard = byShard;
   }
 
-  Erased plus(int[] shards, long[] positions) {
+  public Erased plus(int[] shards, long[] positions) {
     Map<Integer, LongStream.Builder> more = new HashMap<>();
     for (int i = 0; i < shards.length; i++) {
       more.computeIfAbsent(shards[i], _ -> LongStream.builder()).add(positions[i]);
@@ -91,7 +91,8 @@ public final class Erased {
   /**
    * The first strings of some ranges of a shard's positions, with tombstones for the erased ones.
    */
-  Strings applyTo(Strings strings, KeyedHash hash, int shard, long[] firstPositions, int[] counts) {
+  public Strings applyTo(
+      Strings strings, KeyedHash hash, int shard, long[] firstPositions, int[] counts) {
     InShard some = in(shard);
     BitSet chosen = new BitSet();
     for (int range = 0, done = 0, step; done < strings.count(); range++, done += step) {

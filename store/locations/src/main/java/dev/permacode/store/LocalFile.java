@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * @param spelling as the user gave it, perhaps from another folder than this process's
  */
 public record LocalFile(Path path, Path spelling) implements Location {
+  /** How the name of a file starts while it is being created. */
+  public static final String TEMPORARY = ".permacode-";
+
   private static final Status LEADS_NOWHERE = new Status(Kind.OTHER, 0, Instant.EPOCH);
 
   public LocalFile(Path path) {
@@ -167,7 +170,7 @@ public record LocalFile(Path path, Path spelling) implements Location {
   }
 
   private static String temporaryName() {
-    return ".permacode-" + UUID.randomUUID();
+    return TEMPORARY + UUID.randomUUID();
   }
 
   @Override

@@ -80,7 +80,7 @@ caches_name() {
   if [[ $(<"$JAVA_HOME/release") =~ JAVA_RUNTIME_VERSION=\"([^\"/]+) ]]; then
     runtime=${BASH_REMATCH[1]}
   fi
-  echo "aot-$runtime-$HOSTTYPE-$(stat --format %Y "$1/permacode-cli.jar")"
+  echo "aot-$runtime-$HOSTTYPE-$(stat --format %s "$JAVA_HOME/lib/modules")-$(stat --format %Y "$1/permacode-cli.jar")"
 }
 
 # Sets caches to the folder of caches for PERMACODE_LIB. Those of a user who may not write to an

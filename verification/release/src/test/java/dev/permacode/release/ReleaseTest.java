@@ -90,7 +90,13 @@ final class ReleaseTest {
     assertThat(classSources(cli))
         .contains("dev.permacode.cli.Main source: shared objects file")
         .doesNotContain(Cli.CHECKOUT.toString());
-    assertThat(tool("find", home, "-perm", "/222")).isEmpty();
+    assertThat(tool("find", "-L", home, "-perm", "/222")).isEmpty();
+  }
+
+  @Test
+  void itRunsOnItsOwnJava() throws Exception {
+    assertThat(cli.with("PERMACODE_JAVA_OPTS", "-XshowSettings:properties").run("--version").err())
+        .contains("java.home = " + home + "/runtime-");
   }
 
   private static String classSources(Cli command) throws Exception {

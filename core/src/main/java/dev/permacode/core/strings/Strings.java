@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -155,12 +152,11 @@ public final class Strings {
       addNull();
       return;
     }
-    try {
-      ByteBuffer encoded = UTF_8.newEncoder().encode(CharBuffer.wrap(text));
-      add(encoded.array(), encoded.arrayOffset(), encoded.limit());
-    } catch (CharacterCodingException e) {
+    byte[] encoded = text.getBytes(UTF_8);
+    if (!new String(encoded, UTF_8).equals(text)) {
       throw PermacodeException.invalid("A value holds half of a UTF-16 surrogate pair.");
     }
+    add(encoded, 0, encoded.length);
   }
 
   public void addNull() {

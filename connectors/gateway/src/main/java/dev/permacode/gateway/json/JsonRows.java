@@ -55,7 +55,9 @@ final class JsonRows {
     long[] codes = new long[array.size()];
     for (int row = 0; row < codes.length; row++) {
       JsonNode code = array.get(row);
-      if (code.isString() || code.isIntegralNumber()) {
+      if (code.isInt() || code.isLong()) {
+        codes[row] = Rules.code(row, code.longValue());
+      } else if (code.isString() || code.isIntegralNumber()) {
         byte[] digits = code.asString().getBytes(StandardCharsets.UTF_8);
         codes[row] = Rules.code(row, Decimals.parseCode(digits, 0, digits.length));
       } else if (!code.isNull()) {

@@ -52,7 +52,7 @@ final class LauncherTest {
   @ParameterizedTest
   @CsvSource({
     "node --memory=96m, 56",
-    "node --memory=256m, 160",
+    "node --memory=256m, 144",
     "node --memory=1g, 448",
     "node --memory 2GiB, 704",
     "node --memory 40g, 10432",

@@ -89,7 +89,7 @@ final class NodeCommand implements Callable<Integer> {
   /** What the heap, the JVM and the buffers leave of the budget. */
   private long cacheBytes(long heap) {
     long budget = memory == null ? heap * DEFAULT_BUDGET_PER_HEAP : memory.mebibytes() << 20;
-    return Math.max(budget / 16, budget - heap - JVM_BYTES - budget / 12);
+    return Math.max(budget / 32, budget - heap - JVM_BYTES - budget / 12);
   }
 
   @Override

@@ -114,11 +114,11 @@ class Hours:
         if not self.options.cache:
             self.cluster.evict()
         self.cluster.cap_disks(kind != "fast")
-        before, due = self.cluster.usage(), fault
+        before, sockets, due = self.cluster.usage(), self.victim.sockets(), fault
 
         def fail_once_busy() -> None:
             nonlocal due
-            if due and (self.victim.usage() - before[-1]).floor(self.options.shrink) > 1:
+            if due and 2 * (self.victim.sockets() - sockets) >= self.options.writers:
                 self.victim.send(due)
                 due = None
 
@@ -129,8 +129,8 @@ class Hours:
         tally(self.loads.residue(number, *traffic))
         self.state.hours = number
         self.state.save()
-        if due:
-            raise CantRun("The load ended before the node had done enough to be stopped.")
+        if due or (fault and not outcome.strikes):
+            raise CantRun("The node had done its part before it could be stopped.")
         self.report.add(kind, outcome, used, strings["new" if kind == "new" else "returning"])
         if fault:
             self.victim.send(signal.SIGCONT)

@@ -76,6 +76,6 @@ class Loads:
                 if time.monotonic() - began > o.timeout:
                     raise Failed(f"A load took over {o.timeout} s.")
                 meanwhile()
-                time.sleep(0.05)
+                time.sleep(0.01)
         strikes = max(json.loads(out.read_text())["strikes"] for out, _ in logs)
         return Outcome(time.monotonic() - began, strikes, sum(os.times()[2:4]) - core_s)

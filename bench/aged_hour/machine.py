@@ -120,6 +120,11 @@ class Machine:
             except OSError:
                 return False
 
+    def sockets(self) -> int:
+        if not self.process:
+            return 0
+        return sum(path.is_socket() for path in Path(f"/proc/{self.process.pid}/fd").iterdir())
+
     def send(self, number: signal.Signals) -> None:
         """Reaps nothing, so a killed node's times can still be read."""
         if self.process and self.process.returncode is None:

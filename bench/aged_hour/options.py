@@ -13,7 +13,7 @@ KINDS = {
     "evicted": "other work has taken every node's page cache",
     "uneven": "as the first usual hour, but it has taken that of one node in eight",
     "new": "as evicted, with no returning strings",
-    "killed": "as the first usual hour, but the last node is killed after a second of disk work",
+    "killed": "as the first usual hour, but the last node is killed once half the writers call it",
     "frozen": "the same, but it is frozen until the load ends",
     "slow": "as the first usual hour, but the last node's disk is ten times slower",
     "restarted": "the first hour once all nodes have restarted and are ready",

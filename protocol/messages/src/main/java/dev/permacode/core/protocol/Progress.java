@@ -24,6 +24,15 @@ public record Progress(
     return new Progress(dictionary, head, lastAttempt, openAttempts, true, isRestoring);
   }
 
+  /** Whether the two are the same, with no attempt open. */
+  public boolean isQuietLike(Progress other) {
+    return head.equals(other.head)
+        && lastAttempt == other.lastAttempt
+        && inDoubt == other.inDoubt
+        && isRestoring == other.isRestoring
+        && openAttempts.length + other.openAttempts.length == 0;
+  }
+
   public boolean isClosedThrough(long attempt) {
     return attempt <= lastAttempt && Arrays.stream(openAttempts).allMatch(id -> id > attempt);
   }

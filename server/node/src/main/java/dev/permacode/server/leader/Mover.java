@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
+import dev.permacode.server.Activity;
 import dev.permacode.server.leader.MovePlan.Goal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,12 +43,14 @@ final class Mover {
   /** Counted in replicas, since the members last changed. */
   record Headway(int moved, int toMove) {}
 
+  final long dictionary;
+  final Activity activity;
+
   private final Office office;
   private final Pulses pulses;
   private final Loads loads;
   private final Outages outages;
   private final Placements placements;
-  private final long dictionary;
   private final Lull lull;
   private final Chase chase;
   private volatile @Nullable Target target;
@@ -70,6 +73,7 @@ final class Mover {
     this.outages = outages;
     this.placements = placements;
     this.dictionary = dictionary;
+    this.activity = new Activity(office.scheduler);
     this.lull = new Lull(office.scheduler);
     this.chase = new Chase(office.scheduler);
     this.laidOutIn = office.catalog.topology();
@@ -96,6 +100,10 @@ final class Mover {
       return;
     }
     Layout layout = topology.layout(dictionary);
+    if (!layout.moves().isEmpty()
+        || !Arrays.equals(layout.holders(), found.get().target.holders())) {
+      activity.note();
+    }
     int[] holders = found.get().reordered();
     int[] ring = found.get().target.ring();
     List<Move> moves = found.get().next(rescuing || anyRescuing);

@@ -3,6 +3,8 @@ package dev.permacode.server.leader;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Member;
+import dev.permacode.server.Activity;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +26,7 @@ final class Movers {
   private final WorkQueue queue;
   private final Map<Long, Mover> movers = new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<Boolean>> steps = new HashMap<>();
+  private List<Member> lastMembers = List.of();
 
   Movers(Office office, Pulses pulses, Loads loads, Duration repairAfter) {
     this.office = office;
@@ -44,7 +47,14 @@ final class Movers {
             .toList();
     List<Mover> all = open.stream().map(this::moverOf).toList();
     boolean wereRescuing = all.stream().anyMatch(Mover::isRescuing);
-    for (long dictionary : open) {
+    List<Member> members = office.catalog.topology().members();
+    if (!members.equals(lastMembers)
+        || members.stream().anyMatch(it -> !it.draining() && !outages.hasRoom(it.id()))) {
+      lastMembers = members;
+      all.forEach(mover -> mover.activity.note());
+    }
+    for (Mover mover : Activity.due(office.scheduler, all, it -> it.activity)) {
+      long dictionary = mover.dictionary;
       CompletableFuture<Boolean> last = steps.get(dictionary);
       if (last == null || (last.isDone() && office.scheduler.join(last))) {
         steps.put(dictionary, queue.submit(() -> step(dictionary, wereRescuing)));

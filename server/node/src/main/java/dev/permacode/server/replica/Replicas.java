@@ -5,6 +5,7 @@ import dev.permacode.core.env.Permits;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Reply.Sighting;
+import dev.permacode.server.Activity;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.PackFile;
 import java.util.Collection;
@@ -116,12 +117,21 @@ final class Replicas implements AutoCloseable {
     return open.values();
   }
 
+  /** Those that background work should look at now. */
+  List<Replica> due() {
+    return Activity.due(machine.scheduler(), allOpen(), replica -> replica.activity);
+  }
+
+  void noteActivity() {
+    allOpen().forEach(replica -> replica.activity.note());
+  }
+
   List<Holdings> holdings() {
     return allOpen().stream().map(replica -> replica.shards.holdings).toList();
   }
 
-  List<Holdings> writableHoldings() {
-    return allOpen().stream()
+  List<Holdings> writableHoldingsDue() {
+    return due().stream()
         .filter(replica -> !replica.provisional)
         .map(replica -> replica.shards.holdings)
         .toList();
@@ -137,8 +147,7 @@ final class Replicas implements AutoCloseable {
   void measureRoom() {
     long stored = holdings().stream().mapToLong(Holdings::bytes).sum();
     freeBytes = machine.disk().freeBytes();
-    long spare =
-        reserve.measure(freeBytes, stored, allOpen().stream().anyMatch(Replica::isReceiving));
+    long spare = reserve.measure(freeBytes, stored, due().stream().anyMatch(Replica::isReceiving));
     diskFull = spare < 0;
     space =
         new Reply.Space(

@@ -67,15 +67,16 @@ final class Scrub {
   /** Cheap enough for every second: checks the files that have vanished or changed their size. */
   void watch() {
     replicas.measureRoom();
+    List<Holdings> due = replicas.due().stream().map(replica -> replica.shards.holdings).toList();
     Chore.forEach(
         Stream.of(
                 records.stream().filter(RecordFile::hasVanished).map(Scrub::itemOf),
                 Stream.of(label()),
-                holdings().flatMap(each -> itemsOf(each, PackFile::hasChangedSize)))
+                due.stream().flatMap(each -> itemsOf(each, PackFile::hasChangedSize)))
             .flatMap(Function.identity())
             .toList(),
-        item -> item.check().apply(Scrub::atFullSpeed).ifPresent(Scrub::report));
-    holdings().forEach(log::noteIndexes);
+        item -> item.check().apply(Scrub::atFullSpeed).ifPresent(this::report));
+    due.forEach(log::noteIndexes);
     log.save(
         holdings()
             .flatMap(each -> each.files().stream())
@@ -106,14 +107,15 @@ final class Scrub {
   private Optional<String> check(Item item, LongConsumer pace) {
     Instant began = machine.scheduler().now();
     Optional<String> damage = item.check().apply(pace);
-    damage.ifPresent(Scrub::report);
+    damage.ifPresent(this::report);
     log.noteChecked(item.name(), began);
     return damage;
   }
 
   private static void atFullSpeed(long bytes) {}
 
-  private static void report(String damage) {
+  private void report(String damage) {
+    replicas.noteActivity();
     LOG.log(Level.WARNING, damage);
   }
 

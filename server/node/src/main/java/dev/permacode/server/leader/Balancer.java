@@ -2,9 +2,11 @@ package dev.permacode.server.leader;
 
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.protocol.Call;
+import dev.permacode.core.protocol.Member;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Routing;
+import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.protocol.Work;
 import dev.permacode.records.Attempt;
@@ -13,6 +15,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -125,11 +128,15 @@ final class Balancer {
 
   /** Does nothing if the node has had a strike since that routing. */
   void strike(int node, Routing seen, String why) {
-    if (roster.merge(seen.striking(node))) {
-      LOG.log(
-          Level.INFO,
-          "Load '%s' passes over %s. %s"
-              .formatted(attempt.loadId(), office.catalog.topology().member(node), why));
+    merge(seen.striking(node).strikes(), why);
+  }
+
+  void merge(Strikes strikes, String why) {
+    List<Member> members = office.catalog.topology().members();
+    for (int node : roster.merge(strikes)) {
+      // A writer may have its placement from before a restore.
+      Object name = node >= 0 && node < members.size() ? members.get(node) : "node " + node;
+      LOG.log(Level.INFO, "Load '%s' passes over %s. %s".formatted(attempt.loadId(), name, why));
     }
   }
 }

@@ -61,7 +61,6 @@ final class Roster {
       throw PermacodeException.invalid("The load has no part " + report.writer().part() + ".");
     }
     lastHeardNanos = scheduler.nanoTime();
-    strikes = strikes.merge(report.strikes());
     Heard current = byPart.get(report.writer().part());
     if (current != null && !supersedes(report, current, layout)) {
       hearSecondRun(report, current.report());
@@ -178,11 +177,11 @@ final class Roster {
     return new Routing(layout, strikes());
   }
 
-  /** Takes in a routing's strikes, and returns whether any was news. */
-  synchronized boolean merge(Routing other) {
-    long before = routing(other.layout()).digest();
-    strikes = strikes.merge(other.strikes());
-    return routing(other.layout()).digest() != before;
+  /** Returns the nodes whose strikes were news. */
+  synchronized int[] merge(Strikes others) {
+    int[] news = Arrays.stream(others.nodes()).filter(n -> others.of(n) > strikes.of(n)).toArray();
+    strikes = strikes.merge(others);
+    return news;
   }
 
   synchronized boolean isReading() {

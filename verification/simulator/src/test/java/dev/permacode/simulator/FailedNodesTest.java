@@ -243,6 +243,22 @@ class FailedNodesTest {
   }
 
   @Test
+  void aRescueWaitsForItsCopy() {
+    play(
+        5,
+        stage -> {
+          AtomicBoolean held = new AtomicBoolean(true);
+          stage.holdUpCopying(held);
+          stage.neighbours().forEach(Host::losePower);
+          stage.awaitMoves();
+          stage.pass(SOON);
+          assertThat(stage.layout().holders()).isEqualTo(stage.before.holders());
+          held.set(false);
+          assertThat(stage.loadsWithin(SOON.multipliedBy(2))).isTrue();
+        });
+  }
+
+  @Test
   void noReplicaIsRebuiltFromACopyThatLacksAConfirmedLoad() {
     play(
         5,

@@ -26,7 +26,7 @@ final class HealingPlants {
                   "long dictionary : open.stream().limit(1).toList()")),
           new Plant(
               "R9 a rescue doesn't wait for its copy",
-              "test FailedNodesTest aHolderThatReturnsCallsTheRescueOff",
+              "test FailedNodesTest aRescueWaitsForItsCopy",
               new Edit(
                   "server.leader.Mover",
                   "!health.isBehind(dictionary, move.shard())",

@@ -9,6 +9,18 @@ final class LoadPlants {
   static final List<Plant> ALL =
       List.of(
           new Plant(
+              "a node that is only late loses its work",
+              "test SlowDisksTest nodesThatAreOnlyLateKeepTheirWork",
+              new Edit("server.leader.Stragglers", "own - theirs >", "own >")),
+          new Plant(
+              "pieces that are searched together get each other's codes",
+              "test SlowDisksTest nodesThatAreOnlyLateKeepTheirWork",
+              new Edit("server.replica.GroupSearch", "piece.from, end)", "0, end - piece.from)")),
+          new Plant(
+              "R5 a piece is sent again with its hits in place of its misses",
+              "test SlowDisksTest stringsThatHaveCodesAreNotSentAgain",
+              new Edit("client.load.Misses", "codes[i] == Codes.NONE", "codes[i] != Codes.NONE")),
+          new Plant(
               "R2 a new string gets a code when it is offered",
               new Edit(
                   "server.replica.GroupSearch",

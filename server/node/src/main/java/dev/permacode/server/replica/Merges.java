@@ -5,9 +5,7 @@ import dev.permacode.storage.Compaction;
 import dev.permacode.storage.Holdings;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -20,20 +18,14 @@ final class Merges {
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
   private final Scheduler scheduler;
-  private final Supplier<List<Holdings>> dictionaries;
-  private final BooleanSupplier needsRoom;
+  private final Replicas replicas;
   private final LongConsumer pace;
   private final List<Lane> lanes;
   private volatile boolean stopped;
 
-  Merges(
-      Scheduler scheduler,
-      Supplier<List<Holdings>> dictionaries,
-      BooleanSupplier needsRoom,
-      LongConsumer pace) {
-    this.needsRoom = needsRoom;
+  Merges(Scheduler scheduler, Replicas replicas, LongConsumer pace) {
     this.scheduler = scheduler;
-    this.dictionaries = dictionaries;
+    this.replicas = replicas;
     this.pace = pace;
     this.lanes = LANE_BYTES.stream().map(Lane::new).toList();
   }
@@ -73,18 +65,19 @@ final class Merges {
     private void run() {
       do {
         hasMerged = false;
-        Chore.forEach(dictionaries.get(), this::mergeOnce);
+        Chore.forEach(replicas.writableHoldingsDue(), this::mergeOnce);
       } while (hasMerged);
     }
 
     private void mergeOnce(Holdings holdings) {
       Compaction merge =
-          isOpen() ? holdings.claimMerge(maxBytes, needsRoom.getAsBoolean()).orElse(null) : null;
+          isOpen() ? holdings.claimMerge(maxBytes, replicas.needsRoom()).orElse(null) : null;
       if (merge != null) {
         runningBytes = merge.bytes();
         try {
           merge.run(scheduler, pace);
           hasMerged = true;
+          replicas.ifOpen(holdings.spec().id()).ifPresent(replica -> replica.activity.note());
         } finally {
           runningBytes = 0;
         }

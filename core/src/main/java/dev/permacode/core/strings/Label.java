@@ -33,6 +33,11 @@ public record Label(long code, long skipped, long target, boolean erased) {
     into[at + 2] = target;
   }
 
+  /** The code of its string, which is at this position. */
+  public long codeAt(long position) {
+    return code == Codes.NONE ? position : code;
+  }
+
   public Label asErased() {
     return new Label(code, skipped, target, true);
   }

@@ -60,7 +60,7 @@ final class ChainCheck {
     long[] codes = finder.find(List.of(part), size, strings, hashes);
     for (int i = from; i < to; i++) {
       long rank = firstRank + i - from;
-      if (codes[i] != ranks.codeOf(rank)) {
+      if (codes[i] != strings.label(i).codeAt(ranks.codeOf(rank))) {
         misencodedRank = rank;
       }
     }

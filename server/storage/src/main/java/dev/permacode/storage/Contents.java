@@ -7,10 +7,16 @@ import dev.permacode.core.wire.ByteWriter;
  * The table of contents of a slab. Like its blocks, it has a fixed layout in the slab's pages.
  *
  * @param blockOrdinals the first ordinal in each block of strings
- * @param spans the codes of a merged slab, one span for each segment; a staged slab has none
+ * @param spans the codes of a merged slab, one span for each segment, or for the first of each
+ *     group if they are paged; a staged slab has none
  */
 record Contents(
-    int[] blockOrdinals, long[] blockOffsets, int[] blockLengths, Spans spans, BlockGuide guide) {
+    int[] blockOrdinals,
+    long[] blockOffsets,
+    int[] blockLengths,
+    Spans spans,
+    BlockGuide guide,
+    PagedSpans.Groups spanGroups) {
 
   byte[] encode() {
     ByteWriter out = new ByteWriter(Pages.DATA_BYTES);
@@ -22,6 +28,10 @@ record Contents(
     out.writeVarints(spans.lengths());
     out.writeLongs(spans.codes());
     guide.write(out);
+    if (spanGroups.spans() > 0) {
+      out.writeCount(spanGroups.spans());
+      out.writeLongs(spanGroups.offsets());
+    }
     return out.toArray();
   }
 
@@ -32,8 +42,12 @@ record Contents(
     skipIndex(in);
     Spans spans = new Spans(in.readVarints(), in.readVarints(), in.readLongs());
     BlockGuide guide = in.remaining() == 0 ? BlockGuide.NONE : BlockGuide.read(in);
+    PagedSpans.Groups groups =
+        in.remaining() == 0
+            ? PagedSpans.Groups.NONE
+            : new PagedSpans.Groups(in.readVarint(), in.readLongs());
     in.requireEnd();
-    return new Contents(ordinals, offsets, lengths, spans, guide);
+    return new Contents(ordinals, offsets, lengths, spans, guide, groups);
   }
 
   /** Slabs of formats 1 to 3 list the blocks of an index of their own, which is not used. */

@@ -11,8 +11,8 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the {@link Label}s of imported strings. The rest of storage knows a string only by its
- * position, and calls that its code. Reusable; not thread-safe.
+ * Reads the lists of codes in imported strings' {@link Label}s. Apart from searches, the rest of
+ * storage knows a string only by its position, and calls that its code. Reusable; not thread-safe.
  */
 public final class Labels {
   private static final int BATCH = 4096;
@@ -27,15 +27,6 @@ public final class Labels {
 
   public static PermacodeException notInShard() {
     return PermacodeException.invalid("A code is not in the shard that was asked.");
-  }
-
-  /** Turns positions that a search has just found into codes. It reads the same pages. */
-  public void toCodes(Chain chain, long[] found, int from, int to) {
-    for (int i = from; !lineage.imports().isEmpty() && i < to; i++) {
-      if (lineage.importOf(found[i]) != null) {
-        found[i] = labelAt(chain, found[i]).code();
-      }
-    }
   }
 
   /** The code that is listed at each position. */

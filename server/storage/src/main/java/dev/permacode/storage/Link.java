@@ -41,7 +41,7 @@ record Link(
   }
 
   Numbering numbering() {
-    return adopted != null ? adopted : slab.open().contents().spans();
+    return adopted != null ? adopted : slab.open().segments();
   }
 
   long codeOf(int ordinal) {
@@ -78,7 +78,11 @@ record Link(
   /** How many strings with codes come before the next segment after that string's. */
   int endOfSegment(int position) {
     try {
-      return adopted != null ? count() : slab.open().contents().spans().endOfSpan(position);
+      if (adopted != null) {
+        return count();
+      }
+      Segments segments = slab.open().segments();
+      return segments.get(segments.spanOf(position)).end();
     } catch (Numbering.Changed e) {
       throw slab.markChanged();
     }

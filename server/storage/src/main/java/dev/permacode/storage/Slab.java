@@ -61,7 +61,8 @@ final class Slab {
   }
 
   /** The contents, and the headers of those blocks of strings that have been read. */
-  record Opened(Contents contents, AtomicReferenceArray<@Nullable PackedBlock> blocks) {
+  record Opened(
+      Contents contents, Segments segments, AtomicReferenceArray<@Nullable PackedBlock> blocks) {
     PackedBlock header(int block, PageWindow window) {
       PackedBlock header = blocks.get(block);
       if (header == null) {
@@ -143,7 +144,12 @@ final class Slab {
     int length = (int) (header.length() - header.contentsOffset());
     int start = window.show(header.contentsOffset(), length);
     Contents contents = Contents.read(new ByteReader(window.bytes(), start, start + length));
-    return new Opened(contents, new AtomicReferenceArray<>(contents.blockOffsets().length));
+    Segments segments =
+        contents.spanGroups().spans() == 0
+            ? contents.spans()
+            : new PagedSpans(this, contents.spans(), contents.spanGroups());
+    return new Opened(
+        contents, segments, new AtomicReferenceArray<>(contents.blockOffsets().length));
   }
 
   /** Reads a page and its checksum, and checks it. Only the disk's copy counts as damage. */

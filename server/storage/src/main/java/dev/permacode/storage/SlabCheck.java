@@ -8,7 +8,6 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.Outline.Boundary;
 import dev.permacode.storage.index.RunBuilder;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,7 @@ final class SlabCheck {
   private final DictionarySpec spec;
   private final Link link;
   private final Slab slab;
-  private final Spans segments;
+  private final Segments segments;
   private final SegmentProof proof;
   private final @Nullable RunBuilder index;
   private final SlabScan scan;
@@ -36,8 +35,7 @@ final class SlabCheck {
     this.proof = new SegmentProof(spec, slab.header().shard(), digest);
     this.index = index;
     this.scan = new SlabScan(slab, spec.hash(), ordinal, slab.header().count(), Priority.UPKEEP);
-    this.segment =
-        ordinal == 0 ? 0 : Spans.floor(Arrays.binarySearch(segments.ordinals(), ordinal));
+    this.segment = ordinal == 0 ? 0 : segments.spanOf(ordinal);
   }
 
   /** Checks a slab unless it has passed already. Whoever else needs it meanwhile waits. */
@@ -127,7 +125,7 @@ final class SlabCheck {
 
   private void addStrings(Strings strings, long[] hashes, int from, int to, int firstOrdinal) {
     for (int start = from, end; start < to && segment < segments.count(); start = end) {
-      int endOfSegment = segments.ordinals()[segment] + segments.lengths()[segment] - firstOrdinal;
+      int endOfSegment = segments.get(segment).end() - firstOrdinal;
       end =
           endOfNumbered(firstOrdinal + start, firstOrdinal + Math.min(to, endOfSegment))
               - firstOrdinal;
@@ -145,7 +143,7 @@ final class SlabCheck {
   /** The first ordinal from this one on that has no code, or the limit. */
   private int endOfNumbered(int ordinal, int limit) {
     if (link.count() == slab.header().count()) {
-      return ordinal < segments.ordinals()[segment] ? ordinal : limit;
+      return ordinal < segments.get(segment).ordinal() ? ordinal : limit;
     }
     int end = ordinal;
     while (end < limit && link.codeOf(end) != Codes.NONE) {
@@ -158,7 +156,7 @@ final class SlabCheck {
   private void add(Strings strings, long[] hashes, int from, int to) {
     if (index != null) {
       if (proof.count() == 0) {
-        index.beginSegment(link.adopted() == null ? segments.lengths()[segment] : link.count());
+        index.beginSegment(link.adopted() == null ? segments.get(segment).length() : link.count());
       }
       index.add(hashes, from, to, spec.shards());
     }
@@ -166,17 +164,17 @@ final class SlabCheck {
   }
 
   private void endSegment() {
-    proof.endSegment(segments.codes()[segment++]);
+    proof.endSegment(segments.get(segment++).code());
     if (index != null) {
       index.endSegment(proof.shardDigest());
     }
   }
 
   /** A merged slab has a span for each segment; a staged one is one segment, drops and all. */
-  private static Spans segmentsOf(Link link) {
+  private static Segments segmentsOf(Link link) {
     Numbering adopted = link.adopted();
     if (adopted == null) {
-      return link.slab().open().contents().spans();
+      return link.slab().open().segments();
     }
     Spans.Builder whole = new Spans.Builder();
     whole.add(0, adopted.endThrough(adopted.lastCode()), adopted.firstCode());

@@ -50,9 +50,10 @@ final class SlabMerger {
       outputSpans.add(base, link.count(), link.codeAt(0));
       return;
     }
-    Spans spans = link.slab().open().contents().spans();
-    for (int span = 0; span < spans.count(); span++) {
-      outputSpans.add(base + spans.ordinals()[span], spans.lengths()[span], spans.codes()[span]);
+    Segments spans = link.slab().open().segments();
+    for (int i = 0; i < spans.count(); i++) {
+      Segments.Span span = spans.get(i);
+      outputSpans.add(base + span.ordinal(), span.length(), span.code());
     }
   }
 

@@ -64,6 +64,11 @@ final class SlabReader {
     return hash.of(readOne(ordinal), 0);
   }
 
+  /** That of the string which {@link #holds} last compared. */
+  Label lastLabel() {
+    return stored.label(0);
+  }
+
   private Strings readOne(int ordinal) {
     stored.clear();
     readWanted(ordinal, stored);

@@ -105,14 +105,18 @@ final class SlabWriter {
   /** Enters the slab in the file only if the check, which may read it, doesn't throw. */
   Slab finish(SlabHeader.Origin origin, Spans spans, Consumer<Slab> check) {
     flushStrings();
+    boolean paged = spans.count() > PagedSpans.MOST_UNPAGED;
+    PagedSpans.Groups groups =
+        paged ? PagedSpans.write(spans, length, this::write) : PagedSpans.Groups.NONE;
     long contentsOffset = length;
     write(
         new Contents(
                 blockOrdinals.build().toArray(),
                 blockOffsets.build().toArray(),
                 blockLengths.build().toArray(),
-                spans,
-                guide.build())
+                paged ? PagedSpans.firstsOf(spans) : spans,
+                guide.build(),
+                groups)
             .encode());
     SlabHeader header =
         SlabHeader.sealed(pack.spec(), shard, written, salt, length, contentsOffset, origin);

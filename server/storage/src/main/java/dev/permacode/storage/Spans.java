@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
  *
  * @param sums a checksum of each stretch, which is not stored
  */
-public record Spans(int[] ordinals, int[] lengths, long[] codes, long[] sums) implements Numbering {
+record Spans(int[] ordinals, int[] lengths, long[] codes, long[] sums) implements Segments {
   static final Spans NONE = new Builder().build();
   static final int BITS_EACH = 2 * Integer.SIZE + 2 * Long.SIZE;
 
@@ -48,7 +48,13 @@ public record Spans(int[] ordinals, int[] lengths, long[] codes, long[] sums) im
     return spans.build();
   }
 
-  int count() {
+  @Override
+  public Span get(int span) {
+    return new Span(ordinals[sound(span)], lengths[span], codes[span]);
+  }
+
+  @Override
+  public int count() {
     return ordinals.length;
   }
 
@@ -85,13 +91,13 @@ public record Spans(int[] ordinals, int[] lengths, long[] codes, long[] sums) im
     return span < 0 ? 0 : ordinals[span] + (int) Math.min(lengths[span], code - codes[span] + 1);
   }
 
-  /** The end of the stretch that an ordinal is in. */
-  int endOfSpan(int ordinal) {
+  @Override
+  public int spanOf(int ordinal) {
     int span = sound(floor(Arrays.binarySearch(ordinals, ordinal)));
     if (span < 0 || ordinal - ordinals[span] >= lengths[span]) {
       throw new Changed();
     }
-    return ordinals[span] + lengths[span];
+    return span;
   }
 
   /** From a binary search's result, the index of the last element that is not above the key. */

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for a string among the stored strings themselves, where an index has led, or where there is
- * none yet. A segment is in hash order, so a few guesses find the place. Not thread-safe.
+ * none yet. A segment is in hash order, so a few guesses find the place. An imported string's code
+ * is that of its label, which is in the same version as its position. Not thread-safe.
  */
 final class StringSearch {
 
@@ -76,7 +77,8 @@ final class StringSearch {
     } catch (IndexOutOfBoundsException e) {
       throw at.slab().markChanged();
     }
-    return at.link().codeOf(ordinal);
+    long position = at.link().codeOf(ordinal);
+    return into.hasLabels() ? into.label(into.count() - 1).codeAt(position) : position;
   }
 
   /** The string's code, if it is in the part of the cell that the chain has. */
@@ -90,7 +92,7 @@ final class StringSearch {
       int ordinal = ordinalIn(at.slab(), ordinals, strings, index, stringHash);
       long code = ordinal == ABSENT ? Codes.NONE : at.link().codeOf(ordinal);
       if (code != Codes.NONE) {
-        return code;
+        return readerOf(at.slab()).lastLabel().codeAt(code);
       }
     }
     return Codes.NONE;

@@ -3,7 +3,9 @@ package dev.permacode.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.testkit.InlineScheduler;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -36,6 +38,79 @@ class NumberingTest {
       Numbering survivors = new Survivors(dropped, count, FIRST_CODE);
       assertThat(dropped.stream().mapToLong(survivors::codeOf)).allMatch(c -> c == Codes.NONE);
     }
+  }
+
+  @Test
+  void aWeekOfSmallSegmentsIsNumberedFromPages() {
+    Random random = new Random(1);
+    Spans.Builder builder = new Spans.Builder();
+    long code = FIRST_CODE;
+    int ordinals = 0;
+    for (int second = 0; second < 604_801; second++) {
+      int length = 1 + random.nextInt(4);
+      builder.add(ordinals, length, code);
+      ordinals += length;
+      code += length + (second == 1000 ? 1L << 40 : random.nextInt(600));
+    }
+    Spans all = builder.build();
+    DictionarySpec spec = new Reference(1, 64, 1).spec;
+    try (PackWriter pack =
+        new PackWriter(new InlineScheduler(1), new MemoryDisk().newCache(), spec)) {
+      Slab slab =
+          new SlabWriter(pack, 0).finish(new SlabHeader.Merged(0, 0, spec.emptyHead(), 0, 0), all);
+      assertThat(slab.header().length()).isLessThan(5L * all.count());
+      assertThat(slab.open().contents().spans().count()).isLessThan(all.count() / 30);
+      Segments paged = slab.open().segments();
+      assertThat(List.of(paged.firstCode(), paged.lastCode()))
+          .containsExactly(FIRST_CODE, all.lastCode());
+      assertThat(
+              IntStream.range(0, paged.count())
+                  .filter(i -> paged.get(i).equals(all.get(i)))
+                  .count())
+          .isEqualTo(all.count());
+      assertThat(random.ints(20_000, 0, ordinals))
+          .allMatch(
+              i ->
+                  paged.codeOf(i) == all.codeOf(i)
+                      && paged.spanOf(i) == all.spanOf(i)
+                      && paged.ordinalOf(all.codeOf(i)) == i);
+      assertThat(random.ints(20_000, 0, ordinals).mapToLong(i -> all.codeOf(i) + i % 9 - 4))
+          .allMatch(
+              near ->
+                  paged.ordinalOf(near) == all.ordinalOf(near)
+                      && paged.endThrough(near) == all.endThrough(near));
+      assertThat(paged.endThrough(FIRST_CODE - 1)).isZero();
+      int inSecondGroup = all.get(40).ordinal();
+      long[] offsets = slab.open().contents().spanGroups().offsets();
+      for (int bit = 0; bit < 3 * Long.SIZE; bit++) {
+        assertThat(paged.lastCode()).isEqualTo(all.lastCode());
+        flip(offsets, bit);
+        var _ = isRefused(() -> paged.codeOf(inSecondGroup), all.codeOf(inSecondGroup));
+        flip(offsets, bit);
+      }
+    }
+  }
+
+  @Test
+  void aSlabWithPagedSpansIsRepairedIndexedAndRewritten() {
+    Reference reference = new Reference(1, 64, 1);
+    TestReplica source = new TestReplica(reference, 1);
+    for (int version = 0; version < PagedSpans.MOST_UNPAGED + 10; version++) {
+      TestReplica.load(List.of("id-" + version), source);
+      if (version % 64 == 63) {
+        source.tidy();
+      }
+    }
+    TestReplica copy = new TestReplica(reference, 2);
+    assertThat(copy.repairFrom(source)).isTrue();
+    copy.holdings.noteErased(new int[] {0}, new long[] {7});
+    assertThat(copy.merge()).isTrue();
+    copy.index();
+    Chain chain = copy.holdings.shard(0).chain();
+    assertThat(chain.links().getFirst().numbering()).isInstanceOf(PagedSpans.class);
+    assertThat(copy.holdings.checks().verify(chain, reference.head().size()))
+        .isEqualTo(reference.head().size());
+    copy.assertAnswers(reference.head(), 0, List.of("id-0", "id-128", "id-4100", "never"));
   }
 
   @Test

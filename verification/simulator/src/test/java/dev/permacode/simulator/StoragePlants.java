@@ -21,7 +21,9 @@ final class StoragePlants {
           new Plant(
               "an imported string's position is given out as its code",
               "test ImportAndEraseTest aLoadFromBeforeAnImportGetsTheImportedCodes",
-              new Edit("storage.Labels", "found[i] = labelAt(chain, found[i]).code();", "")),
+              new Edit("storage.StringSearch", "into.hasLabels()", "false"),
+              new Edit(
+                  "storage.StringSearch", "readerOf(at.slab()).lastLabel().codeAt(code)", "code")),
           new Plant(
               "a tombstone does not count as its string",
               "test ImportAndEraseTest aLoadFromBeforeAnErasureGetsTheOldCodeAndLeavesNoBytes",

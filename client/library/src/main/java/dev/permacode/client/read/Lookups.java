@@ -238,8 +238,7 @@ public final class Lookups {
     for (int i = 0; i < wanted.count; i++) {
       int rank = positions.rankOfRow[i];
       indexOfCode[i] = indexOfRank[rank];
-      long own = found.label(indexOfCode[i]).code();
-      if ((own == Codes.NONE ? positions.codes[rank] : own) != wanted.codes[i]) {
+      if (found.label(indexOfCode[i]).codeAt(positions.codes[rank]) != wanted.codes[i]) {
         throw PermacodeException.damaged("A node answered with the string of another code.");
       }
     }

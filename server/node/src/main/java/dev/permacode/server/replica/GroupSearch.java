@@ -26,7 +26,6 @@ final class GroupSearch {
 
   private final Holdings holdings;
   private final Candidates candidates;
-  private final Lookups lookups;
   private final Lookups.Proof proof;
   private final DictionarySpec spec;
   private final KeyedHash hash;
@@ -35,11 +34,9 @@ final class GroupSearch {
   private final Strings strings = new Strings();
   private final Strings keyBuffer = new Strings();
 
-  GroupSearch(
-      Shards shards, KeyedHash hash, Candidates candidates, Lookups lookups, Lookups.Proof proof) {
+  GroupSearch(Shards shards, KeyedHash hash, Candidates candidates, Lookups.Proof proof) {
     this.holdings = shards.holdings;
     this.candidates = candidates;
-    this.lookups = lookups;
     this.proof = proof;
     this.spec = shards.spec;
     this.hash = hash;
@@ -109,10 +106,7 @@ final class GroupSearch {
     return holdings.reading(
         () -> {
           Chain chain = proof.proven(target.shard(), target.base());
-          Finder.Found found =
-              finder.findNew(target.shard(), chain, target.base().size(), distinct, hashes);
-          lookups.newLabels().toCodes(chain, found.codes, 0, hashes.length);
-          return found;
+          return finder.findNew(target.shard(), chain, target.base().size(), distinct, hashes);
         });
   }
 

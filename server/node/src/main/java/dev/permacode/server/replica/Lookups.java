@@ -53,14 +53,7 @@ final class Lookups {
 
   long[] find(Finder finder, int shard, Chain chain, Head version, Strings strings) {
     Finder.Part all = new Finder.Part(shard, chain, 0, strings.count());
-    long[] codes = finder.find(List.of(all), version.size(), strings, hash.ofAll(strings));
-    newLabels().toCodes(chain, codes, 0, codes.length);
-    return codes;
-  }
-
-  /** For chains that have been proven by now, so that it knows of all their imports. */
-  Labels newLabels() {
-    return new Labels(history.lineage());
+    return finder.find(List.of(all), version.size(), strings, hash.ofAll(strings));
   }
 
   Reply.Blocks encode(NodeRequest.Encode encode) {
@@ -80,8 +73,6 @@ final class Lookups {
       List<Finder.Part> parts = byShard(hashes, encode.at());
       long[] codes = finder.find(parts, encode.at().size(), strings, hashes);
       confirmMisses(finder, encode.at(), strings, codes);
-      Labels labels = newLabels();
-      parts.forEach(part -> labels.toCodes(part.chain(), codes, part.from(), part.to()));
       answers.add(PackedCodes.pack(codes));
     }
     return new Reply.Blocks(answers);
@@ -160,7 +151,7 @@ final class Lookups {
 
   Reply.Blocks readLabels(NodeRequest.ReadLabels read) {
     Chain[] chains = chainsOf(read.shards(), read.codes(), read.at());
-    Labels labels = newLabels();
+    Labels labels = new Labels(history.lineage());
     long[] found =
         read.byPosition()
             ? labels.listedAt(chains, read.codes())

@@ -59,3 +59,20 @@ The rows above this section are from before that change.
 
 A node that is too slow to stage every load needs a pass for each run of loads that it missed. If passes take longer than that, it stays a little behind for as long as such loads
 keep coming, in bounded memory. Fetching through small staged loads, and stopping at them only when that fails, would need fewer passes. It was not built.
+
+## Copying blocks as they are
+
+Repair unpacked every string at the source and packed it again at the receiver. Now sound blocks travel as they are stored.
+
+`bin/bench rebuild --scale 0.1 --node-memory 2g`, three rebuilds of about 650 MB, on 4 cores of a very busy machine. The builds ran one after the other, not in turns.
+
+| | Before | After |
+|---|---|---|
+| Start and rebuild | 17.6, 20.2, 21.0 s | 10.5, 9.8, 10.5 s |
+| MB/s | 34, 32, 33 | 58, 66, 66 |
+| The sources' core-seconds | 12.9, 12.0, 15.6 | 7.3, 3.5, 3.3 |
+| A usual hour | 2.05, 1.83, 2.06 s | 2.21, 1.87, 1.75 s |
+| An hour beside a rebuild | 2.01, 2.71, 2.19 s | 2.50, 2.74, 2.05 s |
+
+The times include the node's start and the polling of `status`. So half of the disk's speed is not shown: that needs a larger run on a quiet machine. The median hour beside a rebuild
+went from 1.07 to 1.34 times a usual one. Nothing slows a rebuild down for a load, except that it takes at most half of the cores.

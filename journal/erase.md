@@ -27,6 +27,10 @@ Bytes hid in three more places:
 - **Shapes.** The writer learns them from rows, before repeats are dropped. A hot value became a shape of fixed bytes, and lay whole in the header of every mixed block of its load, in every shard. Such a shape is no longer learnt.
   Files of earlier releases may have one, and only a block that has the erased string is packed again.
 
+## Numbers
+
+In [one small run](import.md#numbers), beside an hour's load, 10,000 of 18 million values were hidden after 3.2 s, the command's start included, and gone after 13 s. The aim for hiding was 2 s.
+
 ## Not built
 
 - The list of erased positions is on the heap, and only grows.

@@ -121,17 +121,26 @@ runs `resume --nothing-lost` as a user would, and that adds an empty version.
 
 ## What is planned, and whether there is room
 
-None of this is built, since nothing would read it yet. Each was checked against the code on paper. Format 4 may gain them until it is released.
+Each of these was checked against the code on paper, before any was built. [Labels](import.md), [tombstones](erase.md), the offset of every 256th key and
+[paged spans](#paged-spans) came later, and have left the table.
 
 | Part | Where it goes | What must change with it |
 |---|---|---|
 | Slabs with no index | `Contents` already has a count of index blocks, which would be 0. | `SlabCheck` takes that for a wrong index, and `SecondSearch` reads the first block. |
-| The offset of every 256th key | A list after the spans in `Contents`. Its end is known, so a slab that stops at the spans has none. | `Contents.read` refuses more bytes. Old slabs get theirs from the scan that builds their runs. It only saves a read once fences lead to 256 ranks. |
 | Runs | Files of their own, whose frame states the shift, the fingerprint's width, the ranks and the shard's digest at each end. | They must not end in `.pack`: such a file that can't be read counts as an only copy. `Ranks` gives their strings. |
-| Tombstones | A further list: ordinal, hash, keyed digest. The last erasure applied is a tag of `StoredSlab`. | Keep the whole hash, which digests sum even where `hashBits` cuts it. The empty string is a value, so readers go by the list and not by a blank key. Merges copy blocks whole, and must not for those. |
-| Labels | A further list, or blocks beside the strings. `VersionRecord.Kind` has free tags. | A string's digest term must cover its label, and be today's where there is none. |
 | An incarnation | A tag of `StoredSpec`, `PackDirectory` and the seen versions; zero is today's. In a file's name it follows the dictionary's id. | Files are chosen by the start of their names, and one whose directory names another dictionary counts as damaged, and is deleted once the shards are whole. Choose by incarnation first. |
-| Paged spans | Spans are last in `Contents` today. Write none there, and a further list of their pages. | `Numbering` checks each answer against its own words, and the paged form must too. |
 | Sealed version records | Files in `catalog/` that a snapshot names. | A snapshot is sent to other voters as one stream. This would also end the catalog's reads of its spool inside its monitor. |
 
 A new tag of `StoredSlab` must enter the seal only when it is not zero, or copies of earlier slabs would fail theirs.
+
+## Paged spans
+
+A load each second leaves a shard 604,801 segments in a week, at 24 bytes of heap each. Above 4,096 segments a slab now keeps them as deltas, in groups that are read through the cache.
+
+| Spans | Bytes a segment, on disk | On the heap | A random `codeOf` |
+|---|---|---|---|
+| Flat | about 13 | 24 | 330 to 380 ns |
+| **Groups of 32** | 4.3 | about 1 | 720 to 1,080 ns |
+| Groups of 128 | 3.3 | less | 1,740 to 3,390 ns |
+
+The times are of one thread on a busy machine. Hourly loads reach 4,096 segments in one slab only after half a year.

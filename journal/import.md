@@ -36,3 +36,17 @@ A load that was paused across an import and a `resume` is rebased over labelled 
 It is one process. Several would need a second exchange, by code, and a migration happens once.
 
 A wrong guess: that a table of blocks' headers in a slab's contents needed no check of its own. The test that flips every bit of a slab found it at once.
+
+## Numbers
+
+`bin/bench moving-in --scale 0.04` checks every answer. This is one run, on 4 cores of a very busy machine, with no AOT cache. Nothing was run at full size.
+
+| Step | Loaded | Imported |
+|---|---|---|
+| Building | 12 million in 12.1 s, on cold nodes | 15 million in 18.6 s |
+| Bytes a string | 18.6 | 24.6 |
+| Decoding 10 million, three times | 9.5, 4.9, 5.8 s | 11.2, 8.0, 7.7 s |
+| Three hours afterwards | 2.2, 2.0, 1.4 s | 1.2, 1.0, 1.2 s |
+
+The imported dictionary came second, on warmer nodes, so the last row shows only that no large cost hides there. With no `--memory` the importer took 14.6 GB.
+With `--memory 3g` the same 15 million took 7.2 s to load and 15.4 s to import, under a profiler that showed no one hot spot.

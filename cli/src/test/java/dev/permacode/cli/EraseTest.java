@@ -23,8 +23,11 @@ final class EraseTest extends Workbench {
     create(cluster, new Model());
   }
 
+  /** Looks for each half, since the end of a page may cut the whole. */
   private long filesWithThePerson(TestCluster cluster) throws Exception {
-    return cli.launchedBy("grep").run("-rlsF", person, cluster.folder()).out().lines().count();
+    int half = person.length() / 2;
+    String halves = person.substring(0, half) + "\n" + person.substring(half);
+    return cli.launchedBy("grep").run("-rlsF", halves, cluster.folder()).out().lines().count();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.wire.ByteReader;
 import dev.permacode.core.wire.ByteWriter;

@@ -152,11 +152,16 @@ public final class Packer {
     return block;
   }
 
+  /** Keys that are neighbours already go in one copy. */
   private int copyGroup(int first, byte[] block, int start) {
     int at = start;
-    for (int i = first; i < Math.min(to, first + PackedBlock.GROUP); i++) {
-      int length = keys.length(chosen[i]);
-      Bytes.copy(keys.bytes(), keys.start(chosen[i]), block, at, length);
+    for (int i = first, end = Math.min(to, first + PackedBlock.GROUP); i < end; ) {
+      int source = keys.start(chosen[i++]);
+      while (i < end && chosen[i] == chosen[i - 1] + 1) {
+        i++;
+      }
+      int length = keys.start(chosen[i - 1] + 1) - source;
+      Bytes.copy(keys.bytes(), source, block, at, length);
       at += length;
     }
     return at;

@@ -34,6 +34,7 @@ public final class Shapes {
 
   private final byte[] firstOfLength;
   private final byte[] nextOfSameLength;
+  private final char[] shortKeyLengths = new char[LONG_TAG];
   private volatile Kernels.@Nullable Packing packing;
 
   Shapes(Shape... shapes) {
@@ -48,6 +49,10 @@ public final class Shapes {
     this.encoded = out.toArray();
     this.firstOfLength = new byte[longest + 1];
     this.nextOfSameLength = new byte[shapes.length];
+    for (int tag = 0; tag < LONG_TAG; tag++) {
+      shortKeyLengths[tag] =
+          (char) (1 + (tag < shapes.length ? shapes[tag].packedLength : tag - FIRST_PLAIN_TAG));
+    }
     Arrays.fill(firstOfLength, (byte) NO_SHAPE);
     for (int tag = shapes.length - 1; tag >= 0; tag--) {
       nextOfSameLength[tag] = firstOfLength[shapes[tag].length];
@@ -133,7 +138,7 @@ public final class Shapes {
 
   /** For any tag but that of a long string. */
   int shortKeyLength(int tag) {
-    return 1 + (tag < FIRST_PLAIN_TAG ? shapes[tag].packedLength : tag - FIRST_PLAIN_TAG);
+    return shortKeyLengths[tag];
   }
 
   int plainLength(byte[] keys, int at) {

@@ -18,6 +18,7 @@ public final class Slots {
 
   public static final int LONGEST_SHORT_KEY = 20;
   private static final int LONG = 0xFF;
+  private static final int STEP = 256;
 
   /** For each length of key, the bits that it has in each word, and then all bits if it is long. */
   private static final long[] MASKS = new long[4 * 32];
@@ -104,20 +105,44 @@ public final class Slots {
   /** Adds the keys of the slots {@code chosen[from]} to {@code chosen[to - 1]} to a list. */
   public static void addKeys(
       Shapes shapes, long[] slots, int[] chosen, int from, int to, byte[][] pages, Strings into) {
-    for (int i = from; i < to; i++) {
-      int slot = WORDS * chosen[i];
-      long head = slots[slot];
-      long last = slots[slot + 2];
-      if (isLong(head)) {
-        int at = into.extend(longLength(head));
-        System.arraycopy(pages[page(last)], start(last), into.bytes(), at, longLength(head));
-      } else {
-        int at = into.extend(shapes.shortKeyLength(tag(head)));
-        byte[] bytes = into.bytes();
-        bytes[at] = (byte) tag(head);
-        write(slots, slot, bytes, at + 1);
+    int[] lengths = new int[Math.min(to - from, STEP)];
+    int[] longOnes = new int[lengths.length];
+    for (int first = from; first < to; first += STEP) {
+      int count = Math.min(STEP, to - first);
+      int longCount = 0;
+      for (int i = 0; i < count; i++) {
+        long head = slots[WORDS * chosen[first + i]];
+        int ifLong = -oneIfLong(head);
+        lengths[i] = (longLength(head) & ifLong) | (shapes.shortKeyLength(tag(head)) & ~ifLong);
+        longOnes[longCount] = i;
+        longCount -= ifLong;
+      }
+      int firstKey = into.count();
+      into.extend(lengths, count);
+      byte[] bytes = into.bytes();
+      // All are written as if they were short, since a branch would often be guessed wrong.
+      for (int i = 0; i < count; i++) {
+        int at = into.start(firstKey + i);
+        bytes[at] = (byte) tag(slots[WORDS * chosen[first + i]]);
+        write(slots, WORDS * chosen[first + i], bytes, at + 1);
+      }
+      for (int i = 0; i < longCount; i++) {
+        lengths[i] = ends(slots, chosen[first + longOnes[i]], pages);
+      }
+      for (int i = 0; i < longCount; i++) {
+        long address = slots[WORDS * chosen[first + longOnes[i]] + 2];
+        int key = firstKey + longOnes[i];
+        System.arraycopy(
+            pages[page(address)], start(address), bytes, into.start(key), into.length(key));
       }
     }
+  }
+
+  /** A long key's first and last byte. A tight loop of this fetches many keys at once. */
+  public static int ends(long[] slots, int slot, byte[][] pages) {
+    long address = slots[WORDS * slot + 2];
+    byte[] page = pages[page(address)];
+    return page[start(address)] << 8 ^ page[start(address) + longLength(slots[WORDS * slot]) - 1];
   }
 
   /** The tag of the shape that all of so many slots have, if they are short; or else -1. */

@@ -182,10 +182,11 @@ final class Ranker {
       }
     }
     int endsDiffer = 0;
-    // A tight loop over the keys' ends fetches them all at once.
     for (int next = 0; next < longOnes; next++) {
       int i = doubted[next];
-      endsDiffer |= ends(inHand, i) ^ ends(kept, ranks[before + i]);
+      endsDiffer |=
+          Slots.ends(inHand, i, partitions.longKeys)
+              ^ Slots.ends(kept, ranks[before + i], partitions.longKeys);
     }
     for (int next = 0; next < longOnes; next++) {
       int i = doubted[next];
@@ -193,14 +194,6 @@ final class Ranker {
         addClash(i, before);
       }
     }
-  }
-
-  /** The first and the last byte of a long key. */
-  private int ends(long[] slots, int slot) {
-    long address = slots[WORDS * slot + 2];
-    byte[] page = partitions.longKeys[Slots.page(address)];
-    int start = Slots.start(address);
-    return page[start] << 8 ^ page[start + Slots.longLength(slots[WORDS * slot]) - 1];
   }
 
   private boolean sameLongKey(int slot, int owner) {
@@ -317,23 +310,7 @@ final class Ranker {
 
   Keys keys(int count) {
     keys.clear();
-    Strides.over(
-        count,
-        (from, to) -> {
-          fetchLongKeys(from, to);
-          Slots.addKeys(shapes, kept, order, from, to, partitions.longKeys, keys);
-        });
+    Slots.addKeys(shapes, kept, order, 0, count, partitions.longKeys, keys);
     return new Keys(shapes, keys);
-  }
-
-  private void fetchLongKeys(int from, int to) {
-    int longOnes = 0;
-    for (int i = from; i < to; i++) {
-      doubted[longOnes] = order[i];
-      longOnes += Slots.oneIfLong(kept[WORDS * order[i]]);
-    }
-    for (int i = 0; i < longOnes; i++) {
-      doubted[i] = ends(kept, doubted[i]);
-    }
   }
 }

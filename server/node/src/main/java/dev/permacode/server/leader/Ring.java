@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Nodes in a circle that alternates racks. Only neighbours share shards, so few pairs of failures
@@ -149,16 +147,6 @@ final class Ring {
 
   /** The sets of nodes that may share a shard: each node with the next ones that racks allow. */
   List<int[]> copysets() {
-    if (replicas == 3 && nodes.size() >= 13) {
-      // No two gaps are equal, so each pattern gives a node six partners. It ignores racks.
-      return Stream.of(new int[] {0, 1, 4}, new int[] {0, 2, 7})
-          .limit(Integer.getInteger("patterns", 1))
-          .flatMap(
-              gaps ->
-                  IntStream.range(0, nodes.size())
-                      .mapToObj(i -> Arrays.stream(gaps).map(gap -> at(i + gap).id()).toArray()))
-          .toList();
-    }
     int most = mostInARack();
     Map<List<Integer>, int[]> distinct = new LinkedHashMap<>();
     for (int position = 0; position < nodes.size(); position++) {

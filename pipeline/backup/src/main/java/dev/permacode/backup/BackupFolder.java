@@ -9,6 +9,7 @@ import dev.permacode.records.Frame;
 import dev.permacode.store.Audience;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
+import dev.permacode.store.ReadOnlyChannel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -101,6 +102,9 @@ final class BackupFolder {
         access(
             () -> {
               try (SeekableByteChannel in = folder.resolve(part).open().position(offset)) {
+                if (in instanceof ReadOnlyChannel remote) {
+                  remote.expect(offset, offset + block.length());
+                }
                 while (bytes.hasRemaining() && in.read(bytes) >= 0) {}
                 return !bytes.hasRemaining();
               }

@@ -119,6 +119,7 @@ final class Simulation {
     if (workloads.size() > 1) {
       chance.pick(workloads).startImports(span);
       chance.pick(workloads).startErasure(span);
+      workloads.forEach(each -> each.startBackup(span));
     }
     nemesis.startStorm(span);
     boolean lasts = cluster.hosts().size() > cluster.settings.replicas() && chance.oneIn(6);

@@ -38,6 +38,11 @@ public final class Library implements Loader {
     this.recorder = recorder;
   }
 
+  /** Its name has passed to another dictionary. */
+  public void forget(Subject subject) {
+    opened.remove(subject.name);
+  }
+
   Dictionary open(Subject subject) {
     Dictionary known = opened.get(subject.name);
     if (known == null) {

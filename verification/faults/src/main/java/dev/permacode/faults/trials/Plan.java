@@ -49,7 +49,8 @@ public record Plan(
                 new Plan("steady-loads", 5, HASTY, Maintenance::moveUnderSteadyLoads),
                 new Plan("failed-disks", 5, Duration.ofSeconds(20), FailedNodes::failDisks),
                 new Plan("dead-neighbours", 5, NEVER, FailedNodes::killNeighbours),
-                new Plan("workers", 3, NEVER, Nemesis.of(100), Feature.WORKERS)))
+                new Plan("workers", 3, NEVER, Nemesis.of(100), Feature.WORKERS),
+                new Plan("backups", 4, NEVER, Restores.of(Loss.DROPPED), GATEWAY)))
         .flatMap(plans -> plans)
         .toList();
   }

@@ -29,7 +29,9 @@ final class Restores {
     /**
      * They go back to snapshots, which don't show. New clients load first, and so fork the history.
      */
-    FOLDERS_UNNOTICED
+    FOLDERS_UNNOTICED,
+    /** The dictionaries are dropped, and restored from backups that were made under load. */
+    DROPPED
   }
 
   private static final int ROUNDS = 3;
@@ -74,7 +76,11 @@ final class Restores {
       remains.add(new Remains(subject, newest, after));
     }
 
-    restore();
+    if (loss == Loss.DROPPED) {
+      new Backups(trial).dropAndRestoreAll();
+    } else {
+      restore();
+    }
     trial.workload.restoreTo(kept, loss == Loss.FOLDERS_UNNOTICED);
     trial.cluster.mend();
     if (loss != Loss.FOLDERS) {
@@ -100,6 +106,10 @@ final class Restores {
       trial.audit.awaitHealing();
     }
     List<Long> kept = subjects.stream().map(Subject::newestSeen).toList();
+    if (loss == Loss.DROPPED) {
+      new Backups(trial).backUpAll();
+      return kept;
+    }
     trial.cluster.killAll();
     for (Node node : nodes) {
       Folders.snapshot(partOf(node), node.sibling(BACKUP));
@@ -154,7 +164,9 @@ final class Restores {
 
   /** Any answer is judged as one from the abandoned history. */
   private void readLostVersion(Remains lost) {
-    new Reader(trial.probe, trial.random).read(lost.subject(), lost.newest());
+    if (loss != Loss.DROPPED) {
+      new Reader(trial.probe, trial.random).read(lost.subject(), lost.newest());
+    }
   }
 
   /** Each is run twice, the first time with the leader killed at about its commit. */

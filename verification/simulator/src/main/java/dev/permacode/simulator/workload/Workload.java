@@ -13,7 +13,9 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.world.Chance;
+import dev.permacode.simulator.world.MemoryLocation;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.store.Location;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +33,7 @@ public final class Workload {
   final Checks checks;
   final Values values;
 
+  private final Location backup = new MemoryLocation();
   private final List<LoadJob> jobs = new ArrayList<>();
   private final List<OperatorJob> operations = new ArrayList<>();
 
@@ -107,6 +110,11 @@ public final class Workload {
 
   public void startErasure(Duration span) {
     start(new EraseJob(this), span);
+  }
+
+  /** The last one must have finished. */
+  public void startBackup(Duration span) {
+    start(new BackupJob(this, backup), span);
   }
 
   private void start(OperatorJob job, Duration span) {

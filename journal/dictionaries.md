@@ -1,0 +1,52 @@
+# Rename, drop, backup and restore
+
+## The problem
+
+The only backup was a recipe that copied all three replicas' folders, and restoring it took the whole catalog back. Nothing could be renamed or removed. To the guards against
+[lost history](witness.md), each of these operations looks like a loss: a dictionary goes, or comes back shorter.
+
+## Identity
+
+- **A restore gets a new id, and keeps the first as its origin.** Files, requests, nodes' evidence and the witness go by the id, so none of them had to change, and what a dead node keeps of the original can't pass for part of the restore.
+  Only marks and the digest of version 0 go by the origin. The other way, one id with a counter beside it, would have touched every request.
+- **A tombstone covers codes up to a size.** A node or witness that knows of higher ones treats the dictionary as lost, as before, and keeps its files. The witness carries a dropped dictionary's head for ever, for a snapshot from before the drop.
+- **A `Dictionary` never follows a swapped name.** A program that appends codes to its own table would mix two numberings unawares. `Latest`, `ListVersions` and `Begin` carry the name, and the gateway opens it again when it is refused.
+
+## Restore is repair
+
+| Option | |
+|---|---|
+| Replay each version as a load | Every version costs a staging and a commit, and its record must be forced to match. Not built. |
+| Nodes read the backup themselves | Needs the store's credentials on every node, and lets an admin make nodes read or write any path. Not built; it is the way past one machine's link. |
+| **The catalog takes the records, and the client feeds `Repair`** | Chosen. Gaps, digests, files, crashes and moves are handled already, so the node's part is 90 lines. Only one holder of a shard is fed. |
+
+A backup is the blocks that `Salvage` returns, which carry labels and tombstones. After an erasure it is written afresh: 10,000 values are in nearly every file of 14 MB anyway.
+
+## Figures
+
+Three nodes and the command shared four cores of a busy machine, with no cache of compiled classes. The dictionary had 40 million random UUIDs in 256 shards, and then 3.3 million more. `dd` wrote the same bytes in 0.6 to 1.1 s.
+
+| | At e9626fce, seconds |
+|---|---|
+| The first load, for scale | 16.1 |
+| Full backup, 640 MB | 11.1, 6.6, 6.9 |
+| The next backup: 52.8 MB, where one replica grew by 62.3 | 2.1 |
+| `--check-only` | 2.0 |
+| Restore, three replicas | 26.2, 27.0, 24.4 |
+| Backup and restore of 1,000 strings | 1.3, 1.6 |
+| `list`, `rename`, `drop` | 0.6 to 1.6 |
+
+The aim was half of the disk's speed, and both miss it, since the cores are full. Of a restoring node's samples, a sixth unpack and pack blocks for other nodes, an eighth pack them again, and a fifth read slabs back.
+
+## Wrong guesses
+
+- "One leader never goes back" stopped being true. It can commit versions 6 and 7, and then another version 6 to a restore of version 5, and the marks of both would mix. A restored dictionary now folds its id into each era. Found by reading.
+- A voter waited for ever to see a dropped dictionary's last version in the witness, and reported trouble. The simulator found it.
+- A test expected a restore with two replicas to stall when a holder died. It finished, since the shards were moved as in any outage.
+
+## Next
+
+- Share the bytes out among [workers](../docs/workers.md), which have roots and the store's credentials: `BackupRun.copyShards` and `RestoreRun.feed` are the units.
+- `Backup` holds every run's index in memory. Page it by run, or fold old runs together.
+- A node's repairs share one thread, so a client that dies in a restore holds the others up for 10 s, once.
+- Limits of credentials go by names, which a node learns with its next pulse. One that is cut off goes on serving reads under a dictionary's old name.

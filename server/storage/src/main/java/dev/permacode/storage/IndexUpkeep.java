@@ -75,12 +75,12 @@ public final class IndexUpkeep {
             || holdings.shards().stream().anyMatch(shard -> newStrings(shard) >= MANY_STRINGS));
   }
 
-  /** Whether a search would have a long wait for runs that are on their way. */
+  /** Whether a search would have a long wait for runs that are being built or merged. */
   public boolean isFarBehind(ShardHolding shard) {
+    long versions = shard.chain().through().version() - shard.index.indexedThrough().version();
     return !failed
-        && shard.chain().through().version() - shard.index.indexedThrough().version()
-            > MANY_VERSIONS
-        && newStrings(shard) >= MANY_VERSIONS * MANY_STRINGS;
+        && (shard.index.runs().size() > MANY_VERSIONS + shard.index.end().rank() / MergeRule.LARGE
+            || (versions > MANY_VERSIONS && newStrings(shard) >= MANY_VERSIONS * MANY_STRINGS));
   }
 
   /** About how many the shard has gained since it was last indexed whole. */
@@ -116,14 +116,15 @@ public final class IndexUpkeep {
     }
   }
 
-  /** Returns whether there was more to do than a rest would leave. */
+  /** Returns whether any job was so large that more should follow with no rest. */
   private boolean inFiles(Function<ShardHolding, Stream<Job>> jobsOf, int threads, int mostFiles) {
     return indexes.reading(
         () -> {
           List<Job> jobs = holdings.shards().stream().flatMap(jobsOf).toList();
           List<List<Job>> files = byFile(jobs);
           scheduler.parallel(Math.min(mostFiles, files.size()), threads, i -> write(files.get(i)));
-          return bytesOf(jobs) >= FILE_BYTES;
+          return files.size() > mostFiles
+              || jobs.stream().anyMatch(job -> job.bytes >= FILE_BYTES / 16);
         });
   }
 

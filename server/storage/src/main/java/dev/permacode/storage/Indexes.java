@@ -35,8 +35,8 @@ final class Indexes {
 
   private static final System.Logger LOG = System.getLogger(Indexes.class.getName());
 
-  /** Indexing so many strings takes no longer than a small search does. */
-  private static final int FEW_STRINGS = 1 << 11;
+  /** The least run takes as long to build and merge as so many strings add. */
+  private static final int STRINGS_PER_RUN = 1 << 10;
 
   /** So many strings are indexed in the time of two searches for one key in a bare segment. */
   private static final int STRINGS_PER_BARE_SEARCH = 16;
@@ -168,18 +168,19 @@ final class Indexes {
   View viewFor(ShardHolding shard, Chain chain, long size, int keys) {
     View view = shard.index.view(spec, chain);
     long missing = view.covered() == view.ranks().count() ? 0 : view.unindexed(size);
-    if (missing == 0 || !isWorthIndexing(view, missing, keys)) {
+    if (missing == 0 || !isWorthIndexing(shard.index, view, missing, keys)) {
       return view;
     }
     shard.index.building(scheduler).run(() -> extend(shard.index, chain, size));
     return shard.index.view(spec, chain);
   }
 
-  private static boolean isWorthIndexing(View view, long missing, int keys) {
+  /** Once the searches without them have taken as long as the building will. */
+  private static boolean isWorthIndexing(ShardIndex index, View view, long missing, int keys) {
     long segments = view.ranks().mostSegmentsIn(view.end().rank(), view.end().rank() + missing);
-    return missing <= FEW_STRINGS
-        || segments > IndexUpkeep.MANY_VERSIONS
-        || missing <= keys * segments * STRINGS_PER_BARE_SEARCH;
+    return segments > IndexUpkeep.MANY_VERSIONS
+        || index.bareWork.addAndGet(keys * segments * STRINGS_PER_BARE_SEARCH)
+            >= missing + STRINGS_PER_RUN;
   }
 
   private void extend(ShardIndex index, Chain chain, long size) {

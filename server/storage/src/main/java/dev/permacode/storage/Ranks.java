@@ -105,7 +105,7 @@ final class Ranks {
   }
 
   /** For a scan of the chain's link of this number: passes on the strings that were not dropped. */
-  SlabScan.Visitor ranking(int number, Visitor visitor) {
+  private SlabScan.Visitor ranking(int number, Visitor visitor) {
     Link link = links.get(number);
     if (link.count() == link.slab().header().count()) {
       return (strings, hashes, from, to, first) ->

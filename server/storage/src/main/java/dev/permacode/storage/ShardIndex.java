@@ -11,6 +11,7 @@ import dev.permacode.storage.index.RunBuilder;
 import dev.permacode.storage.index.RunOutput;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class ShardIndex {
     }
   }
 
+  /** What searches have spent for want of the next run, in strings that could have been indexed. */
+  final AtomicLong bareWork = new AtomicLong();
+
   private volatile List<Run> runs = List.of();
   private volatile @Nullable View lastView;
   private volatile Head indexedThrough;
@@ -52,6 +56,10 @@ final class ShardIndex {
   /** The newest version that a view found to need no more runs. */
   Head indexedThrough() {
     return indexedThrough;
+  }
+
+  Boundary end() {
+    return endOf(runs);
   }
 
   boolean endsWith(Chain chain) {
@@ -130,6 +138,7 @@ final class ShardIndex {
       changed.add(from, run);
     } else if (endOf(runs).equals(new Boundary(run.firstRank(), run.parentDigest()))) {
       changed.add(run);
+      bareWork.set(0);
     }
     runs = List.copyOf(changed);
   }

@@ -167,15 +167,6 @@ final class Slab {
     return Pages.isSound(into, start, header.salt(), page);
   }
 
-  /** Reads a range without its checksums, so it may be anything. */
-  void readUnchecked(long offset, byte[] into, int length) {
-    for (int done = 0, step; done < length; done += step) {
-      int inPage = (int) (offset + done) & (Pages.DATA_BYTES - 1);
-      step = Math.min(length - done, Pages.DATA_BYTES - inPage);
-      read(positionOf((offset + done) >>> Pages.SHIFT) + inPage, into, done, step);
-    }
-  }
-
   long positionOf(long page) {
     return extents[(int) (page >>> Pages.EXTENT_SHIFT)]
         + (page & (Pages.PER_EXTENT - 1)) * Pages.STORED_BYTES;

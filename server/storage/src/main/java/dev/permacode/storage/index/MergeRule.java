@@ -21,7 +21,7 @@ public final class MergeRule {
   /** Smaller runs cost next to nothing to merge. Larger ones may cost a read at each probe. */
   private static final int SMALL = 1 << 11;
 
-  private static final int LARGE = 1 << 22;
+  public static final int LARGE = 1 << 22;
 
   private MergeRule() {}
 

@@ -1,5 +1,6 @@
 package dev.permacode.storage.cache;
 
+import dev.permacode.core.env.Memory;
 import java.util.ArrayDeque;
 import java.util.DoubleSummaryStatistics;
 import java.util.Queue;
@@ -14,8 +15,8 @@ final class DiskRates {
   /** A common cloud volume: 125 MiB and 3,000 operations a second. */
   private static final int FIRST_GUESS = 43 << 10;
 
-  /** However fast the disk, starting a read costs the processor as much as copying this. */
-  private static final int LEAST = 32 << 10;
+  /** However fast the disk, a read takes the processor about this long to start and to end. */
+  private static final double LEAST_NANOS_PER_READ = 16_000;
 
   private static final int READS_PER_SAMPLE = 256;
   private static final int SAMPLES = 16;
@@ -56,8 +57,10 @@ final class DiskRates {
     // Small reads alone say nothing of the limit on bytes, nor large ones of that on operations.
     DoubleSummaryStatistics sizes = summary(each -> each.bytes / each.operations);
     if (sizes.getMin() <= bytesPerOperation && bytesPerOperation <= sizes.getMax()) {
-      double ratio = summary(Sample::bytes).getMax() / summary(Sample::operations).getMax();
-      bytesPerOperation = Math.clamp((long) ratio, LEAST, ReadPlan.MAX_BYTES);
+      double nanosPerRead =
+          Math.max(LEAST_NANOS_PER_READ, 1 / summary(Sample::operations).getMax());
+      double ratio = summary(Sample::bytes).getMax() * nanosPerRead;
+      bytesPerOperation = Math.clamp((long) ratio, Memory.PAGE_BYTES, ReadPlan.MAX_BYTES);
     }
   }
 

@@ -57,7 +57,13 @@ class ReadQueueTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3000, 125, 42", "1000, 125, 128", "100, 100, 256", "500000, 2000, 32"})
+  @CsvSource({
+    "3000, 125, 42",
+    "16000, 125, 8",
+    "1000, 125, 128",
+    "100, 100, 256",
+    "500000, 2000, 32"
+  })
   void itLearnsWhatAnOperationIsWorth(long operations, long mibPerSecond, int kib) {
     for (int bytes : new int[] {4 << 10, 256 << 10}) {
       long nanos =

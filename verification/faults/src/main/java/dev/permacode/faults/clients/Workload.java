@@ -19,6 +19,7 @@ public final class Workload {
   public final Audit audit;
 
   private final Recorder recorder;
+  private final List<Migrator> migrators = new ArrayList<>();
   private final Library probe;
   private final CommandLine commandLine;
   private final long seed;
@@ -180,6 +181,17 @@ public final class Workload {
     Respeller respeller =
         new Respeller(libraries.getLast(), loaders, recorder, audit.shortLived, own);
     repeat(own, 2000, respeller::step);
+  }
+
+  public void addImports(Library library) {
+    SplittableRandom own = random.split();
+    Migrator migrator = new Migrator(library, recorder, own);
+    migrators.add(migrator);
+    repeat(own, 600, migrator::step);
+  }
+
+  public void awaitImports() {
+    migrators.forEach(Migrator::awaitEveryTable);
   }
 
   public void awaitAnswer(Gateway gateway) {

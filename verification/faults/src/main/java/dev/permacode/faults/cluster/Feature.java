@@ -17,6 +17,8 @@ public enum Feature {
   OUTPUTS,
   /** New dictionaries are loaded in rival spellings, and altered meanwhile. */
   SPELLINGS,
+  /** Tables are imported into new dictionaries, and some of their values erased. */
+  IMPORTS,
   /** SIGTERM is among the random faults. */
   STOPS,
   /** The network knows messages apart, and so can hold some back. */

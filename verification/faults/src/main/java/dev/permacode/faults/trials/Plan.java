@@ -50,7 +50,8 @@ public record Plan(
                 new Plan("failed-disks", 5, Duration.ofSeconds(20), FailedNodes::failDisks),
                 new Plan("dead-neighbours", 5, NEVER, FailedNodes::killNeighbours),
                 new Plan("workers", 3, NEVER, Nemesis.of(100), Feature.WORKERS),
-                new Plan("backups", 4, NEVER, Restores.of(Loss.DROPPED), GATEWAY)))
+                new Plan("backups", 4, NEVER, Restores.of(Loss.DROPPED), GATEWAY),
+                new Plan("moving-in", 4, HASTY, Nemesis.of(100), Feature.IMPORTS)))
         .flatMap(plans -> plans)
         .toList();
   }

@@ -136,6 +136,9 @@ public final class Trial {
     if (cluster.has(Feature.SPELLINGS)) {
       workload.addSpellings(clients(ClientOptions.defaults()));
     }
+    if (cluster.has(Feature.IMPORTS)) {
+      clients(ClientOptions.defaults()).forEach(workload::addImports);
+    }
   }
 
   /** So that a trial can't pass without reaching what it is for. */
@@ -156,6 +159,7 @@ public final class Trial {
     if (cluster.has(Feature.OUTPUTS)) {
       workload.awaitOutputRead();
     }
+    workload.awaitImports();
     for (Daemon worker : cluster.workers) {
       recorder.expectSoon(
           "every worker gets work",

@@ -67,6 +67,18 @@ final class EraseTest extends Workbench {
   }
 
   @Test
+  void valuesThatTheRuleHasSinceMadeNullOrInvalidAreErased() throws Exception {
+    loadAndCheck(List.of("7", "8", "ann"));
+    run("alter", "--as", "integer", "--null", "7").succeeded();
+    JsonNode report =
+        run("erase", write("gone.txt", "007\nann\nbob\n9\n"), "--confirm", dictionary, "--json")
+            .json();
+    assertThat(report.toString()).contains("\"rows\":4,\"found\":2,\"not_found\":2");
+    write("codes.txt", model.codes(List.of("7", "8", "ann")));
+    assertThat(run("decode", "codes.txt", "--out", "-").succeeded().out()).isEqualTo("\n8\n\n");
+  }
+
+  @Test
   void anImportedValueIsErasedWhileLoadsAreHeldAndIsStillAKnownPair(TestCluster cluster)
       throws Exception {
     write("old.csv", "value,code\nann,1\n" + person + ",5\nbob,9\n");

@@ -2,17 +2,20 @@ package dev.permacode.pipeline.tasks;
 
 import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.Erasure;
+import dev.permacode.client.Origin;
+import dev.permacode.client.RowStream;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Rule;
+import dev.permacode.formats.Batches;
 import dev.permacode.pipeline.columns.Column;
-import dev.permacode.pipeline.columns.Encoding;
-import dev.permacode.pipeline.columns.Pass;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.manifest.Part;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,31 +41,73 @@ public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Re
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
     Inputs inputs = Inputs.ofValues(coding.selection(), Part.WHOLE);
-    Snapshot snapshot = coding.target().dictionary().get().latest().reading(coding.reading());
-    List<Column> values = coding.open(inputs, _ -> snapshot.rule().kind()).getFirst();
+    Snapshot latest = coding.target().dictionary().get().latest();
+    // The dictionary may hold values that its rule has since made null or invalid.
+    Snapshot snapshot = latest.under(latest.rule().withNulls(List.of())).reading(coding.reading());
+    Search search = new Search(snapshot, latest.under(Rule.DEFAULT));
+    // The encoder is there to refuse a second spelling, which would pass for a stranger.
     try (BulkEncoder encoder = snapshot.bulkEncoder()) {
-      Encoding encoding = new Encoding(values, encoder::newStream, null);
-      new Pass(List.of(encoding), means.progress()).read();
-      encoder.finish();
-      Codes codes = distinctCodes(encoding);
-      long notFound = encoding.misses() + encoding.invalid();
-      if (until == Until.COUNTED) {
-        return new Result(snapshot.version(), encoding.rows(), codes.count(), notFound, List.of());
+      for (Column column : coding.open(inputs, _ -> snapshot.rule().kind()).getFirst()) {
+        search.read(column, encoder.newStream(new InFile(column)));
       }
-      means.progress().show("Erasing");
-      Erasure erasure = snapshot.erase(codes);
-      List<Address> unreached = until == Until.GONE ? erasure.awaitGone() : erasure.awaitHidden();
-      return new Result(erasure.version(), encoding.rows(), erasure.count(), notFound, unreached);
+      encoder.finish();
+    }
+    Codes codes = new Codes(search.found.stream().mapToLong(code -> code).toArray());
+    if (until == Until.COUNTED) {
+      return new Result(snapshot.version(), search.rows, codes.count(), search.notFound, List.of());
+    }
+    means.progress().show("Erasing");
+    Erasure erasure = snapshot.erase(codes);
+    List<Address> unreached = until == Until.GONE ? erasure.awaitGone() : erasure.awaitHidden();
+    return new Result(erasure.version(), search.rows, erasure.count(), search.notFound, unreached);
+  }
+
+  private record InFile(Column column) implements Origin {
+    @Override
+    public String place(long row) {
+      return column.source().name() + ", row " + (row + 1);
     }
   }
 
-  private static Codes distinctCodes(Encoding encoding) {
-    Set<Long> all = new HashSet<>();
-    encoding.forEachCodes(
-        codes -> {
-          Arrays.stream(codes.array()).filter(code -> code != Codes.NONE).forEach(all::add);
-          CatalogRequest.Erase.checkCount(all.size());
-        });
-    return new Codes(all.stream().mapToLong(code -> code).toArray());
+  /** Looks for each cell as the rule reads it, and as it is written. */
+  private static final class Search {
+    final Set<Long> found = new HashSet<>();
+    long rows;
+    long notFound;
+    private final Snapshot asRead;
+    private final Snapshot asWritten;
+
+    Search(Snapshot asRead, Snapshot asWritten) {
+      this.asRead = asRead;
+      this.asWritten = asWritten;
+    }
+
+    void read(Column column, RowStream stream) {
+      for (int section = 0; section < column.input().sections(); section++) {
+        try (Batches<Strings> batches = column.input().readValues(section)) {
+          for (Strings cells; (cells = batches.next()) != null; ) {
+            find(cells);
+            stream.add(cells);
+          }
+        }
+      }
+      stream.end();
+    }
+
+    private void find(Strings cells) {
+      BitSet invalid = new BitSet();
+      Strings values = asRead.values(cells, invalid::set);
+      Codes read = asRead.find(cells);
+      Codes written = asWritten.find(cells);
+      for (int row = 0; row < cells.count(); row++) {
+        if (!values.isNull(row) || invalid.get(row)) {
+          found.addAll(List.of(read.array()[row], written.array()[row]));
+          notFound += read.has(row) || written.has(row) ? 0 : 1;
+        }
+      }
+      found.remove(Codes.NONE);
+      CatalogRequest.Erase.checkCount(found.size());
+      rows += cells.count();
+    }
   }
 }

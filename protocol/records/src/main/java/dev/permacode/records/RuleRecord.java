@@ -2,6 +2,7 @@ package dev.permacode.records;
 
 import dev.permacode.core.wire.Tag;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A dictionary's rules for values, oldest first, and the spellings of its first {@code surveyed}
@@ -9,6 +10,7 @@ import java.util.List;
  *
  * @param number as in a {@link StoredAlteredRule}
  * @param mostlyKnownLoads as in the last commit's {@link Command.Commit.Values}
+ * @param restored the rule that its backup had, from a restore until its loads are let in
  */
 public record RuleRecord(
     @Tag(1) List<Term> terms,
@@ -16,7 +18,8 @@ public record RuleRecord(
     @Tag(3) List<StoredSpelling> spellings,
     @Tag(4) long surveyed,
     @Tag(5) long number,
-    @Tag(6) long mostlyKnownLoads) {
+    @Tag(6) long mostlyKnownLoads,
+    @Tag(600) Optional<StoredAlteredRule> restored) {
 
   /** A rule, and the version after which it came into force. */
   public record Term(@Tag(1) long after, @Tag(2) StoredRule rule) {}

@@ -9,13 +9,19 @@ public record StoredDropped(
     @Tag(2) long origin,
     @Tag(3) String name,
     @Tag(4) long highestCode,
-    @Tag(5) boolean wasStopped) {
+    @Tag(5) boolean wasStopped,
+    @Tag(6) StoredAlteredRule rule) {
   static StoredDropped of(Dropped it) {
     return new StoredDropped(
-        it.dictionary(), it.origin(), it.name(), it.highestCode(), it.wasStopped());
+        it.dictionary(),
+        it.origin(),
+        it.name(),
+        it.highestCode(),
+        it.wasStopped(),
+        StoredAlteredRule.of(it.rule()));
   }
 
   Dropped toDropped() {
-    return new Dropped(dictionary, origin, name, highestCode, wasStopped);
+    return new Dropped(dictionary, origin, name, highestCode, wasStopped, rule.toAlteredRule());
   }
 }

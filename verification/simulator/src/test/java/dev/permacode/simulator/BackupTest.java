@@ -144,6 +144,7 @@ class BackupTest extends ScriptedCluster {
     load(IDS, "apple");
     call(this::backUp);
     load(IDS, "banana");
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(6)));
     restore(cluster.hosts().stream().map(_ -> Drive.Image.EMPTY).toList());
     call(
         it -> {
@@ -153,6 +154,7 @@ class BackupTest extends ScriptedCluster {
 
     call(this::restoreNewest);
     assertThat(failure(Kind.INVALID, it -> it.resume(IDS))).contains("up to 2");
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS, 2))).contains("The lost rule");
   }
 
   @Test
@@ -191,6 +193,30 @@ class BackupTest extends ScriptedCluster {
     restore(scene.copyDisks());
     call(onAllFour);
     assertThat(call(it -> it.dictionary(IDS).verify(1)).problems()).isEmpty();
+  }
+
+  @Test
+  void anAlterSinceTheBackupMustBeRepeatedOrGivenUp() {
+    load(IDS, "7");
+    call(this::backUp);
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withKind(ValueKind.INTEGER)));
+    call(it -> it.drop(IDS));
+
+    call(this::restoreNewest);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS))).contains("The lost rule", "integer");
+    for (long limit : List.of(5, 6)) {
+      call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(limit)));
+    }
+    failure(Kind.INVALID, it -> it.resume(IDS, 9));
+    call(it -> it.resumeUnderOldRule(IDS, 1));
+    call(it -> it.drop(IDS));
+
+    call(this::restoreNewest);
+    assertThat(failure(Kind.INVALID, it -> it.resume(IDS)))
+        .contains("max-new")
+        .doesNotContain("integer");
+    call(it -> it.dictionary(IDS).alter(rule -> rule.withMaxNew(6)));
+    call(it -> it.resume(IDS));
   }
 
   @Test

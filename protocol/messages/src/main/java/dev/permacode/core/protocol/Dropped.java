@@ -14,7 +14,8 @@ public record Dropped(
     @Tag(2) long origin,
     @Tag(3) String name,
     @Tag(4) long highestCode,
-    @Tag(5) boolean wasStopped) {
+    @Tag(5) boolean wasStopped,
+    @Tag(6) AlteredRule rule) {
   /** Higher codes are from a history that the operator knew nothing of. */
   public boolean covers(long id, Head version) {
     return id == dictionary && version.size() <= highestCode;

@@ -5,10 +5,12 @@ import dev.permacode.core.protocol.RuleState;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Spellings;
 import dev.permacode.records.RuleRecord;
+import dev.permacode.records.StoredAlteredRule;
 import dev.permacode.records.StoredRule;
 import dev.permacode.records.StoredSpelling;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The rules for values that a dictionary has had, and the spellings that it holds. */
@@ -22,6 +24,7 @@ final class RuleLog {
   private Spellings spellings = Spellings.NONE;
   private long surveyed;
   long mostlyKnownLoads;
+  Optional<StoredAlteredRule> restored = Optional.empty();
 
   RuleState now() {
     return new RuleState(rules.lastEntry().getValue(), revision, spellings, surveyed);
@@ -83,7 +86,8 @@ final class RuleLog {
         StoredSpelling.of(spellings.all()),
         surveyed,
         number,
-        mostlyKnownLoads);
+        mostlyKnownLoads,
+        restored);
   }
 
   /** Later rules hold from that version on, since under an older one an id could get two codes. */
@@ -106,6 +110,7 @@ final class RuleLog {
     saved.terms().forEach(term -> put(term.after(), term.rule().toRule()));
     revision = saved.revision();
     number = saved.number();
+    restored = saved.restored();
     mostlyKnownLoads = saved.mostlyKnownLoads();
     survey(0, saved.surveyed(), saved.spellings());
   }

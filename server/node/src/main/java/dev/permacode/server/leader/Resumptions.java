@@ -42,14 +42,12 @@ final class Resumptions {
 
   /**
    * The catalog must be current, and the nodes heard. A witness that is missing is given up too.
-   *
-   * @param highestElsewhere the highest code of its original, or of any other restore of that
    */
   Reply.Resumed resume(
       Layout layout,
       CatalogRequest.Resume request,
       boolean witnessIsMissing,
-      long highestElsewhere) {
+      Incarnations elsewhere) {
     if (request.nothingLost()) {
       pulses.sightings.refuseIfChangesAreLost();
     }
@@ -67,12 +65,15 @@ final class Resumptions {
           Math.max(
               closure.map(Closure::highestCode).orElse(0L),
               pulses.sightings.highestLostCode(dictionary));
-      LostHistory.requireAbove(Math.max(highest, highestElsewhere), request.name(), after);
+      LostHistory.requireAbove(Math.max(highest, elsewhere.highestCode()), request.name(), after);
       LostHistory.requireSizeCovered(request, layout.spec(), before.head());
-      Optional<AlteredRule> lostRule = catalog.lostRule(dictionary);
+      AlteredRule own = catalog.alteredRule(dictionary);
+      Optional<AlteredRule> lostRule =
+          catalog
+              .lostRule(dictionary)
+              .or(() -> elsewhere.ruleLackedBy(catalog.restoredRule(dictionary).orElse(own), own));
       if (lostRule.isPresent() && !request.oldRule()) {
-        throw LostHistory.ruleRefusal(
-            request.name(), lostRule.get(), catalog.alteredRule(dictionary));
+        throw LostHistory.ruleRefusal(request.name(), lostRule.get(), own);
       }
       requireEveryShard(layout, before.head());
       long token =
@@ -100,7 +101,8 @@ final class Resumptions {
               new StoredPosition(at.term(), at.index()),
               endsHold,
               office.scheduler.now().toEpochMilli(),
-              request.credential()));
+              request.credential(),
+              elsewhere.ruleNumber()));
       pulses.hurry();
       awaitNodes(dictionary);
     }

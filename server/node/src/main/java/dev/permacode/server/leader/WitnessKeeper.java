@@ -6,7 +6,6 @@ import dev.permacode.core.env.Signal;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.protocol.ClusterStatus.WitnessState;
 import dev.permacode.core.protocol.DictionarySpec;
-import dev.permacode.core.protocol.Dropped;
 import dev.permacode.records.WitnessEntry.Reached;
 import dev.permacode.server.catalog.Catalog;
 import dev.permacode.server.witness.Fork;
@@ -22,7 +21,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /**
  * Keeps the witness up with the catalog, and holds back what may not be told until it is. One task
@@ -280,23 +278,13 @@ final class WitnessKeeper {
     round.refuseNameOfALostOne(name, origin);
   }
 
-  /**
-   * Of the other dictionaries with its origin: dropped, lost, or before its restore in any cluster.
-   */
-  long highestCodeOfTwins(DictionarySpec spec) {
+  /** Those that are dropped or lost, and for a fresh restore those of any cluster. */
+  Incarnations incarnationsBesides(DictionarySpec spec) {
     List<Reached> seen =
-        spec.isRestored() && catalog.hold(spec.id()).isPresent()
+        catalog.restoredRule(spec.id()).isPresent()
             ? witness.files().map(WitnessFiles::ofEveryCluster).orElse(List.of())
             : round.carried();
-    return LongStream.concat(
-            seen.stream()
-                .filter(it -> it.origin() == spec.origin() && it.dictionary() != spec.id())
-                .mapToLong(it -> it.head().size()),
-            catalog.topology().dropped().stream()
-                .filter(it -> it.origin() == spec.origin())
-                .mapToLong(Dropped::highestCode))
-        .max()
-        .orElse(0);
+    return Incarnations.besides(spec, seen, catalog.topology().dropped());
   }
 
   /** Tries the witness first, since an idle leader doesn't. */

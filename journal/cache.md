@@ -34,13 +34,13 @@ Every code was checked. The runs are few, and were not alternated.
 
 | | Seconds | Reads | MB | The disk's time for those |
 |---|---|---|---|---|
-| The worst hour | 31.0, 30.3 | 71,000, 72,000 | 2,940 | 24 s |
-| The same with no gap closed | NOJOIN
+| The worst hour | 31.0, 30.3, 30.4, 30.1 | 69,000 to 72,000 | 2,900 | 23 to 24 s |
+| The same with no gap closed | 50.0, 51.2 | 119,000, 115,000 | 1,200 | 39 s |
 | The steady hour | 14.7, 15.8 | 32,000, 31,000 | 1,200 | 10.7 s |
-| After a restart, and 30 s until ready | RESTART
-| The same with no warming | NOWARM
+| After a restart, and 31 s until ready | 29.7, 30.1 | 68,000, 69,000 | 2,840 | 23 s |
+| The same with no warming, and 6 s until ready | 53.8, 54.1 | 128,000, 129,000 | 5,150 | 43 s |
 
-The targets were 16 and 6 s. Both limits of the disk are reached at once, so no plan of reads does better: an hour's returning strings lie all over 15 GB, and the index leaves about
+The targets were 16 and 6 s. Both limits of the disk are reached at once, so another gap would not do better: an hour's returning strings lie all over 15 GB, and the index leaves about
 0.4 GB of the cache for them. The rest of the time is the rig's processor time and its writes, which are not scaled.
 
 **With everything in memory** the cache is 4.9% of the nodes' profile (a first load and nine standard hours at a tenth of the size). Lookups' hits are 1%, and taking in what is written 2.2%.
@@ -56,9 +56,15 @@ and 0.8, 0.7 and 1.5 if one thread took it first. So `Warming` now takes the nex
 - **The heap's smaller share** (192 MiB and a quarter of `--memory`) makes G1's regions smaller, so extents become huge objects. Regions of 8 MB cut the concurrent cycles from 48 and 124 to 15 and 10,
   with no gain in time that these runs could show.
 - **The least cache on top of the old heap** took nodes of `256m` to 273 MiB. With a heap of 144 MiB they peak at 245. Those of `384m` peak at 375, and of `1g` at 989.
+- **Dropping the copies of shards that a node doesn't serve** would spare two thirds of the fresh memory that a young dictionary's hour touches. They stay, since they make a stand-in warm.
 - **A cache of pairs** is not built. The benchmarks draw each hour's old users afresh, so it would gain nothing there. It needs a trace of real returns.
 - **The heap's inner shares** (`Machine`) still add up to more than the heap. Only the split between heap, cache and JVM is one budget.
 - **Writes are not ranked.** Merges are paced as before.
+
+## Next
+
+A year's hour needs fewer reads, which means more memory for strings: a smaller index, or pairs. A search should cut a batch at `Cache.batchPages`; past the room for it, pages are read one by one, which small nodes feel.
+`DiskRates` starts from a cloud volume's figures, and learns only from 256 queued reads in a row. On a simulated disk far slower in bytes, some nodes searched five to ten times slower than others; that is the likely cause, and was not traced.
 
 ## Rereading at a restart
 

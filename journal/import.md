@@ -50,3 +50,14 @@ A wrong guess: that a table of blocks' headers in a slab's contents needed no ch
 
 The imported dictionary came second, on warmer nodes, so the last row shows only that no large cost hides there. With no `--memory` the importer took 14.6 GB.
 With `--memory 3g` the same 15 million took 7.2 s to load and 15.4 s to import, under a profiler that showed no one hot spot.
+
+## Under faults
+
+An import first checked its pairs against `latest`, which is the last version that the witness has. Six seeds of 4,000 showed it refusing sound pairs for that. It now waits for the witness.
+
+The trial `moving-in` ran once: 115 faults, 25 tables imported, loaded over and erased from, and no violation. It has no planted bug of its own, and does not look for the bytes.
+
+## What is left
+
+- Time `moving-in` at full size on a quiet machine, with the two dictionaries in turns.
+- An import takes about twice a load of the same strings, and is one process.

@@ -78,7 +78,7 @@ public final class Worker implements AutoCloseable {
     pipeline =
         new Pipeline(
             settings.memoryBytes,
-            (settings.memoryBytes >> 20) / JOBS_AT_ONCE << 20,
+            ((settings.memoryBytes >> 20) / JOBS_AT_ONCE) << 20,
             settings.client.spillFolder());
     transport =
         new NettyTransport(

@@ -85,7 +85,7 @@ Delta packing was the expected winner, and it is smaller and faster. parquet-jav
 all read it correctly. But fastparquet 2025.12, one of pandas's two engines, returned wrong numbers for 47,052 of 50,000
 rows and raised no error. It read the plain file correctly. A wrong code that looks right is the worst thing this product can
 cause, so codes are plain, at the price of about 0.2 s. On a slow disk the price is higher, and delta packing would be worth
-bringing back as an option.
+bringing back as an option. Later, [a Zstandard frame](writer.md#outputs) halved the plain pages instead.
 
 ## Adding a column
 

@@ -143,6 +143,15 @@ final class BitmapTablesTest extends Workbench {
   }
 
   @Test
+  void anotherDaysTableIsNotReplacedUnasked() throws Exception {
+    table(write("mon.csv", "code\n1\n2\n"), "t");
+    table("mon.csv", "t");
+    cli.run("bitmap", write("tue.csv", "code\n3\n"), "--column=code", "--table", "--out=t")
+        .failed(1, "other PATHs", "--overwrite");
+    assertThat(count("t")).isEqualTo("2\n");
+  }
+
+  @Test
   void tablesOfTwoDictionariesAreNotMixed(TestCluster cluster) throws Exception {
     List<String> dictionaries = new ArrayList<>();
     for (String name : List.of("a", "b")) {

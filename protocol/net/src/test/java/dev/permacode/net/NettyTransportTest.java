@@ -11,6 +11,7 @@ import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
+import dev.permacode.testkit.Ports;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
@@ -185,8 +186,9 @@ class NettyTransportTest {
 
   @Test
   void aRestartedServerTakesItsPortBackAndIsRedialled() throws Exception {
-    NettyServer first = listen(ANY_PORT, request -> new CompletableFuture<>());
-    Address at = first.address();
+    // Not one of the kernel's choosing, which any connection may take between two restarts.
+    Address at = new Address("127.0.0.1", Ports.reserve());
+    NettyServer first = listen(at, request -> new CompletableFuture<>());
     assertThatThrownBy(() -> listen(at, CompletableFuture::completedFuture))
         .hasMessageContaining("Cannot listen on " + at)
         .hasMessageContaining("in use");

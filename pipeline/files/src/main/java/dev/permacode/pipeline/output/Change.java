@@ -4,6 +4,7 @@ import static dev.permacode.pipeline.output.Request.Option.APPEND;
 import static dev.permacode.pipeline.output.Request.Option.OVERWRITE;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.pipeline.input.FileNames;
 import dev.permacode.pipeline.manifest.Job;
 import dev.permacode.pipeline.manifest.LogEntry;
@@ -16,7 +17,6 @@ import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -156,8 +156,10 @@ final class Change {
     } else if (request.sumsUp()
         && !job.id().equals(destinations.job().id())
         && !target.files().isEmpty()
-        && Collections.disjoint(other.files().keySet(), target.files().keySet())) {
-      // Earlier releases added such bitmaps to the folder.
+        && target.files().keySet().stream()
+            .filter(name -> BitmapFormat.of(name) != null)
+            .noneMatch(other.files()::containsKey)) {
+      // They may be meant as an addition. A table's names don't tell its groups.
       needOverwrite(loss + " from other PATHs");
     } else if (!id.equals(revision.id()) && !head.state().owner().equals(Optional.of(id))) {
       needOverwrite(

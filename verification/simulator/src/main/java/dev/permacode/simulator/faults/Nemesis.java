@@ -3,6 +3,7 @@ package dev.permacode.simulator.faults;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.Member;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
@@ -200,9 +201,19 @@ public final class Nemesis {
           } catch (PermacodeException e) {
             cluster.world.log(operator.name(), e::getMessage);
             done.set(e.kind() == PermacodeException.Kind.NOT_FOUND);
+            // As the refusal advises. A voter that was drained earlier may have taken the new node.
+            if (e.getMessage().contains("once you add a node") && staying() < cluster.voters()) {
+              cluster.addHost();
+            }
           }
           operator.kill();
         });
+  }
+
+  private long staying() {
+    return cluster.hosts().stream()
+        .filter(host -> cluster.memberAt(host).filter(Member::draining).isEmpty())
+        .count();
   }
 
   private void addHost() {

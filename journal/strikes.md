@@ -1,5 +1,7 @@
 # Telling a busy node from a dead one
 
+These rules were replaced: see [moving-work.md](moving-work.md).
+
 ## The problem
 
 A strike moves a node's shards to other replicas, and every writer of the load sends those pieces again. Writers gave one when a call

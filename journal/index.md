@@ -1,5 +1,7 @@
 # The index: sorted runs with filters, or one table
 
+[Index runs](index-runs.md) have since replaced the slabs' own index, and the second search has moved to the offer.
+
 ## The problem
 
 Every load asks each shard, for millions of strings, "do you have this one?". More than half of the distinct ones are new.

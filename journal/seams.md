@@ -6,7 +6,7 @@ built over today's code and used by it. No seam was added that nothing calls. [T
 | Subject | Seam | Planted bugs | Free tags | Not built |
 |---|---|---|---|---|
 | Memory | `Cache.fetch` and `CachedFile`; see [the cache](cache.md). In the simulator, `DiskSpeed`, `Cluster.runDisksAt`, `Drive.slowBy` and `flipCachedBits` | `CachePlants` | 200-299 | One budget within the heap |
-| Index | `Finder`, and `Ranks` (`scan`, `holds`, `codeOf`) | `IndexPlants` | 300-399 | Three searches bypass `Finder`: `StagedSegment`'s rebase, which probes the staged slab's own index, `SlabCheck.verify` and `StagingFile.finish`. The misses' digest comes from the first search |
+| Index | `Finder` and `Ranks` | `IndexPlants` | 300-399 | Built: see [index runs](index-runs.md) |
 | Stored format | `Holdings` is storage's front. No pack is read in a monitor | `StoragePlants` | 400-499 | The incarnation. The node still imports storage's handles |
 | Loads | `Routing` (`serverOf`, `isAvoided`) | `LoadPlants` | 500-599 | `Strikes` is still in 13 files. The storms' disks are too fast for a cascade: script one with `runDisksAt` |
 | Writer | None | None | 600-699 | Kernels, and writing several columns of codes |

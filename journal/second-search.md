@@ -1,5 +1,7 @@
 # Who says that a string is new: another replica, or a second search
 
+[Index runs](index-runs.md) have since replaced the slabs' own index, and the second search has moved to the offer.
+
 ## The problem
 
 The serving replica alone did the anti-join. The others copied its segment and acknowledged it from its `checkedSize` on, so the majority vote

@@ -61,7 +61,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>${continuations} --add-opens=java.base/java.lang=ALL-UNNAMED -XX:+UseParallelGC -XX:+UseTransparentHugePages -Xmx8g</argLine>
+          <argLine>${continuations} --add-opens=java.base/java.lang=ALL-UNNAMED -XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:SoftRefLRUPolicyMSPerMB=1000000 -Xmx8g</argLine>
         </configuration>
       </plugin>
       <plugin>

@@ -37,6 +37,7 @@ final class Fork {
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
+                "-XX:SoftRefLRUPolicyMSPerMB=1000000",
                 "--add-opens=java.base/java.lang=ALL-UNNAMED",
                 "-XX:ActiveProcessorCount=" + cores,
                 "-XX:+UseTransparentHugePages",

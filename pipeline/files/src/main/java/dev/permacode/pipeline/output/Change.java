@@ -158,7 +158,7 @@ final class Change {
         && !target.files().isEmpty()
         && target.files().keySet().stream()
             .filter(name -> BitmapFormat.of(name) != null)
-            .noneMatch(other.files()::containsKey)) {
+            .noneMatch(name -> other.files().containsKey(name))) {
       // They may be meant as an addition. A table's names don't tell its groups.
       needOverwrite(loss + " from other PATHs");
     } else if (!id.equals(revision.id()) && !head.state().owner().equals(Optional.of(id))) {

@@ -26,7 +26,7 @@ The leader's `WitnessRound` lists the folder, judges each entry by its content, 
 - **Write, then read.** Of two histories that both run, at least one sees the other's entry before it confirms. That needs only a listing that shows finished writes, so neither locks nor a
   conditional put. The first listing is not needed for that. It keeps a leader from writing into an unmounted folder, and an old history from writing at all.
 - **Written after the commit.** An entry ahead of the log would stop loads after a power cut. The price is that a version can be committed and not witnessed. "Latest" then gives the
-  one before, and a follower passes a read of a version that it has not seen in the witness on to the leader. With no leader, or one that has never reached the witness, such a read is
+  one before, and a follower passes a read of a version that it has not seen in the witness on to the leader. With no leader it [waits](bugs/leaderless-voter-shows-an-unwitnessed-version.md). By a lone survivor, or a leader that has never reached the witness, such a read is
   served: nobody can tell which versions were confirmed, and the other choice is no reads at all after a power cut that the witness has not come back from.
 - **The catalog adopts a witness** by a random identity, which is also a file's name there. Zero means that it has none, which covers a new cluster, format 3 and `none` alike. A folder without
   that file is *missing*: loads wait, since a mount may only be late. Nodes that each have a folder of their own can't take turns unnoticed, and each voter reads the witness so that `status` says so before it has to lead.

@@ -324,6 +324,20 @@ class WitnessTest extends ScriptedCluster {
   }
 
   @Test
+  void aVoterWithNoLeaderShowsOnlyWhatItHas() {
+    scene.world.runFor(A_WHILE);
+    witness.setHealth(Health.HANGING);
+    failure(Kind.OUTCOME_UNKNOWN, it -> load(it, IDS, "banana"));
+    int leader = cluster.hosts().indexOf(cluster.leader().orElseThrow());
+    scene.host(leader).losePower();
+    scene.host((leader + 1) % 3).losePower();
+    scene.world.runFor(A_WHILE);
+
+    failure(Kind.UNAVAILABLE, it -> it.dictionary(IDS).at(2));
+    assertThat(this.<Long>call(it -> it.dictionary(IDS).at(1).size())).isEqualTo(1);
+  }
+
+  @Test
   void aLeaderThatAloneHasLostItHandsOverAndIsNamed() {
     Host blind = cluster.leader().orElseThrow();
     witness.unmountOn(blind);

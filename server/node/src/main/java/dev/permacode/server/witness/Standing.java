@@ -99,6 +99,20 @@ public final class Standing {
     return furthest;
   }
 
+  /** By dictionary, the catalog's last version that was seen. It may be behind what was. */
+  public Map<Long, Long> lastSeen(List<Reached> seen) {
+    Map<Long, Long> last = new LinkedHashMap<>();
+    for (Reached each : seen) {
+      if (catalog.has(each.dictionary())) {
+        VersionSet own = VersionSet.of(catalog.lineage(each.dictionary()));
+        last.merge(each.dictionary(), own.lastSharedWith(VersionSet.of(each.eras())), Math::max);
+      }
+    }
+    forks(seen)
+        .forEach((id, fork) -> last.computeIfPresent(id, (_, it) -> Math.min(it, fork.version())));
+    return last;
+  }
+
   /** The earliest fork of each dictionary that has one. */
   public Map<Long, Fork> forks(List<Reached> seen) {
     Map<Long, Fork> forks = new LinkedHashMap<>();

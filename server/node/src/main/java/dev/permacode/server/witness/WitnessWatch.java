@@ -28,6 +28,7 @@ public final class WitnessWatch {
   private final Consensus consensus;
   private final Standing standing;
   private volatile Map<Long, Reached> seen = Map.of();
+  private volatile Map<Long, Long> lastSeen = Map.of();
   private volatile String trouble = "";
   private volatile Optional<Deadline> reading = Optional.empty();
 
@@ -77,6 +78,7 @@ public final class WitnessWatch {
       return notTheClusters();
     }
     seen = standing.furthestHeld(contents.reached());
+    lastSeen = standing.lastSeen(contents.reached());
     if (identity == 0 || standing.reach(seen, awaited)) {
       awaited = standing.ofAll();
       expected = new Deadline(scheduler, PATIENCE);
@@ -106,7 +108,6 @@ public final class WitnessWatch {
 
   /** Whether this voter has seen that the version can't be lost unnoticed. */
   public boolean hasSeen(long dictionary, long version) {
-    Reached record = seen.get(dictionary);
-    return witness.isNone() || (record != null && record.head().version() >= version);
+    return witness.isNone() || version <= lastSeen.getOrDefault(dictionary, -1L);
   }
 }

@@ -22,8 +22,8 @@ final class HealingPlants {
               "only the first dictionary is repaired",
               new Edit(
                   "server.leader.Movers",
-                  "long dictionary : open",
-                  "long dictionary : open.stream().limit(1).toList()")),
+                  ".filter(this::mayMove)",
+                  ".filter(this::mayMove).limit(1)")),
           new Plant(
               "R9 a rescue doesn't wait for its copy",
               "test FailedNodesTest aRescueWaitsForItsCopy",

@@ -57,3 +57,23 @@ The same transfer mends two faults that used to need a person.
   With one of three voters down, the fault still blocks commits, as it must.
 - **Its temporary file of version records is damaged.** It reopens its log, which rebuilds the file. That means passing the gate again,
   so it waits until every other voter is up. The first version let the error escape from a snapshot; the simulator found that.
+
+## Measured
+
+On one shared 32-core machine that was running other work. Each restart is [the manual's script](../docs/operations.md#rolling-restart), under loads one after another. None failed.
+
+| Rolling restart | Takes | A load at rest | Slowest load meanwhile |
+|---|---|---|---|
+| 3 nodes, loads of 1,000 rows (three runs) | 15 to 17 s | about 30 ms | 182 to 243 ms |
+| The same with `kill -9` | 10 to 12 s | | 720 to 1,222 ms |
+| 4 nodes on 8 cores, 45 million UUIDs, loads of 1.66 million rows (one run) | 14 s | 0.9 to 1.2 s | 1.8 s |
+
+`./mvnw -pl cli -am -Dtest=dev.permacode.cli.RestartTest test` prints such figures for loads of 2,000 rows.
+
+| Median, by `curl -w '%{time_total}'` on 4 nodes | |
+|---|---|
+| `/ready` | 0.9 ms |
+| `/metrics` | 2.5 ms, 12 kB |
+| `/restartable` | 3.1 ms |
+
+For 1,000 made-up nodes, the leader gathers the status in 10 ms, and a node renders the page in 11 ms.

@@ -308,3 +308,89 @@ passed the check.
   come back, whose links to two nodes were still down. Whether it was slow or stuck is not known.
 - `bin/bench check` takes 8 to 16 s an hour on one core however small the share, since each share walks the whole hour. It took
   longer than the loads did.
+
+## The results, before the cache and the new index
+
+The machines were virtual: AMD EPYC, 4 GiB a core, on shared hosts. Their speeds differ by up to a factor of 2, and their network
+runs through tunnels that take a tenth of the processor time. They ran [these commands](../docs/benchmarks.md#on-many-machines), with
+`--insecure` and default settings; [TLS costs more](../docs/security.md#what-tls-costs). A time runs from the second at which all writers
+start until the last one exits. Every code of every hour was checked, and none was wrong.
+
+### 4 to 32 machines
+
+Each has 2 cores, a node and a writer, and brings 9.4 million strings to the dictionary and 2.6 million rows to each hour
+(`--scale` N/32). Linear growth would keep the time constant.
+
+| Machines | Hours | Median | Worst | Of linear (target 80%) | Core-s an hour: median node, busiest |
+|---|---|---|---|---|---|
+| 4 | 56 | 2.2 s | 3.6 s | 100% | 0.9, 3.1 |
+| 8 | 28 | 2.4 s | 3.6 s | 89% | 1.1, 2.6 |
+| 16 | 14 | 2.9 s | 3.4 s | **74%** | 1.2, 2.2 |
+| 32 | 7 | 3.6 s | 3.7 s | **60%** | 1.5, 3.1 |
+
+The same 32 machines ran each size, as eight clusters of 4, four of 8, and so on. The target is missed for
+[two reasons](#4-to-32-machines-profiled):
+
+- **A load waits for its slowest machine.** The eight clusters of 4 had medians from 1.8 to 3.2 s, and the cluster of 32 has the slow
+  machines of them all. Against the slowest of the eight, it reaches 88%.
+- **A node searches for each writer's strings apart.** With more writers those lie further from each other, and each lookup waits for memory.
+
+### 16 machines, larger than memory
+
+Each has 2 cores and 8 GB, a node with `--memory 2g`, and 12.6 GB of the 3 billion strings. The target is 60 s.
+
+| The standard hour | Runs, s | Busiest node, core-s | Read from disk, median node |
+|---|---|---|---|
+| In a row | 12.6, 13.3, 10.4, 14.1, 15.4, 18.9 | 11 to 26 | 0.01 to 2.1 GB |
+| After a restart, with the page cache emptied | 25.7, 23.2, 28.1 | 31 to 32 | 4.1 GB |
+
+A load reads only the third of a node's replicas that it serves, and here that third still fits in the page cache. The hosts may
+cache the disks too.
+
+### 250 machines
+
+Each has 2 cores and 8 GB, a node and a writer, both with `--memory 3g`. There are 4,096 shards. The first load of 3 billion
+strings took 49 s with their codes. 93 hours followed, up to 5.3 billion strings; hour 52 passed 2^32.
+
+| Work | Measured | Target | Busiest node, core-s an hour |
+|---|---|---|---|
+| 20 hours in a row | Median 4.0 s, worst 6.3 | 5 and 8 s | 1.7 to 6.4; the median node 1.1 |
+| A machine and its writer lost, and its part started elsewhere 2 s later | 6.1, 5.8, 6.6 and 5.9 s | 10 s | 2.0 to 6.0 |
+| The leader, which coordinates the load, frozen | 5.8, 6.2 and 7.4 s | 10 s | 3.2 to 4.6 |
+| A node ten times slower | 6.4, 6.1 and 6.2 s | 10 s | 2.4 to 3.4 |
+| A node and its writer ten times slower, and its part also started elsewhere after 3.2 s | 6.4, 6.1 and 6.4 s | 10 s | 3.0 to 3.4 |
+| Three replicas again after a loss, at 5 billion strings | 142 s, of which 120 are `--repair-after` (one run) | 300 s | |
+| Pinned reads of 1,000 keys, 2,000 calls/s, at rest | p50 15 ms, p99 34 ms | | 0.26 of a core |
+| The same during three loads, which then take 5.5 to 8.3 s | p50 29 to 46 ms, **p99 165 to 204 ms** | p99 50 ms | |
+| `verify` of 5.2 billion strings | 37 s | | |
+
+- The hours and faults were timed with writers that reach every node directly. [Two hops](shuffle.md), now the default at
+  this size, took about 0.3 s less.
+- Faults began 1.2 s into the hour. "Lost" was three times a frozen node with a killed writer, and once a cut network. "Slower" is frozen for
+  90 ms of every 100, from the start.
+- A writer costs 2.3 core-seconds that way, and 1.8 with two hops. The busiest node has 65 to 114 threads, and the median node 32.
+- The readers shared the machines with the writers, which keep both cores busy for 2 s.
+- **Bring traffic back gradually after restarting every node.** The first three hours then took 12.7, 7.4 and 6.2 s, and reads at the full
+  rate, with loads, fell up to 80 s behind.
+
+### 1,000 nodes
+
+**These ran on 55 machines, not 1,000.** The five voters had a one-core machine each, and `--memory 1500m`. Each of 50 machines of 4 cores
+was one rack, with 19 or 20 nodes (`--memory 250m`) and 5 writers (`--memory 700m`). There are 8,192 shards. The dictionary grew from 300 to
+605 million strings.
+
+| Work | Measured | Target | Core-s: median node, busiest |
+|---|---|---|---|
+| All nodes started in the same second, until `status` shows them up | 8.4 s (one run) | | 2.8 to 4.3 for a voter |
+| The first load, with its codes | 23 s | | 1.7, 2.8 |
+| The standard hour | 9.9, 9.6, 6.9, 8.7, **11.5** and 10.0 s; median 9.8 | 10 s | 0.4, 1.4 to 2.2 |
+| The same with writers that [reach every node directly](shuffle.md) | 9.3, 10.1 and 9.8 s | | 0.5, 1.8 to 2.7 |
+| A machine's 20 nodes and 5 writers killed, and their parts started elsewhere 2 s later | 9.1 s (one run) | 10 s | 0.4, 3.2 |
+| The leader killed | **11.5 s** (one run) | 10 s | 0.5, 4.2 |
+| Two overlapping hours at once, with 500 writers | 30 s for both (one run) | | 1.4, 4.8 |
+| `verify` | Under 16 s | | |
+
+- The kills came 2 s into the hour. The busiest node in an hour was a voter, with up to 170 threads; the median node has about 30.
+- The slowest machine sets the pace. The median machine is busy for 20 core-seconds of an hour, and the busiest for 24 to 37, on its 4 cores.
+- **On machines this full, run large loads one after the other.** Two at once took half as long again as two in a row, and the writers took about 60
+  healthy nodes for failed.

@@ -38,7 +38,13 @@ earlier engine, so it took 11 GB a node and did not fit the cache. Starting the 
 | And four stand-ins, with running work as half done | 16.5, on caches that the new servers had yet to fill | 18.2 (1) | 16.5 (1) | 19.2 (1) |
 
 With `--nodes 32 --shrink 64 --writers 16` on 32 quiet cores (d0314e1b), five usual hours took 1.5 to 2.6 s with no strike, where 0.4.0 took 246 s. After a restart the nodes were
-ready in 26 s, and the hour took 1.8. But a node's served shards now take 2.7 GB and fit its cache, so that is the cache's gain, and these rules are not tried.
+ready in 26 s, and the hour took 1.8. But a node's served shards now take 2.7 GB and fit its cache, so that is the cache's gain. Failures, and half the cache, try these rules (8230a192):
+
+| `--node-cache` | Usual | Killed | Frozen | Disk ten times slower |
+|---|---|---|---|---|
+| 3072 | | 6.1, 6.4 (1) | 6.0, 6.8 (1) | 1.6 (0) |
+| 1536 | 9.0 (0) | 12.9 (1) | 12.6 (1) | 13.4 (1) |
+| The busiest disk's seconds, at 1536 | 6.8 | 9.9 | 9.5 | 10.5 |
 
 A year old (`--nodes 6 --shrink 128 --days 365 --writers 4`, on 4 cores, at 750e9719; 55 GB a node in 11 versions), the disks are the limit. Two hours of each kind:
 
@@ -86,6 +92,7 @@ and would have to be reconciled with racks and with `CoveringNodes`.
 - **Count running work as done, to be safe.** With three searches running of 16, a disk ten times slower looked a third done, and was struck after 30 s: the 42.9 above.
 - **Give each request a fresh timeout when its first holder used it up.** With every offer lost, a timeout of 20 s took 80. A run now gets one extension, and only if the node held the request.
 - **Kill the node after a second of disk work.** Once the served shards fitted the cache, that came after the commit, and the benchmark reported a kill that cost nothing. It now fails unless the fault caused a strike.
+- **The young hour's join leaves cores idle.** Sampled from `/proc` in two standard hours, 60 to 140 threads were runnable on 32 cores for all but its first and last tenth of a second, most of them the nodes'. More requests in flight would gain nothing.
 
 ## Left
 

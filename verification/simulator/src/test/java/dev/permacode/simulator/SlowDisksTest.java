@@ -56,6 +56,10 @@ class SlowDisksTest implements Observer {
   private final List<String> known = fresh(240_000);
   private final Map<String, Long> codes = new HashMap<>();
   private long offered;
+  private long struckAtNanos = Long.MAX_VALUE;
+
+  /** To an offer, before the strike. */
+  private long lastAnswerNanos;
 
   SlowDisksTest() {
     load(known);
@@ -92,11 +96,25 @@ class SlowDisksTest implements Observer {
           case TEN_TIMES_SLOWER -> host -> host.drive().slowBy(10);
           case HUNG -> host -> host.drive().slowBy(100_000);
         };
+    long harmedAtNanos = scene.world.nanos() + usual.time.toNanos() / 5;
     scene.world.after(usual.time.dividedBy(5), () -> harm.accept(scene.host(NODES - 1)));
     Hour hour = hour();
 
     assertThat(hour.strikes).isOne();
     assertThat(hour.time).isLessThan(usual.time.multipliedBy(2));
+    // A node that answers is judged once its stand-ins have finished their own work.
+    boolean answers = failure == Failure.TEN_TIMES_SLOWER || failure == Failure.HUNG;
+    assertThat(Duration.ofNanos(struckAtNanos - (answers ? lastAnswerNanos : harmedAtNanos)))
+        .isLessThan(Duration.ofSeconds(answers ? 1 : 3));
+  }
+
+  @Test
+  void aSmallLoadSoonLeavesADiskThatHangs() {
+    scene.host(NODES - 1).drive().slowBy(100_000);
+    long start = scene.world.nanos();
+
+    assertThat(load(known.subList(0, 120)).strikes).isOne();
+    assertThat(Duration.ofNanos(struckAtNanos - start)).isLessThan(Duration.ofSeconds(8));
   }
 
   @Test
@@ -123,8 +141,19 @@ class SlowDisksTest implements Observer {
 
   @Override
   public void request(SimProcess from, SimProcess to, Request<?> request) {
-    if (request instanceof NodeRequest.Offer offer) {
+    if (request instanceof NodeRequest.Stage stage && stage.strikes().nodes().length > 0) {
+      struckAtNanos = Math.min(struckAtNanos, scene.world.nanos());
+    } else if (request instanceof NodeRequest.Offer offer) {
       offer.pieces().forEach(piece -> offered += PackedBlock.unpack(piece.strings()).count());
+    }
+  }
+
+  @Override
+  public void reply(SimProcess from, SimProcess to, Request<?> request, Reply reply) {
+    if (request instanceof NodeRequest.Offer
+        && reply instanceof Reply.Blocks
+        && scene.world.nanos() < struckAtNanos) {
+      lastAnswerNanos = scene.world.nanos();
     }
   }
 

@@ -134,6 +134,26 @@ class LateNodesTest extends InlineScheduler implements Transport {
     assertThat(requests).isBetween(34, 33 + 5);
   }
 
+  /** It answers later than the others, but before a second try could. */
+  @Test
+  void aNodeThatWorksThroughAQueueCausesNoMoreReadsThanTheBudget() {
+    for (int i = 0; i < 100; i++) {
+      read(10, 10, 10);
+      read(60, 100, 60);
+      IntStream.range(0, 8).forEach(unused -> read(10, 25, 10));
+    }
+    assertThat(requests).isBetween(3001, 3000 + 3000 / 8);
+    assertThat(struckBy(reader)).isEmpty();
+  }
+
+  @Test
+  void withTwoSilentNodesOfThreeAReadEndsAtTheThird() {
+    vitals = node -> Optional.of(IDLE).filter(unused -> node == 0);
+    assertThat(read(1, NEVER, NEVER)).isLessThan(1);
+    assertThat(requests).isLessThanOrEqualTo(7);
+    assertThat(struckBy(reader)).containsExactly(1, 2);
+  }
+
   private static int[] struckBy(Router router) {
     return router.choice.strikes().nodes();
   }

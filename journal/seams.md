@@ -8,7 +8,7 @@ built over today's code and used by it. No seam was added that nothing calls. [T
 | Memory | `Cache.fetch` and `CachedFile`; see [the cache](cache.md). In the simulator, `DiskSpeed`, `Cluster.runDisksAt`, `Drive.slowBy` and `flipCachedBits` | `CachePlants` | 200-299 | One budget within the heap, a cache of pairs, and priorities for writes |
 | Index | `Finder` and `Ranks` | `IndexPlants` | 300-399 | Built: see [index runs](index-runs.md) |
 | Stored format | `Holdings` is storage's front. No pack is read in a monitor | `StoragePlants` | 400-499 | The incarnation. The node still imports storage's handles |
-| Loads | `Routing` (`serverOf`, `isAvoided`) | `LoadPlants` | 500-599 | `Strikes` is still in 13 files. The storms' disks are too fast for a cascade: script one with `runDisksAt` |
+| Loads | `Routing` (`serverOf`, `isAvoided`) | `LoadPlants` | 500-599 | Messages and receipts still carry `Strikes`. [Moving work](moving-work.md) and [the idle cost](idle-cost.md) list the rest |
 | Writer | None | None | 600-699 | Kernels, and writing several columns of codes |
 | Workers | None | None | 700-799 | Commands still use the process's environment, streams and folder |
 | Dictionaries | None | `CatalogPlants` | 800-899 | `Catalog` reads spilled version records in its monitor, so those simulated reads take no time |

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -23,7 +22,7 @@ import java.util.stream.Stream;
  * Makes a bitmap for each group of rows. Readers deal the codes out to partitions, and then each
  * partition is sorted on its own. Codes and finished bitmaps spill to disk beyond a budget.
  */
-public final class Grouping implements GroupedSets {
+public final class Grouping extends GroupedSets {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private record Section(Column codes, int index) {}
@@ -31,8 +30,6 @@ public final class Grouping implements GroupedSets {
   private final GroupKeys keys;
   private final List<Partition> partitions;
   private final Spool spool;
-  private final LongAdder rows = new LongAdder();
-  private final LongAdder nulls = new LongAdder();
 
   private Grouping(GroupKeys keys, Spool spool, long memoryBytes) {
     this.keys = keys;
@@ -90,16 +87,6 @@ public final class Grouping implements GroupedSets {
         numbers[row] = groups.groupOf(row);
       }
     }
-  }
-
-  @Override
-  public long rows() {
-    return rows.sum();
-  }
-
-  @Override
-  public long nulls() {
-    return nulls.sum();
   }
 
   /** A group without codes has a set too. */

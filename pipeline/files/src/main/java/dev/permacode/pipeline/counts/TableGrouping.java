@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -24,7 +23,7 @@ import java.util.stream.Stream;
  * Answers a question for each group of some tables' rows. Readers deal the cells out to partitions,
  * and then each partition is merged on its own. Cells spill to disk beyond a budget.
  */
-public final class TableGrouping implements GroupedSets {
+public final class TableGrouping extends GroupedSets {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final byte[] NO_CODES = BitmapFormat.ROARING.write(Bitmap.of());
 
@@ -34,8 +33,6 @@ public final class TableGrouping implements GroupedSets {
   private final long memoryBytes;
   private final List<CellPartition> partitions =
       Stream.generate(CellPartition::new).limit(Dealer.PARTITIONS).toList();
-  private final LongAdder rows = new LongAdder();
-  private final LongAdder nulls = new LongAdder();
 
   private TableGrouping(BitmapTables tables, Spool spool, long memoryBytes) {
     this.tables = tables;
@@ -96,16 +93,6 @@ public final class TableGrouping implements GroupedSets {
     }
     vouching.check(bitmap);
     return bitmap;
-  }
-
-  @Override
-  public long rows() {
-    return rows.sum();
-  }
-
-  @Override
-  public long nulls() {
-    return nulls.sum();
   }
 
   /** It leaves out the groups that have no row in any set. */

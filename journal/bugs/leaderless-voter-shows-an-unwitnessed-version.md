@@ -8,3 +8,9 @@
 The price: if both witness and leader are away, reads of the last second's versions wait.
 
 **Test.** `WitnessTest.aVoterWithNoLeaderShowsOnlyWhatItHas`.
+
+## A second way
+
+Seed 2431 at 8fbb0014 failed the same check, with that fix too. The leader's write to the witness landed, but failed. A follower found the entry and showed the version, and the leader then called the
+one before it the latest. Now a leader that has tried to write a version never names an older one. The price: "latest" waits, as loads do, while the witness can be read but not written.
+The test is `WitnessTest.theLatestIsNoOlderThanAVersionWhoseFailedWriteHasLanded`.

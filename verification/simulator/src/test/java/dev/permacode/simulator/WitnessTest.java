@@ -324,6 +324,15 @@ class WitnessTest extends ScriptedCluster {
   }
 
   @Test
+  void theLatestIsNoOlderThanAVersionWhoseFailedWriteHasLanded() {
+    scene.world.runFor(A_WHILE);
+    witness.cutOffWriters();
+    failure(Kind.OUTCOME_UNKNOWN, it -> load(it, IDS, "banana"));
+
+    failure(Kind.UNAVAILABLE, it -> it.dictionary(IDS).latest());
+  }
+
+  @Test
   void aVoterWithNoLeaderShowsOnlyWhatItHas() {
     scene.world.runFor(A_WHILE);
     witness.setHealth(Health.HANGING);

@@ -253,6 +253,8 @@ final class WitnessKeeper {
     return record(dictionary).stream()
         .mapToLong(it -> it.head().version())
         .filter(version -> version < head && !isStopped(dictionary))
+        // Voters show readers whatever they find in the witness.
+        .filter(version -> version >= round.lastOffered(dictionary))
         .findAny();
   }
 

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -47,6 +48,8 @@ final class WitnessRound {
 
   /** What the last round carried on. */
   private volatile List<Reached> gone = List.of();
+
+  private final Map<Long, Long> offered = new ConcurrentHashMap<>();
 
   private volatile Map<Long, Fork> forks = Map.of();
 
@@ -91,6 +94,7 @@ final class WitnessRound {
         // A state that is being rebuilt is old, and the lead is given up before that begins.
         throw PermacodeException.unavailable("This node no longer leads the catalog.");
       }
+      reached.forEach(it -> offered.put(it.dictionary(), it.head().version()));
       String own = files.add(cluster, origin, office.scheduler.randomLong(), entry);
       Set<String> expected = new TreeSet<>(before.names());
       expected.add(own);
@@ -106,6 +110,11 @@ final class WitnessRound {
       // Nobody has been told of it, so it need not stop the other writer.
       files.delete(own);
     }
+  }
+
+  /** The newest version that this leader has tried to write. A write that fails may have landed. */
+  long lastOffered(long dictionary) {
+    return offered.getOrDefault(dictionary, 0L);
   }
 
   private void adopt(WitnessFiles files, long cluster) {

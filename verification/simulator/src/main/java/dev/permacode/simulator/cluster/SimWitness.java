@@ -33,6 +33,8 @@ public final class SimWitness {
   private Health health = Health.SOUND;
   private CompletableFuture<Boolean> changed = new CompletableFuture<>();
   private final Set<String> unmountedOn = new TreeSet<>();
+  private final Set<String> cutOff = new TreeSet<>();
+  private boolean cutsOffWriters;
   private int writes;
 
   public SimWitness(World world) {
@@ -51,6 +53,11 @@ public final class SimWitness {
     CompletableFuture<Boolean> awaited = changed;
     changed = new CompletableFuture<>();
     awaited.complete(true);
+  }
+
+  /** From now on a write lands, but fails, and so does every later call from that machine. */
+  public void cutOffWriters() {
+    cutsOffWriters = true;
   }
 
   public void unmountOn(Host host) {
@@ -91,7 +98,7 @@ public final class SimWitness {
         while (health == Health.HANGING) {
           process.await(changed, Scheduler.FOREVER);
         }
-        if (health == Health.FAILING) {
+        if (health == Health.FAILING || cutOff.contains(process.host())) {
           throw PermacodeException.unavailable("The witness is down.");
         }
       }
@@ -116,6 +123,9 @@ public final class SimWitness {
         travel();
         inSight().put(name, bytes);
         writes++;
+        if (cutsOffWriters) {
+          cutOff.add(process.host());
+        }
         travel();
       }
 

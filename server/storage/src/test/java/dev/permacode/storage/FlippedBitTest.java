@@ -8,6 +8,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply.Acknowledgement;
+import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.records.CheckTimes;
 import dev.permacode.testkit.InlineScheduler;
@@ -282,5 +283,16 @@ class FlippedBitTest {
     assertThatThrownBy(() -> replica.assertAnswers(reference.head(), 0, ids(0, 8)))
         .hasMessageContaining("changed in memory");
     assertThat(replica.holdings.shard(0).isBehind()).isTrue();
+  }
+
+  @Test
+  void aWholeBlockThatHasChangedSinceItsSearchIsNotStaged() {
+    Strings searched = Reference.toStrings(List.of("apple-C"));
+    Finder.Found found = replica.findNew(0, reference.head(), searched);
+    SegmentWriter writer = new SegmentWriter(newPack(new MemoryDisk()), 0);
+    writer.addBlock(
+        Packer.pack(Reference.toStrings(List.of("apple-A"))), 1, found.digestOfMisses(0, 1));
+    assertThatThrownBy(() -> writer.finish(reference.begin(List.of()).id(), found.checked))
+        .hasMessageContaining("their digest");
   }
 }

@@ -2,10 +2,16 @@ package dev.permacode.storage;
 
 import static dev.permacode.storage.Reference.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.Bytes;
+import dev.permacode.records.StoredRun;
 import dev.permacode.storage.index.IndexFile;
+import dev.permacode.storage.index.Outline;
 import dev.permacode.storage.index.Run;
+import dev.permacode.storage.index.RunBuilder;
+import dev.permacode.storage.index.RunOutput;
+import dev.permacode.testkit.InlineScheduler;
 import java.util.List;
 import java.util.Random;
 import java.util.logging.Level;
@@ -137,11 +143,11 @@ class IndexTest {
     String file = indexFiles().getFirst();
     long bits = 8L * replica.disk.bytesOf(file).length;
     int rebuilt = 0;
-    for (long bit = 0; bit < bits; bit += 7) {
+    for (long bit = 0; bit < bits; bit++) {
       replica.disk.flip(file, bit);
       replica.restart();
       assertFindsAll();
-      rebuilt += runs().getFirst().file().isEmpty() ? 7 : 0;
+      rebuilt += runs().getFirst().file().isEmpty() ? 1 : 0;
       replica.disk.flip(file, bit);
     }
     assertThat(rebuilt).isGreaterThan((int) (bits - 8 * PAGE_BYTES));
@@ -163,7 +169,7 @@ class IndexTest {
     List<String> first = indexFiles();
     load(260);
     int refusals = 0;
-    for (int bit = 0; bit < 8 * CHECKED_BYTES; bit += 3) {
+    for (int bit = 0; bit < 8 * CHECKED_BYTES; bit++) {
       int chosen = bit;
       int[] writes = {0};
       // The first file has the second segment's run, and the next one its merge with the first's.
@@ -179,7 +185,7 @@ class IndexTest {
       indexFiles().stream().filter(name -> !first.contains(name)).forEach(replica.disk::delete);
       replica.restart();
     }
-    assertThat(refusals).isGreaterThan((8 * CHECKED_BYTES - 64) / 3);
+    assertThat(refusals).isGreaterThan(8 * CHECKED_BYTES - 64);
   }
 
   @Test
@@ -230,5 +236,50 @@ class IndexTest {
     assertThat(runs()).hasSize(1);
     assertThat(replica.disk.openFiles).isLessThanOrEqualTo(2 * replica.disk.list().size());
     replica.assertAnswers(reference.head());
+  }
+
+  private record FlippingOutput(RunOutput heap, int bit) implements RunOutput {
+    @Override
+    public long newSalt() {
+      return heap.newSalt();
+    }
+
+    @Override
+    public void write(byte[] bytes, int length) {
+      if (length == PAGE_BYTES) {
+        flipInFirstPage(bytes, bit);
+      }
+      heap.write(bytes, length);
+    }
+
+    @Override
+    public Run endRun(StoredRun header) {
+      return heap.endRun(header);
+    }
+
+    @Override
+    public void finish(List<Run> kept) {
+      heap.finish(kept);
+    }
+
+    @Override
+    public void close() {
+      heap.close();
+    }
+  }
+
+  @Test
+  void aRunOnTheHeapWithAWrongBitIsRefused() {
+    // A header of 128 bits, 4 for the buckets, and one whole fingerprint.
+    for (int bit = 0; bit < 128 + 4 + 32; bit++) {
+      RunOutput output = new FlippingOutput(RunOutput.onHeap(new InlineScheduler()), bit);
+      RunBuilder builder = new RunBuilder(output, 0, Outline.Boundary.START);
+      builder.beginSegment(1);
+      builder.add(new long[] {0x123456789ABCDEFL}, 0, 1, 1);
+      builder.endSegment(7);
+      List<Run> built = builder.finish();
+      assertThatThrownBy(() -> output.finish(built), "bit %d", bit)
+          .hasMessageContaining("does not match its strings");
+    }
   }
 }

@@ -41,6 +41,17 @@ final class IndexPlants {
               new Edit(
                   "storage.ShardIndex", "SlabCheck.passesThrough(spec, ranks, shared)", "true")),
           new Plant(
+              "R4 a miss that has changed since its search is staged",
+              "test ChangedCandidateTest aSpooledMissThatTurnsIntoAKnownStringIsNotStaged",
+              new Edit("server.replica.CandidateMerge", "digest != slice.digest", "false")),
+          new Plant(
+              "R4 a storm's flipped bits meet no guard",
+              new Edit("storage.SecondSearch", "if (found) {", "if (false) {"),
+              new Edit(
+                  "storage.index.IndexFile",
+                  "!name.endsWith(ending(cache.disk().modified(name)))",
+                  "false")),
+          new Plant(
               "a restart puts the scrub off",
               new Edit(
                   "server.replica.CheckLog",

@@ -6,7 +6,7 @@ built over today's code and used by it. No seam was added that nothing calls. [T
 | Subject | Seam | Planted bugs | Free tags | Not built |
 |---|---|---|---|---|
 | Memory | `Cache.fetch` and `CachedFile`; see [the cache](cache.md). In the simulator, `DiskSpeed`, `Cluster.runDisksAt`, `Drive.slowBy` and `flipCachedBits` | `CachePlants` | 200-299 | One budget within the heap, a cache of pairs, and priorities for writes |
-| Index | `Finder` and `Ranks` | `IndexPlants` | 300-399 | Built: see [index runs](index-runs.md) |
+| Index | `Finder` and `Ranks` | `IndexPlants` | 300-399 | Comparing packed keys, and a compact first build: see [what is next](index-runs.md#what-is-next) |
 | Stored format | `Holdings` is storage's front. No pack is read in a monitor | `StoragePlants` | 400-499 | The incarnation. The node still imports storage's handles |
 | Loads | `Routing` (`serverOf`, `isAvoided`) | `LoadPlants` | 500-599 | Messages and receipts still carry `Strikes`. [Moving work](moving-work.md) and [the idle cost](idle-cost.md) list the rest |
 | Writer | None | None | 600-699 | Kernels, and writing several columns of codes |

@@ -6,5 +6,5 @@
   repair reads only slabs that have them.
 - **Fix:** Probing the index and scanning the strings stand in for each other, and an unchecked index is the second choice. A damaged staged
   slab still gets its codes, as a spare for the repair.
-- **Test:** `OnlyCopyTest.aBadPageLosesNoOtherOfALoadThatOverlappedASmallerOne`.
+- **Test:** `OnlyCopyTest.aBadPageLosesNoOtherOfALoadThatOverlappedASmallerOne`. Slabs no longer have an index, so it damages a page of strings.
 - **Cost:** A start scans such a slab if its index has not been checked.

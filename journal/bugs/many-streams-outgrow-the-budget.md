@@ -10,6 +10,6 @@
 **Fix:** One stream for each core keeps a builder, and the others take turns, cutting a chunk for each batch. Past a sixteenth of the memory, a wave's pieces go
 to the spool whole (`Shelf`).
 
-**Test:** `WatchedClientTest.manyStreamsAndWavesKeepFewBuildersAndPiecesInMemory`.
+**Test:** `WatchedClientTest.manyStreamsAndWavesKeepFewLanesAndPiecesInMemory`.
 
 **Cost:** Streams beyond the cores make smaller chunks. Shelved strings are spooled twice.

@@ -42,7 +42,7 @@ final class IndexPlants {
                   "storage.ShardIndex", "SlabCheck.passesThrough(spec, ranks, shared)", "true")),
           new Plant(
               "R4 a miss that has changed since its search is staged",
-              "test ChangedCandidateTest aSpooledMissThatTurnsIntoAKnownStringIsNotStaged",
+              "test ChangedCandidateTest aSpooledMissThatHasChangedIsNotStaged",
               new Edit("server.replica.CandidateMerge", "digest != slice.digest", "false")),
           new Plant(
               "R4 a storm's flipped bits meet no guard",

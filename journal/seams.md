@@ -7,11 +7,11 @@ built over today's code and used by it. No seam was added that nothing calls. [T
 |---|---|---|---|---|
 | Memory | `Cache.fetch` and `CachedFile`; see [the cache](cache.md). In the simulator, `DiskSpeed`, `Cluster.runDisksAt`, `Drive.slowBy` and `flipCachedBits` | `CachePlants` | 200-299 | One budget within the heap, a cache of pairs, and priorities for writes |
 | Index | `Finder` and `Ranks` | `IndexPlants` | 300-399 | Comparing packed keys, and a compact first build: see [what is next](index-runs.md#what-is-next) |
-| Stored format | `Holdings` is storage's front. No pack is read in a monitor | `StoragePlants` | 400-499 | The incarnation. The node still imports storage's handles |
+| Stored format | `Holdings` is storage's front. No pack is read in a monitor | `StoragePlants` | 400-499 | The node still imports storage's handles |
 | Loads | `Routing` (`serverOf`, `isAvoided`) | `LoadPlants` | 500-599 | Messages and receipts still carry `Strikes`. [Moving work](moving-work.md) and [the idle cost](idle-cost.md) list the rest |
-| Writer | None | None | 600-699 | Kernels, and writing several columns of codes |
+| Writer | None | None | 611-699 | Kernels, and writing several columns of codes |
 | Workers | None | None | 700-799 | Commands still use the process's environment, streams and folder |
-| Dictionaries | None | `CatalogPlants` | 800-899 | `Catalog` reads spilled version records in its monitor, so those simulated reads take no time |
+| Dictionaries | A spec's `origin`, and `AboutDictionary`; see [dictionaries](dictionaries.md) | `WitnessPlants` | 800-899 | Backup and restore by nodes or workers. Sealed version records, and an index of load ids |
 
 Format 4 has no mixed clusters, so new fields take plain tags. A stored zero must mean what 0.4.0 did. The tests hold no cluster of format 4 yet: `MakeStoredCluster` makes one,
 and has not been run since outputs got revisions.

@@ -102,3 +102,19 @@ Bouncy Castle, which writes the certificates, is 9 MB of jars. Only `credential`
 
 `bin/faults record` for 90 s on 10 nodes with TLS and relays (`-Dpermacode.fanOut=3`), with six nodes killed and restarted in turn and nine
 faults of writers: 1,824 confirmed loads, 8,048 reads, no violation. `bin/faults run` and the simulator don't use TLS.
+
+## The cost in brief
+
+| Medians | Plain | TLS | TLS on the JDK's engine |
+|---|---|---|---|
+| The standard hour, seconds (worst hour) | 2.10 (2.25) | 2.59 (4.00) | |
+| The same, core-seconds of all processes | 46.7 | 57.3 | |
+| A fifth of the standard hour, core-seconds | 17.0 | 20.1 | 22.5 |
+| A whole `load` of 1,000 rows, seconds | 0.58 | 0.70 | 0.82 |
+| The same, core-seconds | 1.35 | 1.62 | 2.20 |
+| An idle small node's own memory, mean of 50 | 43 MB | 48 MB | |
+
+The standard hour is from `bin/bench hourly --tls --build-memory 8g --hours 5`, on an idle 32-core Xeon. Its worst hour was the first,
+whose commit waited 1.7 s. The fifth is from `--scale 0.2 --dictionary 10000000 --hours 3 --node-memory 3g`, three times each in turn,
+while the machine was busy with other work.
+

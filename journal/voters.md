@@ -116,3 +116,30 @@ A voter that moves gives up its log a moment before it is a voter again. If the 
 the third voter has every commit. [Two designs](bugs/move-and-restart-need-give-up.md) that avoid this fork the log.
 
 A voter's folder from before two moves of its cluster works out another identity than the rest, and waits until it is emptied.
+
+## What holds with no witness
+
+With `--witness none`, copies made by `cp`, `rsync` or `tar` still show, since the log's file is a new one. These restores don't:
+
+- A snapshot of the device or the file system, a machine's image, or an old folder that is moved or linked back.
+- A copy of a running node that is written back into the very same file, before the node has rewritten its log.
+- A copy of a log that an earlier release wrote, or on a file system that keeps no time of birth.
+
+A folder counts as *restored* until it has caught up, and one whose log is damaged as *emptied*. Even with no witness, the catalog never goes on without a confirmed version so long as:
+
+- **At most one voter's folder is restored at a time,** counting former voters. Any number may be emptied: at worst, loads wait.
+- Or two of five are, while no present or former voter has been emptied or moved.
+- Under `cluster start`, which must hold all of the cluster's nodes, the emptied and the restored together are a minority of the voters.
+- Nobody runs `give-up` while a restored folder runs, or `init` on the emptied seeds of a cluster that is down or cut off.
+- No folder is restored from when its node was the only voter. That is caught only while the later seeds have their logs, or the later leader reaches it.
+- No voter that [`resume`](../docs/history.md#going-on-without-the-lost-versions) went on without returns with its log.
+- A restore comes with a restart. If an address leads to two processes, no other voter restarts before the first has heard of the second.
+
+## The rules in brief
+
+1. **A voter is one log at one address.** An empty node at that address is not that voter, and nor is a copy of the log elsewhere. The leader makes either a new voter.
+2. **A voter that starts first hears from the others,** since it can't tell whether its disk is current.
+3. **No node guesses what only you can know.** Only `init` founds a cluster, and only `give-up` ends the wait for a voter. Neither is stored or passed on.
+4. **Logs that have forked are never taken for one.** Each election takes a random step, so two runs from one backup have other terms. No vote counts and no log is replaced, if that would lose a committed entry.
+5. **A log that is a copy proves nothing.** It names the time at which its own file was made. If a commit may have been only on logs that are copies or
+   are missing, the next leader [stops every dictionary](../docs/history.md#when-loads-stop). [The witness](../docs/history.md#the-witness) covers the restores that don't show.

@@ -40,6 +40,8 @@ The leader's `WitnessRound` lists the folder, judges each entry by its content, 
 
 A `resume` is still a choice between histories. One that holds a version which it never confirmed, with codes that the other did, [can't be chosen](bugs/resume-keeps-an-unwitnessed-version.md).
 
+Entries also carry [eras](bugs/resume-keeps-an-unwitnessed-version.md), and [dropped dictionaries](dictionaries.md).
+
 ## Cost
 
 A commit waits for two listings and one new file, which in a folder is two syncs. They run beside the nodes' own writing down of the version, and the delete comes afterwards. Commits that wait together

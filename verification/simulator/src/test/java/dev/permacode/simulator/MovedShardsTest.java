@@ -17,7 +17,6 @@ import dev.permacode.simulator.cluster.Wiretap;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.storage.PackFile;
-import dev.permacode.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -445,13 +444,13 @@ class MovedShardsTest {
   }
 
   @Test
-  void aClusterIsReadyAgainOnceALostDictionaryHasASuccessor() throws Exception {
+  void aClusterIsReadyAgainOnceALostDictionaryIsDropped() {
     takeAwayTheFolder(true);
     scene.new Client().call(it -> scene.load(it.create("successor")));
     scene.world.runFor(A_WHILE);
-    boolean isReady = scene.new Client().call(Permacode::status).ready();
-    KnownIssue.expectFailure(
-        "lost-dictionary-keeps-the-cluster-unready", () -> assertThat(isReady).isTrue());
+    assertThat(scene.new Client().call(Permacode::status).ready()).isFalse();
+    scene.new Client().call(it -> it.drop(NAME));
+    scene.awaitStatus(status -> status.ready() && status.problems().isEmpty());
   }
 
   /** The share of its bytes that a node keeps when added nodes have taken some of its shards. */

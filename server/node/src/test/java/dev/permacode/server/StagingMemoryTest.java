@@ -104,7 +104,10 @@ class StagingMemoryTest {
           .toList()
           .forEach(scheduler::join);
 
-      assertThat(disk.mostAtOnce.get()).isBetween(1, 2);
+      assertThat(disk.packs.most.get()).isBetween(1, 2);
+      assertThat(disk.indexes.most.get())
+          .as("one for each shard's searches, and one for the upkeep")
+          .isLessThanOrEqualTo(3);
       assertThat(users.load(ids(0, 1)).result().size()).isEqualTo(60_000);
     }
   }
@@ -143,12 +146,17 @@ class StagingMemoryTest {
     return Strings.of(IntStream.range(first, first + count).mapToObj(id -> "id-" + id).toList());
   }
 
+  private static final class Waiting {
+    final AtomicInteger now = new AtomicInteger();
+    final AtomicInteger most = new AtomicInteger();
+  }
+
   /** Counts the extents that wait for it, each of which has a merge's memory behind it. */
   private static final class SlowDisk extends LocalDisk {
     private static final int LEAST_EXTENT_BYTES = 8 << 10;
 
-    final AtomicInteger mostAtOnce = new AtomicInteger();
-    private final AtomicInteger waiting = new AtomicInteger();
+    final Waiting packs = new Waiting();
+    final Waiting indexes = new Waiting();
     private final Scheduler scheduler;
 
     SlowDisk(Path folder, Scheduler scheduler) {
@@ -161,10 +169,11 @@ class StagingMemoryTest {
       return new ForwardingFile(create(name)) {
         @Override
         public void write(long position, byte[] from, int offset, int length) {
-          if (length >= LEAST_EXTENT_BYTES && name.contains(PackFile.SUFFIX)) {
-            mostAtOnce.accumulateAndGet(waiting.incrementAndGet(), Math::max);
+          if (length >= LEAST_EXTENT_BYTES) {
+            Waiting waiting = name.contains(PackFile.SUFFIX) ? packs : indexes;
+            waiting.most.accumulateAndGet(waiting.now.incrementAndGet(), Math::max);
             scheduler.sleep(Duration.ofMillis(200));
-            waiting.decrementAndGet();
+            waiting.now.decrementAndGet();
           }
           super.write(position, from, offset, length);
         }

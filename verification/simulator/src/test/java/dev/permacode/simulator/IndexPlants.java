@@ -53,6 +53,7 @@ final class IndexPlants {
                   "false")),
           new Plant(
               "a restart puts the scrub off",
+              "test RestartedScrubTest rotIsFoundThoughTheNodeNeverRunsForAWholePeriod",
               new Edit(
                   "server.replica.CheckLog",
                   "this.whole = saved.whole();",

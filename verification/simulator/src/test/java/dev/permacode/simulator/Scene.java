@@ -98,31 +98,35 @@ final class Scene {
       long memoryBytes,
       boolean hasWitness,
       Duration repairAfter) {
-    world = new World(seed, null);
-    cluster =
-        Cluster.unwatched(
-            world,
-            new Settings(
-                nodes,
-                voters,
-                shards,
-                3,
-                1,
-                64,
-                1,
-                memoryBytes,
-                repairAfter,
-                LIMIT,
-                NEVER,
-                hasWitness));
+    this(
+        seed,
+        new Settings(
+            nodes,
+            voters,
+            shards,
+            3,
+            1,
+            64,
+            1,
+            memoryBytes,
+            repairAfter,
+            LIMIT,
+            NEVER,
+            hasWitness));
+  }
 
-    awaitStatus(status -> status.nodes().stream().filter(node -> node.up()).count() == nodes);
+  Scene(long seed, Settings settings) {
+    world = new World(seed, null);
+    cluster = Cluster.unwatched(world, settings);
+
+    awaitStatus(
+        status -> status.nodes().stream().filter(node -> node.up()).count() == settings.nodes());
     new Client()
         .call(
             it ->
                 it.create(
                     Cluster.DICTIONARY,
-                    DictionaryOptions.defaults().withShards(shards).withReplicas(3)));
+                    DictionaryOptions.defaults().withShards(settings.shards()).withReplicas(3)));
   }
 
   private Scene(Cluster cluster) {

@@ -36,7 +36,7 @@ final class LoadJob {
   private final boolean inputChanges;
   private final boolean givesUp;
   private final BitSet settled = new BitSet();
-  private boolean mayPrepare = true;
+  private boolean prepared;
 
   LoadJob(Workload workload, String id, Supplier<List<@Nullable String>> source) {
     this.source = source;
@@ -57,10 +57,8 @@ final class LoadJob {
     return settled.cardinality() == parts;
   }
 
-  /** A load that is prepared first has a second round of rebasing. */
-  LoadJob committingAtOnce() {
-    mayPrepare = false;
-    return this;
+  boolean wasPrepared() {
+    return prepared;
   }
 
   void start() {
@@ -128,7 +126,8 @@ final class LoadJob {
       List<RowStream> streams = new ArrayList<>();
       files.subList(0, crew == null ? 2 : 1).forEach(_ -> streams.add(load.newStream()));
       writer.parallel(streams.size(), 2, i -> workload.feed(writer, streams.get(i), files.get(i)));
-      if (mayPrepare && Math.floorMod(id.hashCode() + input.part(), 4) == 0) {
+      if (Math.floorMod(id.hashCode() + input.part(), 4) == 0) {
+        prepared = true;
         var _ = load.prepare(crew == null ? Crew.NONE : crew);
       }
       LoadResult result = load.commit(crew == null ? Crew.NONE : crew);

@@ -52,22 +52,26 @@ public final class OddReplicaDrill implements Observer {
     cluster.world.log("FAULT", () -> odd + " acknowledges other strings than it has");
     cluster.world.allowLoggedErrors(true);
     cluster.network.garbleRepliesOf(odd, drill::garble);
-    workload.newJob().committingAtOnce().start();
+    LoadJob job = workload.newJob();
+    job.start();
     workload.checks.recovery().await(workload::unfinished);
     cluster.network.garbleRepliesOf(odd, UnaryOperator.identity());
     cluster.world.runFor(Duration.ofSeconds(1));
     cluster.world.allowLoggedErrors(false);
-    if (drill.rounds.values().stream().anyMatch(drill::wastedARound)) {
+    // Preparing a load takes one round of its own.
+    if (drill.rounds.values().stream().mapToLong(drill::extraRounds).sum()
+        > (job.wasPrepared() ? 1 : 0)) {
       throw new Violation("OddReplicaDrill", "one wrong replica cost a load its turn");
     }
     cluster.coverage.reachIf(drill.garbled, Case.R7_ODD_REPLICA_OUTVOTED);
   }
 
   /** A round in which a sound replica has yet to stage may rightly run out. */
-  private boolean wastedARound(Map<Long, Set<Integer>> turn) {
+  private long extraRounds(Map<Long, Set<Integer>> turn) {
     return turn.values().stream()
         .limit(turn.size() - 1L)
-        .anyMatch(nodes -> nodes.size() == layout.nodes().length);
+        .filter(nodes -> nodes.size() == layout.nodes().length)
+        .count();
   }
 
   private byte[] garble(byte[] reply) {

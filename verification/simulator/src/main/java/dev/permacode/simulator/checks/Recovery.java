@@ -46,7 +46,7 @@ public final class Recovery extends Check {
       boolean alarming =
           switch (failure.kind()) {
             case INTERNAL, TOO_NEW, TOO_OLD -> true;
-            case HALTED -> !cluster.truth.explains(failure.message());
+            case HALTED -> !cluster.truth.explains(to, failure.message());
             case INVALID -> request instanceof NodeRequest;
             default -> false;
           };

@@ -5,6 +5,7 @@ import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.Version;
 import dev.permacode.records.Command;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A catalog that applies each command the instant it is logged, and so is never behind. */
 public final class Truth implements Observer {
@@ -43,7 +45,11 @@ public final class Truth implements Observer {
 
   private boolean frozen;
   private boolean resumed;
-  private boolean hasHeldLoads;
+
+  private final Set<SimProcess> askers = new HashSet<>();
+
+  /** By dictionary, who may be told that its loads are held. While they are, that is all askers. */
+  private final Map<String, Set<SimProcess>> refusable = new HashMap<>();
 
   Truth(World world, Ledger ledger, List<Observer> observers) {
     this.world = world;
@@ -92,9 +98,13 @@ public final class Truth implements Observer {
     return frozen;
   }
 
-  /** Whether this is the refusal of a load, and an import may have been the reason. */
-  public boolean explains(String refusal) {
-    return hasHeldLoads && refusal.contains("are held");
+  /** Whether the refusal names a dictionary that has been held since the process first asked. */
+  public boolean explains(SimProcess refused, String refusal) {
+    return refusable.entrySet().stream()
+        .anyMatch(
+            held ->
+                held.getValue().contains(refused)
+                    && refusal.contains("'" + held.getKey() + "' are held"));
   }
 
   public void give(Ledger.Input input) {
@@ -108,11 +118,27 @@ public final class Truth implements Observer {
 
   @Override
   public void request(SimProcess from, SimProcess to, Request<?> request) {
+    askers.add(from);
     // A voter that passes a report on is not its writer.
     if (request instanceof CatalogRequest.Report report && inputByWriter.containsKey(from.name())) {
       inputByRun.put(report.writer().run(), inputByWriter.get(from.name()));
       Arrays.stream(report.crew()).forEach(crewRuns::add);
     }
+  }
+
+  @Override
+  public void reply(SimProcess from, SimProcess to, Request<?> request, Reply reply) {
+    if (request instanceof CatalogRequest.Resume resume
+        && !(reply instanceof Reply.Failure || reply instanceof Reply.Elsewhere)
+        && held().noneMatch(resume.name()::equals)) {
+      refusable.replace(resume.name(), askers, Set.copyOf(askers));
+    }
+  }
+
+  private Stream<String> held() {
+    return ledgers().stream()
+        .filter(each -> catalog.hold(layout(each).spec().id()).isPresent())
+        .map(each -> each.dictionary);
   }
 
   private static Command decode(byte[] command) {
@@ -135,7 +161,9 @@ public final class Truth implements Observer {
       return;
     }
     catalog.apply(bytes);
-    hasHeldLoads |= command instanceof Command.HoldLoads;
+    if (command instanceof Command.HoldLoads) {
+      held().forEach(dictionary -> refusable.put(dictionary, askers));
+    }
     for (Ledger each : ledgers()) {
       if (command instanceof Command.Commit commit
           && catalog.head(layout(each).spec().id()).version() > each.latest()) {

@@ -193,7 +193,7 @@ public final class Workload {
     switch (failure.kind()) {
       case UNAVAILABLE, OUTCOME_UNKNOWN, DISK_FULL, DAMAGED -> {}
       default -> {
-        if (!cluster.truth.explains(failure.getMessage())) {
+        if (!cluster.truth.explains(process, failure.getMessage())) {
           throw failure;
         }
         cluster.coverage.reach(Case.LOAD_HELD_FOR_AN_IMPORT);

@@ -144,3 +144,28 @@ A load each second leaves a shard 604,801 segments in a week, at 24 bytes of hea
 | Groups of 128 | 3.3 | less | 1,740 to 3,390 ns |
 
 The times are of one thread on a busy machine. Hourly loads reach 4,096 segments in one slab only after half a year.
+
+## Earlier layouts
+
+Frames of versions 2 and 3 hold today's records, with [fewer tags](../protocol/records/src/test/resources/). Both formats label `voters` `PCVOTER2`.
+
+In format 1, pages, slabs, blocks, hashes and digests are as above. Frames have version 1, and hold the records in
+[Format1.java](../protocol/records/src/main/java/dev/permacode/records/Format1.java). Each is its components in order, with no tags:
+
+| Type | Encoding |
+|---|---|
+| `int` | varint; a negative one takes 5 bytes |
+| `long` | 8 bytes |
+| `boolean`, enum | a varint: 0 or 1, or the constant's position |
+| `String` | a varint length, and UTF-8 |
+| array, `List` | a varint length, and the elements |
+| sealed interface | the record's name as a `String`, and then the record |
+
+A component becomes today's field with the same tag, and newer fields are zero. Its versions are in era 0.
+
+Format 1 kept the voters in `voters`, labelled `PCVOTER1`, and the log as Apache Ratis 3.3.0 does, under `raft/`. A node's first start copies the
+entries and the snapshot's content unchanged, then replaces `voters`, and then deletes `raft/`. `FirstFormat` and `RatisSegments` have the layouts.
+
+Up to 0.4.0 a manifest had format 1 and no revision, lay in `DIR`, and named the files below that too. The first release's has no field of the second table, so its files are known by their sizes, and its codes are in era 0.
+One with `replaced_by` or `removed_by` is a tombstone, and `withdrawn` and `withdrawn_empty` name the files that it lost; with `version` 0 it vouches for no part. `standing` has the `name`, which is the id if one was given, and the `manner`, with its `options`.
+An unfinished run left `.permacode-RUN.claim`, with its `job`, the `files` that it writes and `removes`, and whether it `failed`. If it `sought` PATHs and was `passed_over`, it counts only once an `absent` one holds something.

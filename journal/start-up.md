@@ -35,3 +35,5 @@ The large first heap costs a small command 0.03 s, and was kept. G1 against the 
 **Rebuilds.** Overwriting jars under a running node can crash it, and a build inside Maven's own folders would disturb the tests that call
 the launcher. So each state of the sources gets its own folder, named by a checksum of their contents (0.01 s), and processes hold a
 shared lock on theirs. Times of files were not used, because copying a tree to another machine changes them.
+
+Before 0.5.0, with the cache, a whole `load` of 1,000 Parquet rows with `--out` took 0.40 s (32 cores, partly busy; mean of 10 runs).

@@ -119,3 +119,38 @@ below, did not last.
   `, ` between cells with a space in front. The message says that case and spaces count.
 - **UTF-16** is refused by name, not converted. Its mark alone isn't proof, since an id may start with the bytes FF FE, so a
   zero byte must follow in the first kilobyte.
+
+## Whole commands, before 0.5.0
+
+Seconds for the whole command, on a virtual machine with 32 AMD EPYC cores that also holds the three nodes. A large input is 8.3
+million UUIDs in 32 files, against 30 to 45 million strings, and only codes are written. Its figures are the range of three runs,
+with the median core-seconds of all processes in brackets. A small input is 1,000 rows, and its figures are medians.
+
+    bin/bench commands --scale 0.1 --formats parquet,txt,csv,jsonl,csv.gz,jsonl.zst
+
+| Format | `load` | `encode` | `decode` | Small `load` | Small `encode` | Small `decode` |
+|---|---|---|---|---|---|---|
+| `.parquet` | 0.72-0.85 (11) | 0.58-0.64 (8) | 1.01-1.17 (19) | 0.31 | 0.27 | 0.36 |
+| `.txt` | 0.73-0.79 (12) | 0.64-0.71 (9) | 0.96-1.05 (18) | 0.31 | 0.28 | 0.35 |
+| `.csv` | 0.76-0.83 (13) | 0.66-0.74 (11) | 0.96-1.05 (18) | 0.32 | 0.27 | 0.36 |
+| `.jsonl` | 0.99-1.04 (19) | 0.89-1.00 (18) | 1.22-1.27 (24) | 0.32 | 0.30 | 0.37 |
+| `.csv.gz` | 0.86-0.93 (15) | 0.74-0.78 (12) | 1.14-1.26 (24) | 0.33 | 0.27 | 0.38 |
+| `.jsonl.zst` | 1.19-1.23 (20) | 1.18-1.24 (20) | 1.42-1.75 (31) | 0.40 | 0.40 | 0.48 |
+
+Of the 45 million strings, `export` takes 1.45-1.58 (27) and `verify` 0.98-1.00 (22).
+
+These are three runs of `permacode load DICT FILE --column id --out DIR` on the same machine. The file has 10 million rows of a time,
+a UUID that is in the dictionary already, and a campaign (in `.txt`, the UUID alone). The whole table is written.
+
+| File | Seconds |
+|---|---|
+| `.parquet`, in DuckDB's row groups of 122,880 | 0.72-0.82 |
+| `.parquet`, in one row group | 1.7-2.1 |
+| `.txt` | 0.67-0.68 |
+| `.csv` | 0.87-0.97 |
+| `.csv.zst` | 2.2-2.5 |
+| `.csv.gz` | 3.6-4.0 |
+| `.jsonl` | 1.1-1.2 |
+| `.jsonl.zst` | 3.5-3.7 |
+| `.jsonl.gz` | 4.2-4.9 |
+| `.jsonl.gz`, as 32 files | 1.4-1.5 |

@@ -148,3 +148,13 @@ Flushed claims, blocked signals and shared staging memory had come in between, s
 - The hour after a merge, on the Xeon. A fixed limit on a merge's rate would keep it from using up the disk's burst; it has not been tried.
 - Pinned reads were 10.4 and 17 million keys/s on the Xeon's last run, where an older build had given 13.7 to 15.6 and 28.5 on another day.
   [A few pages missing from the cache](beyond-memory.md#5-a-cache-that-is-nearly-full) could explain that. The two builds were not timed in turns.
+
+## The first release against the baseline
+
+The tag `baseline` and the release ran in turns three times. These are the medians and ranges of the runs' hours.
+
+| `bin/bench hourly --hours 3` | Baseline | Release |
+|---|---|---|
+| Standard, with commit 8b7bf7b | 4.47 s (3.56 to 5.07), 104 core-seconds | 2.21 s (1.99 to 2.79), 50 |
+| On another EPYC, with commit d78a9a9 | 4.87 s (4.08 to 5.78), 112 | 3.22 s (2.57 to 3.52), 63 |
+| The same with `--workload mixed`; only two of the baseline's runs ended in the time allowed | 4.70 s (4.29 to 4.99), 107 | 3.12 s (2.89 to 3.52), 65 |

@@ -9,7 +9,7 @@ built over today's code and used by it. No seam was added that nothing calls. [T
 | Index | `Finder` and `Ranks` | `IndexPlants` | 300-399 | Comparing packed keys, and a compact first build: see [what is next](index-runs.md#what-is-next) |
 | Stored format | `Holdings` is storage's front. No pack is read in a monitor | `StoragePlants` | 400-499 | The node still imports storage's handles |
 | Loads | `Routing` (`serverOf`, `isAvoided`) | `LoadPlants` | 500-599 | Messages and receipts still carry `Strikes`. [Moving work](moving-work.md) and [the idle cost](idle-cost.md) list the rest |
-| Writer | None | None | 611-699 | Kernels, and writing several columns of codes |
+| Writer | `Kernels` | None | 611-699 | See [what is left](writer.md#what-is-left) |
 | Workers | None | None | 700-799 | Commands still use the process's environment, streams and folder |
 | Dictionaries | A spec's `origin`, and `AboutDictionary`; see [dictionaries](dictionaries.md) | `WitnessPlants` | 800-899 | Backup and restore by nodes or workers. Sealed version records, and an index of load ids |
 

@@ -3,8 +3,8 @@
 **Problem.** Two thirds of the standard hour's processor time were the writer's. A throw-away prototype did that work in 90 ns a row, off the
 heap and with no bounds checks, waves or spilling. The product must keep all of those, and Java 17 for its library.
 
-**Where it stands.** The aim of five times DuckDB's speed, about 0.96 s, is **missed**. On a quiet machine with 32 hyperthreads of Zen 3, which has
-only AVX2, three runs of four checked hours had medians of 1.99, 1.86 and 1.92 s, and a worst hour of 2.14. DuckDB was not run beside them.
+**Where it stands.** The aim of five times DuckDB's speed is **missed**: at 2f2ae428 it was [2.8 times](../docs/performance.md#the-hour), and 1.9 times the last release's. On a quiet machine with 32 hyperthreads of Zen 3, which has
+only AVX2, three earlier runs of four checked hours had medians of 1.99, 1.86 and 1.92 s, and a worst hour of 2.14. DuckDB was not run beside them.
 
 | Same kind of machine, not in turns | Hour, s | Writer, core-s | Read, s | Join | Codes | Write |
 |---|---|---|---|---|---|---|
@@ -50,7 +50,7 @@ in any order. Pages are pooled softly, and come back only after success.
 | Writing mixed keys with no branch, and neighbours in one copy | The mixed hour's cutting, 57 to 41 ns |
 
 A full collection after each task slid the pooled pages along, which cost 1 to 4 of the writer's core-seconds above. Without full compaction the rig's
-later pauses fell from 19-153 ms to 21-63. That was not timed on 32 cores.
+later pauses fell from 19-153 ms to 21-63. On 32 cores the writer then took 19 to 26 core-seconds, so no gain showed.
 
 ## Vectors
 
@@ -79,6 +79,7 @@ The rig's ns a row, before and with AVX-512: 1,000 distinct ids, 110 and 36; int
 ## What is left
 
 - On Zen 3 the writer's largest parts, in core-seconds, are Snappy (3.7), lanes (3.1), ranking and copying (3.5), row order (2.5) and the hash (1.5).
+- After a first load of 300 million the worker stays at 24 GB, where an hour needs about 4.
 - No string is sent until all are read, so the nodes idle for a quarter of the hour.
 - `SpellingScan` and `Twins` each pass over every row. For URLs the scan takes 94 ns, and long keys miss the cache twice.
 - Codes travel as 64 bits from `WayBack` to the page. Half of that would do below 2^32.

@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -140,6 +142,16 @@ final class OnWorkersTest extends Workbench {
     for (String out : List.of("lake/load", "lake/encode")) {
       assertThat(contentsOf(out + "/shared")).hasSize(5).isEqualTo(contentsOf(out + "/alone"));
     }
+  }
+
+  @Test
+  void twoSpellingsAreRefusedThoughNoWorkerSeesBoth() throws Exception {
+    workers.start(2, "--root", "lake");
+    List<String> ids = IntStream.range(0, 500).mapToObj(i -> user(5 * i + 3)).toList();
+    write("lake/in/lower.txt", ids);
+    write("lake/in/upper.txt", ids.stream().map(id -> id.toUpperCase(Locale.ROOT)).toList());
+    run("load", "lake/in", "--on-workers").failed(1, "spell");
+    assertThat(committedLoads()).isEmpty();
   }
 
   private List<List<String>> contentsOf(String out) throws IOException {
@@ -291,6 +303,7 @@ final class OnWorkersTest extends Workbench {
             "--expect-workers");
 
     run("load", load, 2).failed(1, lost, "committed nothing");
+    run("load", load, 2, "--dry-run").failed(2, "--dry-run");
     run("load", load, 1).failed(1, "the cluster lists 2");
     workers.start(1, "--root", "lake/b", "--root", "lake/out");
     run("load", load, 2, "--max-new", 5).failed(1, "--max-new");

@@ -112,6 +112,9 @@ final class LoadCommand extends FileCommand {
         "--on-workers, --own-files and --expect-workers N go together, with N from 1.");
     UsageException.check(
         !onWorkers.isGiven || givenPart == null, "--on-workers takes the place of --part.");
+    UsageException.check(
+        !(ownFiles && dryRun),
+        "--own-files takes no --dry-run, since no worker could count the strings that they share.");
     var _ = output.requestOf(givenId, Part.WHOLE);
     UsageException.check(
         givenPart == null || givenId != null, "--part needs --id, the same for every writer.");
@@ -171,7 +174,7 @@ final class LoadCommand extends FileCommand {
                 coding,
                 id == null ? LoadOptions.defaults().id() : id,
                 terms,
-                dryRun ? null : output.folder(),
+                output.folder(),
                 each -> output.requestOf(givenId, each),
                 this::commit);
           }

@@ -123,7 +123,10 @@ final class WorkerCommand implements Callable<Integer> {
             address,
             ports.security(),
             cluster.addresses(),
-            cluster.clientOptions().withSpillFolder(memory.spillFolder()),
+            cluster
+                .clientOptions()
+                .withSpillFolder(memory.spillFolder())
+                .withStateFolder(StateFolder.find(invocation.environment()).orElse(null)),
             allowed,
             Runtime.getRuntime().maxMemory());
     try (Worker worker = new Worker(settings)) {

@@ -108,6 +108,12 @@ record Batch(
             Parallel.map(files, file -> file.under(roots, tables)),
             Target.columnsOf(opened),
             target -> new ReadOptions(framing, () -> kinds.get(target), exact));
+    if (!columns.getFirst().stream()
+        .map(Column::fileName)
+        .toList()
+        .equals(files.stream().map(File::name).toList())) {
+      throw new IllegalStateException("Drafts go by position, and the files have changed places.");
+    }
     return new Coder.Work(
         opened,
         columns,

@@ -71,18 +71,15 @@ public record OwnFilesLoad(
             e);
       }
       List<LoadTask.Result> results = new ArrayList<>();
-      if (terms.isDryRun()) {
-        results.addAll(finish(team));
-      } else {
-        means.progress().show("Committing and writing");
-        committer.commit(
-            coding.targets().getFirst().name(),
-            loadId,
-            () -> {
-              results.addAll(finish(team));
-              return results.getFirst().columns().getFirst().version();
-            });
-      }
+
+      means.progress().show("Committing and writing");
+      committer.commit(
+          coding.targets().getFirst().name(),
+          loadId,
+          () -> {
+            results.addAll(finish(team));
+            return results.getFirst().columns().getFirst().version();
+          });
       return results.stream().reduce(OwnFilesLoad::sum).orElseThrow();
     }
   }

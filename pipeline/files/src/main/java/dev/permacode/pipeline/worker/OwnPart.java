@@ -37,7 +37,7 @@ final class OwnPart {
         () -> {
           try {
             result.complete(load(request, client, pipeline, roots));
-          } catch (IOException | InterruptedException | RuntimeException e) {
+          } catch (IOException | InterruptedException | RuntimeException | Error e) {
             result.completeExceptionally(e);
           }
         });

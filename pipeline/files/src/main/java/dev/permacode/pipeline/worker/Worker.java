@@ -11,6 +11,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.security.Caller;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -162,8 +164,10 @@ public final class Worker implements AutoCloseable {
               scheduler,
               transport,
               new LocalDisk(options.spillFolder()),
+              Optional.ofNullable(options.stateFolder()).map(LocalDisk::new),
               settings.cluster,
-              options);
+              options,
+              Tree.FAN_OUT);
       jobs.put(id, new WorkerJob(client, pipeline, settings.roots.newGuard()));
     }
     WorkerJob job = jobs.get(id);

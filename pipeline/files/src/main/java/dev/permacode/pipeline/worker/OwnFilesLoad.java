@@ -52,16 +52,12 @@ public record OwnFilesLoad(
     // By id, so that a retry gives each worker the same part.
     List<WorkerStatus> listed =
         workers.listed().get().stream().sorted(Comparator.comparing(WorkerStatus::id)).toList();
-    if (listed.size() != expected) {
-      throw PermacodeException.invalid(
-          "--expect-workers is %d, and the cluster lists %d. 'permacode status' shows which. Start those that are missing, or drain those that have gone."
-              .formatted(expected, listed.size()));
-    }
-    Map<WorkerStatus, WorkerRequest.ReadOwn> parts = partsOf(listed);
+
+    Map<WorkerStatus, WorkerRequest.ReadOwn> parts = listed.isEmpty() ? Map.of() : partsOf(listed);
     try (Team team = new Team(listed, workers.options())) {
       means.progress().show("Reading");
       try {
-        awaitPlaces(team);
+        gather(team, parts);
         var _ =
             onAll(team, worker -> worker.call(Objects.requireNonNull(parts.get(worker.listed))));
       } catch (PermacodeException e) {
@@ -127,6 +123,38 @@ public record OwnFilesLoad(
       throw PermacodeException.invalid(path + " is under no worker's --root.");
     }
     return parts;
+  }
+
+  private void gather(Team team, Map<WorkerStatus, WorkerRequest.ReadOwn> parts)
+      throws IOException, InterruptedException {
+    try {
+      if (parts.size() != expected) {
+        throw PermacodeException.invalid(
+            "--expect-workers is %d, and the cluster lists %d. 'permacode status' shows which. Start those that are missing, or drain those that have gone."
+                .formatted(expected, parts.size()));
+      }
+      awaitPlaces(team);
+    } catch (PermacodeException e) {
+      // Or the folders' readers would not miss this load.
+      Parallel.forEach(
+          team.members,
+          worker -> noteFailure(team, worker, Objects.requireNonNull(parts.get(worker.listed))));
+      throw e;
+    }
+  }
+
+  /** A worker that can't is passed over, since the load's own failure is the one to report. */
+  private static void noteFailure(Team team, Member worker, WorkerRequest.ReadOwn part)
+      throws InterruptedException {
+    while (!worker.answers() && worker.mayAnswer()) {
+      team.awaitNews();
+    }
+    if (worker.answers()) {
+      Future<?> noted = team.start(() -> worker.call(new WorkerRequest.FailOwn(part)));
+      while (!noted.isDone() && worker.answers()) {
+        team.awaitNews();
+      }
+    }
   }
 
   private static void awaitPlaces(Team team) throws InterruptedException {

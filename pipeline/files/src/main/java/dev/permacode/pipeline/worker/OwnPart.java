@@ -55,16 +55,8 @@ final class OwnPart {
   private LoadTask.Result load(
       WorkerRequest.ReadOwn request, Permacode client, Pipeline pipeline, Roots.Guard roots)
       throws IOException, InterruptedException {
-    List<Location> paths = new ArrayList<>();
-    for (String path : request.paths()) {
-      paths.addAll(roots.locate(path).matches());
-    }
-    WorkerRequest.OwnOutput output = request.output();
-    try (FolderOutlet outlet =
-        output == null
-            ? null
-            : FolderOutlet.begin(
-                roots.locate(output.folder()), output.request(), paths, new SystemScheduler())) {
+    List<Location> paths = pathsOf(request, roots);
+    try (FolderOutlet outlet = beginOutput(request, paths, roots)) {
       Selection files =
           new Selection(paths, null, request.format(), request.hidden(), request.allowIncomplete());
       Coding coding =
@@ -88,6 +80,31 @@ final class OwnPart {
               this::commit),
           Progress.NONE);
     }
+  }
+
+  static WorkerReply noteFailure(WorkerRequest.ReadOwn request, Roots.Guard roots)
+      throws IOException {
+    try (var _ = beginOutput(request, pathsOf(request, roots), roots)) {
+      return new WorkerReply.Done();
+    }
+  }
+
+  private static List<Location> pathsOf(WorkerRequest.ReadOwn request, Roots.Guard roots)
+      throws IOException {
+    List<Location> paths = new ArrayList<>();
+    for (String path : request.paths()) {
+      paths.addAll(roots.locate(path).matches());
+    }
+    return paths;
+  }
+
+  private static @Nullable FolderOutlet beginOutput(
+      WorkerRequest.ReadOwn request, List<Location> paths, Roots.Guard roots) {
+    WorkerRequest.OwnOutput output = request.output();
+    return output == null
+        ? null
+        : FolderOutlet.begin(
+            roots.locate(output.folder()), output.request(), paths, new SystemScheduler());
   }
 
   private void commit(String dictionary, String loadId, Parallel.Pending<Long> commit)

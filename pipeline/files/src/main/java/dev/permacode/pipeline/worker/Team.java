@@ -118,7 +118,11 @@ final class Team implements AutoCloseable {
     }
 
     boolean answers() {
-      return hasAnswered && trouble == null && silence().compareTo(SILENT_AFTER) < 0;
+      return hasAnswered && mayAnswer();
+    }
+
+    boolean mayAnswer() {
+      return trouble == null && silence().compareTo(SILENT_AFTER) < 0;
     }
 
     Duration silence() {

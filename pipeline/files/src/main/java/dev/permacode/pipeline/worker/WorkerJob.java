@@ -90,6 +90,7 @@ final class WorkerJob implements AutoCloseable {
             new WorkerReply.Block(
                 Objects.requireNonNull(invalidRowsOfCall.get(rows.call())).get(rows.block()).get());
         case WorkerRequest.ReadOwn read -> ownPart.read(read, client, pipeline, roots);
+        case WorkerRequest.FailOwn fail -> OwnPart.noteFailure(fail.part(), roots);
         case WorkerRequest.FinishOwn _ -> ownPart.finish();
         case WorkerRequest.Cancel cancel -> cancel(cancel.call());
         case WorkerRequest.Join _, WorkerRequest.End _ -> throw new IllegalArgumentException();

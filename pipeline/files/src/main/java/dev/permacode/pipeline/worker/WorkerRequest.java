@@ -39,6 +39,7 @@ sealed interface WorkerRequest<R extends WorkerReply> {
             yield it.batch().targets();
           }
           case ReadOwn it -> it.targets();
+          case FailOwn it -> it.part().targets();
           case Join _, End _, Cancel _, InvalidRows _, FinishOwn _ -> List.of();
         };
     targets.forEach(target -> limits.requireDictionary(target.dictionary()));
@@ -91,6 +92,9 @@ sealed interface WorkerRequest<R extends WorkerReply> {
 
   /** Lets that part commit, and write its files. */
   record FinishOwn() implements WorkerRequest<WorkerReply.Loaded> {}
+
+  /** Leaves the note of a failed run in that part's output folder. */
+  record FailOwn(ReadOwn part) implements WorkerRequest<WorkerReply.Done> {}
 
   record OwnOutput(String folder, Request request) {}
 

@@ -303,6 +303,7 @@ final class OnWorkersTest extends Workbench {
             "--expect-workers");
 
     run("load", load, 2).failed(1, lost, "committed nothing");
+    cli.run("bitmap", "lake/out", "--out", "day").failed(1, "lake/out/hour");
     run("load", load, 2, "--dry-run").failed(2, "--dry-run");
     run("load", load, 1).failed(1, "the cluster lists 2");
     workers.start(1, "--root", "lake/b", "--root", "lake/out");

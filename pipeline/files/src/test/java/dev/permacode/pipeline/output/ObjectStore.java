@@ -134,10 +134,13 @@ final class ObjectStore {
 
     @Override
     public void publish(Location draft) throws IOException {
-      byte[] bytes = store.uploads.remove(draft.toString());
-      if (bytes != null) {
-        store.objects.put(key, bytes);
-      }
+      // As in S3, an upload becomes its object in one step.
+      store.uploads.computeIfPresent(
+          draft.toString(),
+          (_, bytes) -> {
+            store.objects.put(key, bytes);
+            return null;
+          });
       draft.delete();
     }
 

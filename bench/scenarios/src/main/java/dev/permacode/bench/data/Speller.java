@@ -57,7 +57,7 @@ public final class Speller {
         append(LONG_PREFIX);
         lettersAndDigits(180 + below(41));
       }
-      case MIXED -> mixed(id);
+      case MIXED, MIXED_EVEN -> mixed(id);
       case PREFIX -> {
         append(LONG_PREFIX);
         uuid();

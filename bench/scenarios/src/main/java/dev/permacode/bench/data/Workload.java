@@ -9,6 +9,8 @@ public enum Workload {
   STANDARD(0),
   /** Ids of many kinds, a placeholder on a tenth of the rows, and files of very uneven size. */
   MIXED(0.1),
+  /** The same in files of one size, as when each machine has one of its own. */
+  MIXED_EVEN(0.1),
   /** UUIDs, one of them on half of the rows. */
   HOT_ID(0.5),
   /** One 100-byte prefix before every UUID. */
@@ -39,7 +41,7 @@ public enum Workload {
 
   /** Options of create. The mixed ids have digests of 32 digits, which might be their UUIDs. */
   public List<String> rule() {
-    return this == MIXED ? List.of("--as", "bytes") : List.of();
+    return this == MIXED || this == MIXED_EVEN ? List.of("--as", "bytes") : List.of();
   }
 
   @Override

@@ -13,7 +13,7 @@ filled only by misses of 4 KiB, spent room on the two thirds of the replicas tha
 | `EvictionOrder` | Up to 13/16 is *kept*, at least 1/8 is for pages *asked* for, and 1/16 for *spare* ones | Merges and copies push out nothing that lookups use, and lookups nothing that the next load needs |
 | `Warming` | Says what is kept: the served shards' indexes, then their newest strings. It runs at the start, and after files change | One rule covers restarts, merges and moves |
 | `ReadPlan`, `DiskRates` | Closes gaps, smallest first, until operations and bytes take equally long. The rate between them is learnt, within 4 to 256 KiB | A volume has two limits, and the tighter decides. A dense batch becomes a scan with no special case |
-| `ReadQueue` | At most 32 reads at the disk. Loads and reads take turns, then repair, then upkeep, which gets one read in 128 at worst | A lone read doesn't wait for a load's thousands |
+| `DiskQueue` | At most 32 reads at the disk. Loads and reads take turns, then repair, then upkeep, which gets one read in 128 at worst | A lone read doesn't wait for a load's thousands |
 
 A page is checked as it is copied out. One that fails is read again, so a flipped bit costs one read. A node can now also write a damaged file again from its cache.
 

@@ -22,6 +22,11 @@ public interface Disk {
     return create(name);
   }
 
+  /** The same, for a file whose writes to the device go in their turns among other work. */
+  default File createBulk(String name, Turns turns) {
+    return createBulk(name);
+  }
+
   /** Opens a file that is no longer written. */
   File open(String name);
 
@@ -77,6 +82,17 @@ public interface Disk {
   void syncDirectory();
 
   long freeBytes();
+
+  /** Says when each of a file's writes goes to the device. */
+  interface Turns {
+    /** Waits for the turn, and runs the write. */
+    void take(Runnable write);
+
+    /** Whether turns can be long in coming, so that the file must leave buffers to others. */
+    default boolean givesWay() {
+      return false;
+    }
+  }
 
   /** An open file, which many threads may read and write at once. */
   interface File extends AutoCloseable {

@@ -89,7 +89,12 @@ final class NodeDisk implements Disk, AutoCloseable {
 
   @Override
   public File createBulk(String name) {
-    return watch.watched(unlessClosed(() -> disk.createBulk(name)));
+    return createBulk(name, Runnable::run);
+  }
+
+  @Override
+  public File createBulk(String name, Turns turns) {
+    return watch.watched(turns, timed -> unlessClosed(() -> disk.createBulk(name, timed)));
   }
 
   @Override

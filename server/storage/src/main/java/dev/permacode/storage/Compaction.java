@@ -2,6 +2,7 @@ package dev.permacode.storage;
 
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.storage.cache.Priority;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -153,7 +154,8 @@ public final class Compaction {
   /** {@code pace} hears how many bytes a thread is about to go through, and may hold it back. */
   public void run(Scheduler scheduler, LongConsumer pace) {
     LongConsumer beforeWork = inputs.size() < OVERDUE_FILES ? pace : _ -> {};
-    try (PackWriter pack = new PackWriter(scheduler, holdings.cache(), holdings.spec())) {
+    try (PackWriter pack =
+        new PackWriter(scheduler, holdings.cache(), holdings.spec(), Priority.UPKEEP)) {
       scheduler.parallel(
           merges.size(),
           PackWriter.threads(scheduler),

@@ -24,8 +24,10 @@ import java.util.function.LongSupplier;
 public final class DirectDisk extends LocalDisk {
   private static final System.Logger LOG = System.getLogger(DirectDisk.class.getName());
 
-  /** The blocks that may wait for the disk in all files: enough for a load and a merge (R12). */
-  final Semaphore sharedBacklog;
+  /** The blocks that may wait for the disk in all loads' files, and in all others (R12). */
+  final Semaphore loadsBacklog;
+
+  private final Semaphore backgroundBacklog;
 
   /** It waits out a short limit on threads. */
   final Scheduler threads;
@@ -56,13 +58,20 @@ public final class DirectDisk extends LocalDisk {
     this.fileSystemBlockBytes = io(() -> Files.getFileStore(folder).getBlockSize());
     this.blocks = BlockPool.forWrites(memoryBytes, fileSystemBlockBytes);
     this.readBuffers = BlockPool.forReads(fileSystemBlockBytes);
-    this.sharedBacklog = new Semaphore(2 * blocks.backlog, true);
+    this.loadsBacklog = new Semaphore(blocks.backlog + 1, true);
+    this.backgroundBacklog = new Semaphore(blocks.backlog, true);
   }
 
   @Override
   public File createBulk(String name) {
+    return createBulk(name, Runnable::run);
+  }
+
+  @Override
+  public File createBulk(String name, Turns turns) {
+    Semaphore shared = turns.givesWay() ? backgroundBacklog : loadsBacklog;
     return new BoundedFile(
-        new DirectFile(this, name, create(name), blocks), this::room, this::full);
+        new DirectFile(this, name, create(name), blocks, shared, turns), this::room, this::full);
   }
 
   @Override

@@ -27,6 +27,8 @@ final class DirectFile implements Disk.File {
   private final BlockPool pool;
   private final Map<Long, Block> blocks = new HashMap<>();
   private final Semaphore backlog;
+  private final Semaphore sharedBacklog;
+  private final Disk.Turns turns;
   private final WorkQueue storing;
   private @Nullable FileChannel direct;
   private long size;
@@ -37,11 +39,19 @@ final class DirectFile implements Disk.File {
   /** Why a block could not be stored. Every later write fails, and so does the sync. */
   private volatile @Nullable PermacodeException failure;
 
-  DirectFile(DirectDisk disk, String name, Disk.File ordinary, BlockPool pool) {
+  DirectFile(
+      DirectDisk disk,
+      String name,
+      Disk.File ordinary,
+      BlockPool pool,
+      Semaphore sharedBacklog,
+      Disk.Turns turns) {
     this.disk = disk;
     this.name = name;
     this.ordinary = ordinary;
     this.pool = pool;
+    this.sharedBacklog = sharedBacklog;
+    this.turns = turns;
     this.backlog = new Semaphore(pool.backlog);
     this.storing = new WorkQueue(disk.threads, 1);
   }
@@ -74,7 +84,7 @@ final class DirectFile implements Disk.File {
           Block block = blockToFill(number, at + count);
           if (block.put(at, from, start, count)) {
             backlog.acquireUninterruptibly();
-            disk.sharedBacklog.acquireUninterruptibly();
+            sharedBacklog.acquireUninterruptibly();
             storeSoon(number, block);
           }
         });
@@ -101,16 +111,13 @@ final class DirectFile implements Disk.File {
   }
 
   private void leaveBacklog() {
-    disk.sharedBacklog.release();
+    sharedBacklog.release();
     backlog.release();
   }
 
   private boolean store(long number, Block block) {
     try {
-      ByteBuffer memory = block.memory();
-      while (memory.hasRemaining()) {
-        disk.io(() -> direct().write(memory, number * pool.blockBytes + memory.position()));
-      }
+      turns.take(() -> writeAll(block.memory(), number * pool.blockBytes));
       noteStored(number, block);
       return true;
     } catch (PermacodeException e) {
@@ -118,6 +125,12 @@ final class DirectFile implements Disk.File {
       return false;
     } finally {
       leaveBacklog();
+    }
+  }
+
+  private void writeAll(ByteBuffer memory, long position) {
+    while (memory.hasRemaining()) {
+      disk.io(() -> direct().write(memory, position + memory.position()));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.IndexFile;
 import dev.permacode.storage.index.MergeRule;
 import dev.permacode.storage.index.Run;
@@ -150,6 +151,7 @@ public final class IndexUpkeep {
   private void write(List<Job> jobs) {
     indexes.writeFile(
         bytesOf(jobs),
+        Priority.UPKEEP,
         output -> jobs.stream().flatMap(job -> job.writing.apply(output).stream()).toList());
   }
 

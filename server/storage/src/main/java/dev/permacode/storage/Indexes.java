@@ -6,6 +6,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.storage.ShardIndex.View;
 import dev.permacode.storage.cache.Cache;
+import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.DamagedRun;
 import dev.permacode.storage.index.IndexFile;
 import dev.permacode.storage.index.IndexFileWriter;
@@ -204,7 +205,7 @@ final class Indexes {
       return;
     }
     try {
-      writeFile(toIndex * BYTES_PER_ENTRY, building);
+      writeFile(toIndex * BYTES_PER_ENTRY, Priority.LOAD, building);
     } catch (PermacodeException e) {
       if (e.kind() == Kind.DAMAGED) {
         throw e;
@@ -216,11 +217,11 @@ final class Indexes {
   /**
    * Writes runs of up to so many bytes, and gives them to their shards. Strings have first call.
    */
-  void writeFile(long bytes, Function<RunOutput, List<Run>> writing) {
+  void writeFile(long bytes, Priority priority, Function<RunOutput, List<Run>> writing) {
     if (cache.disk().freeBytes() < 2 * bytes) {
       throw new PermacodeException(Kind.DISK_FULL, "There is no room for an index.");
     }
-    write(new IndexFileWriter(scheduler, cache, spec), writing);
+    write(new IndexFileWriter(scheduler, cache, spec, priority), writing);
   }
 
   private void write(RunOutput output, Function<RunOutput, List<Run>> writing) {

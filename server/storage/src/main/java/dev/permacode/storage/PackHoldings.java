@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.storage.cache.Cache;
+import dev.permacode.storage.cache.Priority;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -468,12 +469,12 @@ final class PackHoldings implements Holdings {
 
   @Override
   public StagingFile newStagingFile(StagingId id) {
-    return new StagingFile(this, new PackWriter(scheduler, cache, spec), id);
+    return new StagingFile(this, new PackWriter(scheduler, cache, spec, Priority.LOAD), id);
   }
 
   @Override
   public RepairFile newRepairFile() {
-    return new RepairFile(this, new PackWriter(scheduler, cache, spec));
+    return new RepairFile(this, new PackWriter(scheduler, cache, spec, Priority.REPAIR));
   }
 
   @Override

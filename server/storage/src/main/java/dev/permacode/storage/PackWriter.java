@@ -8,6 +8,7 @@ import dev.permacode.records.Frame;
 import dev.permacode.records.PackDirectory;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.CachedFile;
+import dev.permacode.storage.cache.Priority;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ final class PackWriter implements AutoCloseable {
   private final Cache cache;
   private final Disk disk;
   private final DictionarySpec spec;
+  private final Priority priority;
   private final String name;
   private @Nullable Started started;
   private long size;
@@ -30,11 +32,12 @@ final class PackWriter implements AutoCloseable {
 
   private record Started(Disk.File file, PackFile pack) {}
 
-  PackWriter(Scheduler scheduler, Cache cache, DictionarySpec spec) {
+  PackWriter(Scheduler scheduler, Cache cache, DictionarySpec spec, Priority priority) {
     this.scheduler = scheduler;
     this.cache = cache;
     this.disk = cache.disk();
     this.spec = spec;
+    this.priority = priority;
     this.name = "%s-%016x%s".formatted(spec.identity(), scheduler.randomLong(), PackFile.SUFFIX);
   }
 
@@ -59,7 +62,7 @@ final class PackWriter implements AutoCloseable {
       throw PermacodeException.unavailable("The file is no longer being written.");
     }
     if (started == null) {
-      CachedFile file = cache.createBulk(name + PackFile.UNFINISHED);
+      CachedFile file = cache.createBulk(name + PackFile.UNFINISHED, priority);
       started = new Started(file, new PackFile(scheduler, cache, name, file));
     }
     return started;

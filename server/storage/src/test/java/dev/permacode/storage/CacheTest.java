@@ -53,7 +53,7 @@ class CacheTest {
     Cache small = new Cache(threads, new DirectDisk(folder, 0), 32 * PAGE_BYTES);
     int piece = 7 * Pages.STORED_BYTES;
     byte[] expected = noise(100 * piece);
-    try (CachedFile file = small.createBulk("a")) {
+    try (CachedFile file = small.createBulk("a", Priority.LOAD)) {
       threads.parallel(100, 8, i -> file.write((long) i * piece, expected, i * piece, piece));
       threads.parallel(8, 8, seed -> readAtRandom(small, file, expected, seed));
       file.sync();
@@ -112,7 +112,7 @@ class CacheTest {
   @Test
   void whatWasWrittenIsReadWithoutTheDisk() {
     byte[] bytes = noise(10_000);
-    CachedFile file = cache.createBulk("a");
+    CachedFile file = cache.createBulk("a", Priority.LOAD);
     file.write(5000, bytes, 5000, 5000);
     file.write(0, bytes, 0, 5000);
     file.sync();

@@ -82,7 +82,7 @@ class DirectFileTest {
   @Test
   void aFileWaitsWhileOthersFillTheBacklogAndGivesBackItsPlaces() throws IOException {
     DirectDisk disk = new DirectDisk(folder, 0);
-    int places = disk.sharedBacklog.drainPermits();
+    int places = disk.loadsBacklog.drainPermits();
     byte[] block = new byte[BlockPool.forWrites(0, 4096).blockBytes];
     try (Disk.File sound = disk.createBulk("a");
         Disk.File failing = disk.createBulk("b")) {
@@ -90,7 +90,7 @@ class DirectFileTest {
           CompletableFuture.runAsync(() -> sound.write(0, block, 0, block.length));
       assertThatThrownBy(() -> write.get(300, TimeUnit.MILLISECONDS))
           .isInstanceOf(TimeoutException.class);
-      disk.sharedBacklog.release(places);
+      disk.loadsBacklog.release(places);
       write.join();
       sound.sync();
 
@@ -98,7 +98,7 @@ class DirectFileTest {
       failing.write(0, block, 0, block.length);
       assertThatThrownBy(failing::sync).isInstanceOf(PermacodeException.class);
     }
-    assertThat(disk.sharedBacklog.availablePermits()).isEqualTo(places);
+    assertThat(disk.loadsBacklog.availablePermits()).isEqualTo(places);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.permacode.core.protocol.Reply.Acknowledgement;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.records.CheckTimes;
+import dev.permacode.storage.cache.Priority;
 import dev.permacode.testkit.InlineScheduler;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -129,7 +130,7 @@ class FlippedBitTest {
 
   /** Each draws the same salt. */
   private PackWriter newPack(MemoryDisk disk) {
-    return new PackWriter(new InlineScheduler(7), disk.newCache(), spec);
+    return new PackWriter(new InlineScheduler(7), disk.newCache(), spec, Priority.LOAD);
   }
 
   @Test

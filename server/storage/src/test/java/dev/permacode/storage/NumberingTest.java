@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.storage.cache.Priority;
 import dev.permacode.testkit.InlineScheduler;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Array;
@@ -55,7 +56,7 @@ class NumberingTest {
     Spans all = builder.build();
     DictionarySpec spec = new Reference(1, 64, 1).spec;
     try (PackWriter pack =
-        new PackWriter(new InlineScheduler(1), new MemoryDisk().newCache(), spec)) {
+        new PackWriter(new InlineScheduler(1), new MemoryDisk().newCache(), spec, Priority.LOAD)) {
       Slab slab =
           new SlabWriter(pack, 0).finish(new SlabHeader.Merged(0, 0, spec.emptyHead(), 0, 0), all);
       assertThat(slab.header().length()).isLessThan(5L * all.count());

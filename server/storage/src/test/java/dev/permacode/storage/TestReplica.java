@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply.Acknowledgement;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.cache.Priority;
 import dev.permacode.testkit.InlineScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ final class TestReplica {
 
   /** As if copied from the server, on whose chain the strings are found to be new. */
   void stage(Reference.Load load, TestReplica server) {
-    try (PackWriter pack = new PackWriter(scheduler, holdings.cache(), spec)) {
+    try (PackWriter pack = new PackWriter(scheduler, holdings.cache(), spec, Priority.LOAD)) {
       List<StagedSegment> segments = new ArrayList<>();
       for (ShardHolding holding : holdings.shards()) {
         if (holding.staged(load.id()).isEmpty()) {
@@ -159,7 +160,7 @@ final class TestReplica {
   /** Fetches what it can from these, and returns whether every shard is then whole. */
   boolean repairFrom(TestReplica... sources) {
     while (!follow()) {
-      try (PackWriter pack = new PackWriter(scheduler, holdings.cache(), spec)) {
+      try (PackWriter pack = new PackWriter(scheduler, holdings.cache(), spec, Priority.LOAD)) {
         for (ShardHolding holding : holdings.shards()) {
           holding
               .gap(spec.emptyHead(), reference.steps(holding.shard()))

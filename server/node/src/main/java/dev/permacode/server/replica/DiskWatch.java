@@ -1,12 +1,16 @@
 package dev.permacode.server.replica;
 
+import static java.util.function.LongUnaryOperator.identity;
+
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /** Notes the operations on a node's disk that fail or hang, whoever began them. */
@@ -17,8 +21,9 @@ public final class DiskWatch {
   private final Scheduler scheduler;
   private final AtomicLong operations = new AtomicLong();
 
-  /** When each that is under way began, the oldest first. */
-  private final ConcurrentSkipListMap<Long, Long> beganNanos = new ConcurrentSkipListMap<>();
+  /** Since when each that is under way has been waiting for the disk. */
+  private final ConcurrentSkipListMap<Long, LongSupplier> beganNanos =
+      new ConcurrentSkipListMap<>();
 
   /** The largest file that an operation has failed on, since that was last asked. */
   private final AtomicLong failedAtBytes = new AtomicLong(NONE);
@@ -28,12 +33,13 @@ public final class DiskWatch {
   }
 
   public <T> T call(Supplier<T> operation) {
-    return call(0, operation);
+    return call(0, identity(), operation);
   }
 
-  private <T> T call(long fileBytes, Supplier<T> operation) {
+  private <T> T call(long fileBytes, LongUnaryOperator waitingSince, Supplier<T> operation) {
     long number = operations.incrementAndGet();
-    beganNanos.put(number, scheduler.nanoTime());
+    long began = scheduler.nanoTime();
+    beganNanos.put(number, () -> waitingSince.applyAsLong(began));
     try {
       return operation.get();
     } catch (PermacodeException e) {
@@ -48,12 +54,13 @@ public final class DiskWatch {
   }
 
   public void run(Runnable operation) {
-    run(0, operation);
+    run(0, identity(), operation);
   }
 
-  private void run(long fileBytes, Runnable operation) {
+  private void run(long fileBytes, LongUnaryOperator waitingSince, Runnable operation) {
     call(
         fileBytes,
+        waitingSince,
         () -> {
           operation.run();
           return true;
@@ -62,7 +69,13 @@ public final class DiskWatch {
 
   /** For a file that is being written. */
   public Disk.File watched(Disk.File file) {
-    return new WatchedFile(file);
+    return new WatchedFile(file, identity());
+  }
+
+  /** For one that is written in turns. The wait for those says nothing against the disk. */
+  public Disk.File watched(Disk.Turns turns, Function<Disk.Turns, Disk.File> create) {
+    TimedTurns timed = new TimedTurns(turns);
+    return new WatchedFile(create.apply(timed), timed::waitingSince);
   }
 
   boolean hasFailure() {
@@ -75,17 +88,58 @@ public final class DiskWatch {
   }
 
   boolean hangs() {
-    Map.Entry<Long, Long> oldest = beganNanos.firstEntry();
-    return oldest != null && scheduler.since(oldest.getValue()).compareTo(HUNG) > 0;
+    return beganNanos.values().stream()
+        .anyMatch(began -> scheduler.since(began.getAsLong()).compareTo(HUNG) > 0);
+  }
+
+  /** A file takes one turn at a time. */
+  private final class TimedTurns implements Disk.Turns {
+    private final Disk.Turns turns;
+    private volatile boolean givingWay;
+    private volatile long changedNanos = scheduler.nanoTime();
+
+    TimedTurns(Disk.Turns turns) {
+      this.turns = turns;
+    }
+
+    @Override
+    public void take(Runnable write) {
+      during(true, () -> turns.take(() -> during(false, write)));
+    }
+
+    private void during(boolean state, Runnable work) {
+      change(state);
+      try {
+        work.run();
+      } finally {
+        change(!state);
+      }
+    }
+
+    private void change(boolean state) {
+      changedNanos = scheduler.nanoTime();
+      givingWay = state;
+    }
+
+    @Override
+    public boolean givesWay() {
+      return turns.givesWay();
+    }
+
+    long waitingSince(long began) {
+      return givingWay ? scheduler.nanoTime() : Math.max(began, changedNanos);
+    }
   }
 
   private final class WatchedFile implements Disk.File {
     private final Disk.File file;
+    private final LongUnaryOperator waitingSince;
 
     /** A write may fail in the background, and then a later call says so. */
     private final AtomicLong end = new AtomicLong();
 
-    WatchedFile(Disk.File file) {
+    WatchedFile(Disk.File file, LongUnaryOperator waitingSince) {
+      this.waitingSince = waitingSince;
       this.file = file;
     }
 
@@ -93,12 +147,13 @@ public final class DiskWatch {
     public void write(long position, byte[] from, int offset, int length) {
       run(
           end.accumulateAndGet(position + length, Math::max),
+          waitingSince,
           () -> file.write(position, from, offset, length));
     }
 
     @Override
     public void sync() {
-      run(end.get(), file::sync);
+      run(end.get(), waitingSince, file::sync);
     }
 
     @Override

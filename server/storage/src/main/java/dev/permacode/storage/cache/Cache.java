@@ -4,7 +4,7 @@ import static dev.permacode.core.env.Memory.PAGE_BYTES;
 
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
-import dev.permacode.storage.cache.ReadQueue.Read;
+import dev.permacode.storage.cache.DiskQueue.Operation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,7 +26,7 @@ public final class Cache {
 
   final PageTable pages;
   private final Disk disk;
-  private final ReadQueue queue;
+  private final DiskQueue queue;
   private final AtomicLong files = new AtomicLong();
 
   /** The reads are those of the disk, since the node started. */
@@ -36,7 +36,7 @@ public final class Cache {
     this.disk = disk;
     this.pages = new PageTable(disk.newCacheMemory(bytes));
     int depth = Math.clamp(pages.capacity() / PAGES_PER_READER, LEAST_DEPTH, MOST_DEPTH);
-    this.queue = new ReadQueue(scheduler, depth);
+    this.queue = new DiskQueue(scheduler, depth);
   }
 
   public long capacity() {
@@ -52,8 +52,9 @@ public final class Cache {
   }
 
   /** See {@link Disk#createBulk}. It must keep its name until it is synced. */
-  public CachedFile createBulk(String name) {
-    return new CachedFile(this, files.incrementAndGet(), disk.createBulk(name), name);
+  public CachedFile createBulk(String name, Priority priority) {
+    Disk.File stored = disk.createBulk(name, queue.turnsToWrite(priority));
+    return new CachedFile(this, files.incrementAndGet(), stored, name);
   }
 
   /** How many pages one {@link #fetch} can count on keeping until it has read them. */
@@ -138,7 +139,7 @@ public final class Cache {
 
   /** Gives one read of the disk its turn. It need not be of a cached file. */
   public void inTurn(Priority priority, int bytes, Runnable read) {
-    queue.run(List.of(new Read(bytes, read)), priority);
+    queue.run(List.of(new Operation(bytes, read)), priority);
   }
 
   /** Rises whenever a file is opened or closed, after which a {@link #keep} may gain something. */

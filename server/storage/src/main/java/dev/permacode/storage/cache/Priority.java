@@ -1,6 +1,6 @@
 package dev.permacode.storage.cache;
 
-/** Whose reads the disk takes first. */
+/** Whose reads and writes the disk takes first. */
 public enum Priority {
   /** Loads and users' reads. */
   LOAD,

@@ -2,7 +2,7 @@ package dev.permacode.storage.cache;
 
 import static dev.permacode.core.env.Memory.PAGE_BYTES;
 
-import dev.permacode.storage.cache.ReadQueue.Read;
+import dev.permacode.storage.cache.DiskQueue.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,10 +41,10 @@ final class ReadPlan {
   }
 
   /** Plans for the first {@code mostPages} of the pages. */
-  List<Read> reads(int bytesPerOperation, int mostPages, Tier tier) {
+  List<Operation> reads(int bytesPerOperation, int mostPages, Tier tier) {
     long[] pages = distinctKeys(mostPages);
     int widestGap = widestGapToClose(pages, bytesPerOperation);
-    List<Read> reads = new ArrayList<>();
+    List<Operation> reads = new ArrayList<>();
     for (int from = 0, to = 1; from < pages.length; from = to++) {
       while (to < pages.length
           && pages[to] - pages[to - 1] - 1 <= widestGap
@@ -54,7 +54,7 @@ final class ReadPlan {
       long[] wanted = Arrays.copyOfRange(pages, from, to);
       CachedFile file = Objects.requireNonNull(filesByFirstKey.floorEntry(pages[from])).getValue();
       int bytes = (int) (pages[to - 1] + 1 - pages[from]) * PAGE_BYTES;
-      reads.add(new Read(bytes, () -> file.load(wanted, tier)));
+      reads.add(new Operation(bytes, () -> file.load(wanted, tier)));
     }
     return reads;
   }

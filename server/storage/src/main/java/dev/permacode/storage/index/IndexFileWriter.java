@@ -8,6 +8,7 @@ import dev.permacode.records.IndexDirectory;
 import dev.permacode.records.StoredRun;
 import dev.permacode.storage.PackFile;
 import dev.permacode.storage.cache.Cache;
+import dev.permacode.storage.cache.Priority;
 import java.util.List;
 
 /** Writes one {@link IndexFile}. Not thread-safe. */
@@ -23,14 +24,14 @@ public final class IndexFileWriter implements RunOutput {
   private long flushed;
   private boolean finished;
 
-  public IndexFileWriter(Scheduler scheduler, Cache cache, DictionarySpec spec) {
+  public IndexFileWriter(Scheduler scheduler, Cache cache, DictionarySpec spec, Priority priority) {
     this.scheduler = scheduler;
     this.disk = cache.disk();
     this.spec = spec;
     this.stem = "%s-%016x".formatted(spec.identity(), scheduler.randomLong());
     String name = stem + IndexFile.SUFFIX + PackFile.UNFINISHED;
     try {
-      this.file = new IndexFile(name, cache.createBulk(name));
+      this.file = new IndexFile(name, cache.createBulk(name, priority));
     } catch (RuntimeException e) {
       disk.delete(name);
       throw e;

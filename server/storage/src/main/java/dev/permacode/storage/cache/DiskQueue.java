@@ -1,6 +1,8 @@
 package dev.permacode.storage.cache;
 
+import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Iterator;
@@ -9,30 +11,37 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the disk's queue just deep enough, so that the order of the remaining reads is still ours
- * to choose: by {@link Priority}, and within one by turns, so that a lone read never waits for all
- * of a load's.
+ * Keeps the disk's queue just deep enough, so that the order of the remaining work is still ours to
+ * choose: by {@link Priority}, and within one by turns, so that a lone read never waits for all of
+ * a load's.
  */
-final class ReadQueue {
+final class DiskQueue {
   /** Keeps the disk busy, since such reads are large. */
   private static final int BACKGROUND_DEPTH = 4;
 
   /** A priority that has been passed over so often gets one read, so nothing starves. */
   private static final int MOST_PASSED_OVER = 128;
 
-  /** One operation of the disk. */
-  record Read(int bytes, Runnable work) {}
+  /** While higher work is at the disk, a write is followed by so many times as long a rest. */
+  private static final int REST = 7;
 
-  private record Job(Read read, Lane lane, CompletableFuture<Boolean> done) {}
+  private static final Duration LONGEST_REST = Duration.ofMillis(250);
+
+  /** One read or write. */
+  record Operation(int bytesRead, Runnable work) {}
+
+  private record Job(Operation operation, Lane lane, CompletableFuture<Boolean> done) {}
 
   private static final class Lane {
     final Queue<Iterator<Job>> batches = new ArrayDeque<>();
     final int depth;
     int running;
     int passedOver;
+    long ended;
 
     Lane(int depth) {
       this.depth = depth;
@@ -48,7 +57,7 @@ final class ReadQueue {
   private long reads;
   private long bytesRead;
 
-  ReadQueue(Scheduler scheduler, int depth) {
+  DiskQueue(Scheduler scheduler, int depth) {
     this.scheduler = scheduler;
     this.depth = depth;
     for (Priority priority : Priority.values()) {
@@ -56,11 +65,11 @@ final class ReadQueue {
     }
   }
 
-  /** Waits for the reads, and throws what the first that failed threw. */
-  void run(List<Read> batch, Priority priority) {
+  /** Waits for the operations, and throws what the first that failed threw. */
+  void run(List<Operation> batch, Priority priority) {
     Lane lane = Objects.requireNonNull(lanes.get(priority));
     List<Job> jobs =
-        batch.stream().map(read -> new Job(read, lane, new CompletableFuture<>())).toList();
+        batch.stream().map(each -> new Job(each, lane, new CompletableFuture<>())).toList();
     if (jobs.size() == 1 && startAtOnce(lane)) {
       perform(jobs.getFirst());
     } else if (!jobs.isEmpty()) {
@@ -69,6 +78,41 @@ final class ReadQueue {
     startWorkers();
     // The last is mostly the last to end, so this thread is woken about once.
     jobs.reversed().forEach(job -> scheduler.join(job.done));
+  }
+
+  Disk.Turns turnsToWrite(Priority priority) {
+    return new Disk.Turns() {
+      @Override
+      public void take(Runnable write) {
+        run(List.of(new Operation(0, () -> writeAndRest(write, priority))), priority);
+      }
+
+      @Override
+      public boolean givesWay() {
+        return priority != Priority.LOAD;
+      }
+    };
+  }
+
+  /**
+   * A load writes one block at a time, so it seldom waits here, and going second would still leave
+   * a merge half of the disk. The rest keeps the priority's one place.
+   */
+  private void writeAndRest(Runnable write, Priority priority) {
+    long start = scheduler.nanoTime();
+    long before = sumAbove(priority, lane -> lane.ended);
+    write.run();
+    if (sumAbove(priority, lane -> lane.ended + lane.running) > before) {
+      Duration rest = scheduler.since(start).multipliedBy(REST);
+      scheduler.sleep(rest.compareTo(LONGEST_REST) < 0 ? rest : LONGEST_REST);
+    }
+  }
+
+  private synchronized long sumAbove(Priority priority, ToLongFunction<Lane> count) {
+    return lanes.entrySet().stream()
+        .takeWhile(entry -> entry.getKey() != priority)
+        .mapToLong(entry -> count.applyAsLong(entry.getValue()))
+        .sum();
   }
 
   private synchronized boolean startAtOnce(Lane lane) {
@@ -104,7 +148,7 @@ final class ReadQueue {
         job.done.completeAsync(
             () -> {
               try {
-                job.read.work.run();
+                job.operation.work.run();
                 return true;
               } finally {
                 noteEnd(job);
@@ -155,10 +199,13 @@ final class ReadQueue {
 
   private synchronized void noteEnd(Job job) {
     job.lane.running--;
+    job.lane.ended++;
     running--;
-    reads++;
-    bytesRead += job.read.bytes;
-    rates.noteRead(job.read.bytes, scheduler.nanoTime(), waiting > 0);
+    if (job.operation.bytesRead > 0) {
+      reads++;
+      bytesRead += job.operation.bytesRead;
+      rates.noteRead(job.operation.bytesRead, scheduler.nanoTime(), waiting > 0);
+    }
   }
 
   /** See {@link DiskRates#bytesPerOperation}. */

@@ -2,18 +2,19 @@ package dev.permacode.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.permacode.storage.cache.ReadQueue.Read;
+import dev.permacode.storage.cache.DiskQueue.Operation;
 import dev.permacode.testkit.InlineScheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ReadQueueTest {
+class DiskQueueTest {
   /** Runs tasks in order of arrival, whenever someone waits. */
   private static final class Deferring extends InlineScheduler {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -33,11 +34,11 @@ class ReadQueueTest {
   }
 
   private final Deferring scheduler = new Deferring();
-  private final ReadQueue queue = new ReadQueue(scheduler, 1);
+  private final DiskQueue queue = new DiskQueue(scheduler, 1);
   private final StringBuilder order = new StringBuilder();
 
   private void run(char name, int count, Priority priority) {
-    queue.run(Collections.nCopies(count, new Read(1, () -> order.append(name))), priority);
+    queue.run(Collections.nCopies(count, new Operation(1, () -> order.append(name))), priority);
   }
 
   @Test
@@ -47,6 +48,27 @@ class ReadQueueTest {
     scheduler.execute(() -> run('B', 1, Priority.LOAD));
     run('u', 3, Priority.UPKEEP);
     assertThat(order).hasToString("uABAAArruu");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UPKEEP, LOAD, 70",
+    "REPAIR, LOAD, 70",
+    "UPKEEP, REPAIR, 70",
+    "REPAIR, UPKEEP, 0",
+    "LOAD, LOAD, 0"
+  })
+  void aWriteRestsOnlyBesideHigherWork(Priority writer, Priority other, long millis) {
+    DiskQueue deep = new DiskQueue(scheduler, 8);
+    AtomicLong ended = new AtomicLong();
+    deep.turnsToWrite(writer)
+        .take(
+            () -> {
+              deep.turnsToWrite(other).take(() -> scheduler.sleep(Duration.ofMillis(10)));
+              ended.set(scheduler.nanoTime());
+            });
+    assertThat(scheduler.since(ended.get())).hasMillis(millis);
+    assertThat(deep.reads()).isZero();
   }
 
   @Test
@@ -68,7 +90,7 @@ class ReadQueueTest {
     for (int bytes : new int[] {4 << 10, 256 << 10}) {
       long nanos =
           Math.max(1_000_000_000 / operations, 1_000_000_000L * bytes / (mibPerSecond << 20));
-      Read read = new Read(bytes, () -> scheduler.sleep(Duration.ofNanos(nanos)));
+      Operation read = new Operation(bytes, () -> scheduler.sleep(Duration.ofNanos(nanos)));
       queue.run(Collections.nCopies(1000, read), Priority.LOAD);
     }
     assertThat(queue.bytesPerOperation() >> 10).isBetween(kib - 1, kib);

@@ -47,6 +47,14 @@ class Values(GatewayTest):
         self.assertEqual(rows(self.call("decode", rows(codes), binary=True)), expected)
         self.assertEqual(rows(self.call("encode", column)), rows(codes))
 
+    def test_get_or_assign_takes_few_rows(self) -> None:
+        values = ["assigned", None, "assigned too"]
+        codes = rows(self.call("get_or_assign", values, exact=True))
+        self.assertEqual(rows(self.call("decode", codes)), values)
+        self.assertEqual(rows(self.call("get_or_assign")), [])
+        with self.assertRaisesRegex(pa.ArrowInvalid, "up to 32,768 rows"):
+            self.call("get_or_assign", ["many"] * 32_769)
+
     def test_every_kind_of_string_is_its_bytes(self) -> None:
         texts = ["skipped", "007", None, "", " a ", "e\u0301", "\u00e9", "\0", "x" * 65535, "007"]
         expected = [None if text is None else text.encode() for text in texts[1:]]

@@ -22,6 +22,8 @@ from pyarrow import flight
 
 JOB = json.loads(sys.argv[1])
 CREDENTIAL: str = JOB["credential"]
+# Linux's id for the clock of a process's processor time, as clock_getcpuclockid gives it.
+GATEWAY_CLOCK: int = (~JOB["pid"] << 3) | 2
 
 Call = Callable[[str, Any], Any]
 
@@ -48,13 +50,14 @@ def exchange(client: flight.FlightClient, column: Any, **command: object) -> pa.
 
 
 def round_trip(call: Call, values: Any) -> tuple[Any, dict[str, float]]:
-    """Returns the codes, and each call's seconds."""
+    """Returns the codes, and each call's seconds and the gateway's core-seconds."""
     seconds = {}
 
     def timed(op: str, rows: Any) -> Any:
-        start = time.perf_counter()
+        start, busy = time.perf_counter(), time.clock_gettime(GATEWAY_CLOCK)
         answer = call(op, rows)
         seconds[op] = time.perf_counter() - start
+        seconds[f"{op} gateway core"] = time.clock_gettime(GATEWAY_CLOCK) - busy
         return answer
 
     codes = timed("load", values)

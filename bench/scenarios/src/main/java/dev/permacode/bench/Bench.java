@@ -10,6 +10,7 @@ import dev.permacode.bench.scenario.Faults;
 import dev.permacode.bench.scenario.Gateway;
 import dev.permacode.bench.scenario.History;
 import dev.permacode.bench.scenario.Hourly;
+import dev.permacode.bench.scenario.JoinedLoads;
 import dev.permacode.bench.scenario.Memory;
 import dev.permacode.bench.scenario.MovingIn;
 import dev.permacode.bench.scenario.Overlap;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       Faults.class,
       Overlap.class,
       SmallLoads.class,
+      JoinedLoads.class,
       History.class,
       Reads.class,
       Commands.class,

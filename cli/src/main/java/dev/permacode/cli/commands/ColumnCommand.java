@@ -99,7 +99,7 @@ abstract class ColumnCommand extends DictionaryCommand {
                     it ->
                         new Target(
                             it.dictionary(),
-                            Parallel.start(() -> permacode.dictionary(it.dictionary())),
+                            Parallel.start(() -> permacode.dictionary(it.dictionary()).fixed()),
                             it.column())))
         .toList();
   }

@@ -10,6 +10,6 @@ abstract class DictionaryCommand extends ClientCommand {
   String name = "";
 
   Dictionary dictionary(Permacode permacode) {
-    return cluster.firstAnswer(() -> permacode.dictionary(name));
+    return cluster.firstAnswer(() -> permacode.dictionary(name).fixed());
   }
 }

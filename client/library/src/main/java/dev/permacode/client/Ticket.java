@@ -26,11 +26,14 @@ public record Ticket(byte[] bytes) implements Serializable {
     return Codec.decode(Facts.class, bytes).reading();
   }
 
+  boolean isFor(DictionarySpec spec) {
+    return Codec.decode(Facts.class, bytes).dictionary().equals(spec.identity());
+  }
+
   LoadState state(DictionarySpec spec) {
-    Facts facts = Codec.decode(Facts.class, bytes);
-    if (!facts.dictionary().equals(spec.identity())) {
+    if (!isFor(spec)) {
       throw PermacodeException.invalid("The ticket is not for a load of '" + spec.name() + "'.");
     }
-    return facts.state();
+    return Codec.decode(Facts.class, bytes).state();
   }
 }

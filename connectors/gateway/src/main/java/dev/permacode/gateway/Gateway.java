@@ -13,6 +13,7 @@ import dev.permacode.core.security.Credential;
 import dev.permacode.gateway.flight.BulkCalls;
 import dev.permacode.gateway.flight.FlightPort;
 import dev.permacode.gateway.json.JsonCalls;
+import dev.permacode.gateway.service.Assigners;
 import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Turns;
@@ -60,8 +61,10 @@ public final class Gateway {
             Collections.min(List.of(options.timeout(), LONGEST_JSON_WAIT)));
     try (Permacode cluster = Permacode.connect(settings.cluster(), options)) {
       Dictionaries dictionaries = new Dictionaries(cluster);
-      BulkCalls bulkCalls = new BulkCalls(dictionaries, budget, options, meter);
-      List<Route> routes = new ArrayList<>(new JsonCalls(dictionaries, meter).routes(jsonTurns));
+      Assigners assigners = new Assigners(dictionaries);
+      BulkCalls bulkCalls = new BulkCalls(dictionaries, assigners, budget, options, meter);
+      List<Route> routes =
+          new ArrayList<>(new JsonCalls(dictionaries, assigners, meter).routes(jsonTurns));
       routes.addAll(new Vitals(settings.security(), meter, flightTurns, jsonTurns).routes(cluster));
       try (WebServer web =
               WebServer.start(settings.http(), settings.httpNames(), settings.security(), routes);

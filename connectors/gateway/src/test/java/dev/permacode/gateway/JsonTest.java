@@ -7,8 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.testkit.Cli;
 import dev.permacode.testkit.SharedCluster;
 import dev.permacode.testkit.TestCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,6 +74,55 @@ final class JsonTest {
     assertThat(answer("encode", values).get("codes")).isEqualTo(loaded.get("codes"));
     assertThat(answer("decode", "'codes': " + loaded.get("codes")).get("values"))
         .isEqualTo(json("['007', '7', '7', null, '', 'é\\n😀', '123456789012345678901']"));
+  }
+
+  @Test
+  void callersThatWaitTogetherShareLoadsAndAreJudgedAlone() throws Exception {
+    gateway.cli().run("create", "joined", "--as", "integer", "--max-invalid", "10%").succeeded();
+    IntFunction<String> body =
+        call ->
+            "{\"dictionary\": \"joined\", \"values\": [%d, %s]}"
+                .formatted(call, call == 7 ? "\"x\"" : "0");
+    List<HttpResponse<String>> answers;
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      HttpRequest.Builder request =
+          HttpRequest.newBuilder(URI.create(gateway.httpUrl() + "/v1/get_or_assign"))
+              .header("Content-Type", "application/json");
+      var sent =
+          IntStream.range(0, 64)
+              .mapToObj(
+                  call ->
+                      request.POST(HttpRequest.BodyPublishers.ofString(body.apply(call))).build())
+              .map(call -> http.sendAsync(call, HttpResponse.BodyHandlers.ofString()))
+              .toList();
+      answers = sent.stream().map(CompletableFuture::join).toList();
+    }
+    assertThat(answers.get(7).body()).contains("index 1", "1 of 2 rows");
+    for (int call : new int[] {0, 6, 8, 63}) {
+      assertThat(post("encode", body.apply(call)))
+          .contains("\"codes\":" + json(answers.get(call).body()).get("codes"));
+    }
+    JsonNode versions = gateway.cli().run("versions", "joined", "--json").json();
+    assertThat(versions.get(versions.size() - 1).get("size").intValue()).isEqualTo(63);
+    assertThat(versions.size()).as("With 2 turns, more than 2 calls are joined").isLessThan(32);
+  }
+
+  @Test
+  void callsFollowASwappedNameAndAMarkKeepsToItsOwn() throws Exception {
+    gateway.cli().run("create", "swapped").succeeded();
+    String apple = post("load", "{'dictionary': 'swapped', 'values': ['apple']}");
+    JsonNode mark = json(apple.lines().findFirst().orElseThrow()).get("permacode.mark");
+    gateway.cli().run("create", "successor").succeeded();
+    post("load", "{'dictionary': 'successor', 'values': ['banana']}");
+    gateway.cli().run("rename", "swapped", "former").succeeded();
+    gateway.cli().run("rename", "successor", "swapped").succeeded();
+    String pinned = "{'dictionary': 'swapped', 'version': 1, 'codes': [1]";
+    assertThat(post("decode", pinned + ", 'permacode.mark': " + mark + "}"))
+        .doesNotContain("banana");
+    assertThat(post("get_or_assign", "{'dictionary': 'swapped', 'values': ['apple']}"))
+        .contains("\"codes\":[2]");
+    assertThat(post("decode", pinned + ", 'permacode.mark': " + mark + "}"))
+        .contains("different dictionaries");
   }
 
   @Test

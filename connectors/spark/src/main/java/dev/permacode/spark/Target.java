@@ -159,7 +159,7 @@ record Target(
   private Dictionary openAnew(boolean forTask) {
     Permacode client = connect(forTask);
     try {
-      Dictionary dictionary = client.dictionary(name);
+      Dictionary dictionary = client.dictionary(name).fixed();
       if (!dictionary.identity().equals(identity)) {
         throw PermacodeException.invalid(
             "From here, %s has another '%s' than the driver opened. Use addresses that mean the same on every machine."

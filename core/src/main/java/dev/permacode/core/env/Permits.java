@@ -48,7 +48,8 @@ public final class Permits {
     return waiting.size();
   }
 
-  private void acquire(int count) {
+  /** For permits that another thread will release. There must be so many in all. */
+  public void acquire(int count) {
     CompletableFuture<Boolean> granted = new CompletableFuture<>();
     synchronized (this) {
       if (waiting.isEmpty() && free >= count) {
@@ -65,7 +66,7 @@ public final class Permits {
     }
   }
 
-  private synchronized void release(int count) {
+  public synchronized void release(int count) {
     free += count;
     while (!waiting.isEmpty() && waiting.element().count() <= free) {
       Waiter next = waiting.remove();

@@ -3,11 +3,12 @@ package dev.permacode.core.env;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs tasks in order of arrival on a bounded number of threads. */
-public final class WorkQueue {
+public final class WorkQueue implements Executor {
   private final Scheduler scheduler;
   private final Queue<Runnable> queued = new ArrayDeque<>();
   private int idle;
@@ -19,10 +20,12 @@ public final class WorkQueue {
 
   /** Queues a task without blocking. It is skipped if its future is cancelled before its turn. */
   public <T> CompletableFuture<T> submit(Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, this::enqueue);
+    return CompletableFuture.supplyAsync(task, this);
   }
 
-  private void enqueue(Runnable task) {
+  /** The task must not throw. */
+  @Override
+  public void execute(Runnable task) {
     synchronized (this) {
       queued.add(task);
       if (idle == 0) {

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
  */
 public final class Ruling {
   private static final int CELLS_SHOWN = 5;
+  private static final int MANY_NEW = 10_000;
+  private static final int TIMES_LARGER = 10;
 
   private final String name;
   private final Rule rule;
@@ -66,6 +68,11 @@ public final class Ruling {
         .or(this::rawIntegers)
         .or(this::scientific)
         .or(this::tooManyNew);
+  }
+
+  /** Whether so many new strings, beside so many held, may be those of another column. */
+  public static boolean isFlood(long added, long held) {
+    return added > MANY_NEW && held + added > TIMES_LARGER * held;
   }
 
   /** Why the rows would miss ids that the dictionary holds, if they may. */

@@ -1,7 +1,6 @@
 package dev.permacode.web;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.Role;
 import java.io.IOException;
 import java.util.List;
@@ -36,7 +35,10 @@ public final class Checks {
 
   private static int statusOf(Route check) throws IOException {
     try {
-      return check.handler().answer(new WebRequest(new byte[0], Limits.NONE)).status();
+      return check
+          .handler()
+          .answer(new WebRequest(new byte[0], Optional.empty(), Gate.OPEN.enter()))
+          .status();
     } catch (PermacodeException e) {
       return WebResponse.statusOf(e.kind());
     }

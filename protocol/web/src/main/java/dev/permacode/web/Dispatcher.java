@@ -6,7 +6,6 @@ import com.sun.net.httpserver.HttpsExchange;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.security.Identity;
-import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import java.io.IOException;
@@ -132,7 +131,7 @@ final class Dispatcher implements HttpHandler {
   /** Answers, unless the body is too large. */
   private boolean follow(Route route, HttpExchange exchange) throws IOException {
     try (Gate.Pass pass = route.gate().enter()) {
-      WebResponse response = answer(route, exchange);
+      WebResponse response = answer(route, exchange, pass);
       if (response == null) {
         return false;
       }
@@ -143,14 +142,15 @@ final class Dispatcher implements HttpHandler {
   }
 
   /** A method of its own, so that the body is not held while the answer is written. */
-  private @Nullable WebResponse answer(Route route, HttpExchange exchange) throws IOException {
+  private @Nullable WebResponse answer(Route route, HttpExchange exchange, Gate.Pass pass)
+      throws IOException {
     byte[] body = exchange.getRequestBody().readNBytes(route.maxBodyBytes() + 1);
     // The credential may have expired while the request waited, or its body came.
     roleOf(exchange).require(route.role());
-    Limits limits = identityOf(exchange).map(Identity::limits).orElse(Limits.NONE);
+
     return body.length > route.maxBodyBytes()
         ? null
-        : workers.answer(route, new WebRequest(body, limits));
+        : workers.answer(route, new WebRequest(body, identityOf(exchange), pass));
   }
 
   private static void refuse(HttpExchange exchange, int status, Kind kind, String why)

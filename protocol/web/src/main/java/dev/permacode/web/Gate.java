@@ -10,7 +10,8 @@ public interface Gate {
   /** It is closed once the answer has left, which makes room for another. */
   interface Pass extends AutoCloseable {
     /**
-     * The work is done. Lets another in now, if the answer can be counted apart until it leaves.
+     * Lets another in now, if what this holds from here on, such as its answer, can be counted
+     * apart.
      */
     default boolean tradeForRoom(int answerBytes) {
       return false;

@@ -70,7 +70,7 @@ final class HealingPlants {
           new Plant(
               "latest ignores the version in the state folder",
               "test LatestTest aNewClientKnowsByItsStateFolderWhatEveryNodeHasForgotten",
-              new Edit("client.Dictionary", "highestLostOf(seen)", "highestLostOf(List.of())")),
+              new Edit("client.Opened", "highestLostOf(seen)", "highestLostOf(List.of())")),
           new Plant(
               "any leader can say that a load did not commit",
               "test OldCatalogTest norAfterARestoreThatNothingShows",

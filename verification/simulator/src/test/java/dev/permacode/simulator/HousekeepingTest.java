@@ -2,6 +2,7 @@ package dev.permacode.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.permacode.client.Assigned;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Permacode;
@@ -70,19 +71,28 @@ class HousekeepingTest extends ScriptedCluster {
   }
 
   @Test
-  void aKeptDictionaryNeverTurnsIntoItsNamesake() {
+  void aKeptDictionaryFollowsItsNameAndAPinnedReaderDoesNot() {
     Scene.Client client = scene.new Client();
     Dictionary kept = client.open();
+    Dictionary fixed = kept.fixed();
     Snapshot pinned = client.call(_ -> kept.latest());
     create("next");
     rename(IDS, "old");
     rename(IDS, "old");
     rename("next", IDS);
 
-    assertThat(scene.finish(client.start(_ -> scene.load(kept))).exceptionNow())
+    assertThat(scene.finish(client.start(_ -> scene.load(fixed))).exceptionNow())
         .hasMessageContaining("now named 'old'");
-    assertThat(scene.finish(client.start(_ -> kept.latest())).exceptionNow())
+    assertThat(scene.finish(client.start(_ -> fixed.latest())).exceptionNow())
         .hasMessageContaining("now named 'old'");
+    Assigned banana = client.call(_ -> kept.getOrAssign(Strings.of(List.of("banana"))));
+    assertThat(banana.codes().get(0)).isEqualTo(1);
+    assertThat(client.<String>call(_ -> kept.at(banana.mark()).decode(banana.codes()).text(0)))
+        .isEqualTo("banana");
+    assertThat(scene.finish(client.start(_ -> kept.at(pinned.version()))).exceptionNow())
+        .hasMessageContaining("now named 'old'");
+    assertThat(scene.finish(client.start(_ -> kept.at(pinned.mark()))).exceptionNow())
+        .hasMessageContaining("different dictionaries");
     assertThat(client.<Long>call(_ -> pinned.encode(Strings.of(List.of("apple"))).get(0)))
         .isEqualTo(1);
     assertThat(load(IDS, "banana")).isEqualTo(1);

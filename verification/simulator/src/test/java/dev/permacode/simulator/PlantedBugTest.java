@@ -44,6 +44,7 @@ class PlantedBugTest {
             IndexPlants.ALL,
             StoragePlants.ALL,
             LoadPlants.ALL,
+            DictionaryPlants.ALL,
             CatalogPlants.ALL,
             LogPlants.ALL,
             HealingPlants.ALL,

@@ -7,6 +7,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +25,8 @@ public final class GatewayProcess implements Closeable {
   private final Map<String, String> addresses;
 
   public GatewayProcess(Cluster cluster, List<String> arguments) throws IOException {
+    // The JDK keeps only five idle connections otherwise.
+    System.setProperty("http.maxConnections", "1024");
     int port = Cluster.freePorts(2);
     String flight = "127.0.0.1:" + port;
     String http = "127.0.0.1:" + (port + 1);
@@ -46,6 +51,7 @@ public final class GatewayProcess implements Closeable {
   public JsonNode call(String python, Map<String, Object> job) throws IOException {
     Map<String, Object> fields = new HashMap<>(job);
     fields.putAll(addresses);
+    fields.put("pid", process.pid());
     try (InputStream script =
         Objects.requireNonNull(getClass().getResourceAsStream("/gateway/gateway_bench.py"))) {
       String program = new String(script.readAllBytes(), UTF_8);
@@ -53,6 +59,20 @@ public final class GatewayProcess implements Closeable {
           .readTree(
               Child.run(
                   List.of(python, "-c", program, JsonMapper.shared().writeValueAsString(fields))));
+    }
+  }
+
+  /** Makes one JSON call, on a connection that is kept for the next. Not with TLS. */
+  public JsonNode post(String op, Map<String, Object> fields) throws IOException {
+    URLConnection call =
+        URI.create("http:" + addresses.get("http") + "/v1/" + op)
+            .toURL()
+            .openConnection(Proxy.NO_PROXY);
+    call.setDoOutput(true);
+    call.setRequestProperty("Content-Type", "application/json");
+    JsonMapper.shared().writeValue(call.getOutputStream(), fields);
+    try (InputStream answer = call.getInputStream()) {
+      return JsonMapper.shared().readTree(answer.readAllBytes());
     }
   }
 

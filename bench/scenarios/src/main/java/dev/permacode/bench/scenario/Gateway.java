@@ -38,7 +38,8 @@ import tools.jackson.databind.json.JsonMapper;
     description =
         "Load, encode and decode from pyarrow through a gateway, and from the Java client.")
 public final class Gateway extends Scenario {
-  private static final int SMALL_ROWS = 1000;
+  @Option(names = "--small-rows", description = "Of each small call. Default: 1000.")
+  private int smallRows = 1000;
 
   @Option(
       names = "--runs",
@@ -48,7 +49,7 @@ public final class Gateway extends Scenario {
   @Option(names = "--streams", description = "Flight calls that share each hour. Default: 1.")
   private int streams = 1;
 
-  @Option(names = "--small-calls", description = "Of 1,000 rows, after each hour. Default: 100.")
+  @Option(names = "--small-calls", description = "After each hour. Default: 100.")
   private int smallCalls = 100;
 
   @Option(names = "--python", description = "Default: $PERMACODE_PYTHON, or python3.")
@@ -80,7 +81,7 @@ public final class Gateway extends Scenario {
     }
     report.addSpread("java", java);
     report.addSpread("flight", flight);
-    latencies.forEach((name, times) -> report.add(name + " of 1,000", times.figures()));
+    latencies.forEach((name, times) -> report.add(name + " of " + smallRows, times.figures()));
     return RoundTrip.CALLS.stream()
         .map(call -> call + " " + show(median(java, call) / median(flight, call)))
         .collect(joining(", ", "Flight's share of the Java client's rate: ", ""));
@@ -92,7 +93,7 @@ public final class Gateway extends Scenario {
 
   private Rows nextHour(Lab lab) {
     Rows rows = lab.traffic().hour(lab.ledger().size());
-    if (rows.count() < 2L * smallCalls * SMALL_ROWS) {
+    if (rows.count() < 2L * smallCalls * smallRows) {
       throw new BenchException("An hour has too few rows. Raise --scale or lower --small-calls.");
     }
     return rows;
@@ -104,7 +105,7 @@ public final class Gateway extends Scenario {
     RoundTrip bulk = RoundTrip.inBulk(dictionary, lab.traffic(), rows);
     Dictionary forSmall = client.dictionary(small);
     for (long call = 0; call < smallCalls; call++) {
-      var values = RoundTrip.spell(lab.traffic(), rows, call * SMALL_ROWS, SMALL_ROWS);
+      var values = RoundTrip.spell(lab.traffic(), rows, call * smallRows, smallRows);
       note("java", RoundTrip.ofBatch(forSmall, values).seconds());
     }
     return checked(lab, rows, bulk);
@@ -122,7 +123,7 @@ public final class Gateway extends Scenario {
                 "codes", codesFile.toString(),
                 "streams", streams,
                 "small", small,
-                "small_rows", SMALL_ROWS,
+                "small_rows", smallRows,
                 "small_calls", smallCalls));
     for (String port : List.of("flight", "json")) {
       result.required(port).forEach(trip -> note(port, seconds(trip)));

@@ -1,5 +1,6 @@
 package dev.permacode.gateway.flight;
 
+import dev.permacode.client.Assigned;
 import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Load;
@@ -14,14 +15,19 @@ import dev.permacode.core.env.Meter;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.security.Identity;
 import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.Role;
+import dev.permacode.core.strings.Strings;
 import dev.permacode.gateway.arrow.ColumnReader;
 import dev.permacode.gateway.arrow.ColumnWriter;
+import dev.permacode.gateway.service.Assigners;
 import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Fields;
 import dev.permacode.gateway.service.Request;
+import dev.permacode.web.Gate;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -31,36 +37,48 @@ import java.util.function.Consumer;
 public final class BulkCalls {
   private final Scheduler scheduler = new SystemScheduler();
   private final Dictionaries dictionaries;
+  private final Assigners assigners;
   private final CallBudget budget;
   private final Disk spill;
   private final int lanes;
   private final Meter meter;
 
   public BulkCalls(
-      Dictionaries dictionaries, CallBudget budget, ClientOptions options, Meter meter) {
+      Dictionaries dictionaries,
+      Assigners assigners,
+      CallBudget budget,
+      ClientOptions options,
+      Meter meter) {
     this.meter = meter;
     this.dictionaries = dictionaries;
+    this.assigners = assigners;
     this.budget = budget;
     this.spill = new LocalDisk(options.spillFolder());
     this.lanes = budget.lanes(scheduler.parallelism());
   }
 
-  void answer(Exchange exchange, Role caller, Limits limits) {
+  void answer(Exchange exchange, Optional<Identity> caller, Gate.Pass turn) {
+    // Every role may read. Without TLS, whoever is let in may also load.
+    Role role = caller.map(Identity::role).orElse(Role.LOAD);
     Fields fields = new Fields(exchange.command());
     String op = fields.requiredText("op");
     Runnable call =
         switch (op) {
           case "load" -> {
-            caller.require(Role.LOAD);
+            role.require(Role.LOAD);
             yield () -> load(fields.whole(Request.Load::bulk), exchange);
+          }
+          case "get_or_assign" -> {
+            role.require(Role.LOAD);
+            yield () -> getOrAssign(fields.whole(Request.Assign::of), exchange, caller, turn);
           }
           case "encode" -> () -> encode(fields.whole(Request.Encode::of), exchange);
           case "decode" -> () -> decode(fields.whole(Request.Decode::of), exchange);
           default ->
               throw PermacodeException.invalid(
-                  "\"op\" must be \"load\", \"encode\" or \"decode\".");
+                  "\"op\" must be \"load\", \"get_or_assign\", \"encode\" or \"decode\".");
         };
-    fields.within(limits, op);
+    fields.within(caller.map(Identity::limits).orElse(Limits.NONE), op);
     meter.measure(
         "flight_" + op,
         () -> {
@@ -70,7 +88,7 @@ public final class BulkCalls {
   }
 
   private void load(Request.Load request, Exchange exchange) {
-    try (Load load = dictionaries.in(request.dictionary(), it -> it.begin(request.options()))) {
+    try (Load load = dictionaries.named(request.dictionary()).begin(request.options())) {
       ValueRows rows = new ValueRows(scheduler, lanes);
       try {
         rows.read(column(exchange, BulkCalls::refuseCodes), load::newStream);
@@ -87,6 +105,25 @@ public final class BulkCalls {
         rows.sendCodes(exchange::send);
       }
     }
+  }
+
+  private void getOrAssign(
+      Request.Assign request, Exchange exchange, Optional<Identity> caller, Gate.Pass turn) {
+    Strings values = readFew(column(exchange, BulkCalls::refuseCodes));
+    exchange.checkCommitAsked();
+    Assigned assigned = assigners.getOrAssign(caller, request, values, turn);
+    exchange.send(ColumnWriter.codeSchema(assigned.mark(), dictionaries.report(request, assigned)));
+    exchange.send(ColumnWriter.batch(assigned.codes()));
+  }
+
+  private static Strings readFew(ColumnReader column) {
+    Strings values = new Strings();
+    column.readValues(values);
+    if (column.readValues(new Strings())) {
+      throw PermacodeException.invalid(
+          "A get_or_assign takes up to 32,768 rows and 2 MiB. Send fewer, or make it a load.");
+    }
+    return values;
   }
 
   private void encode(Request.Encode request, Exchange exchange) {

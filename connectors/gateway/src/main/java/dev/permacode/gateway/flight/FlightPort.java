@@ -6,9 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.permacode.core.security.Credential;
 import dev.permacode.core.security.Identity;
-import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.PortSecurity;
-import dev.permacode.core.security.Role;
 import dev.permacode.gateway.Settings;
 import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Turns;
@@ -118,7 +116,7 @@ public final class FlightPort implements AutoCloseable {
     try {
       Optional<Identity> caller = identityOf(call);
       try (Gate.Pass turn = end.enter(turns)) {
-        Status status = answer(exchange, caller);
+        Status status = answer(exchange, caller, turn);
         boolean keepsTurn = !turn.tradeForRoom(exchange.finish());
         boolean hadItsTime = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
         exchange.deliverOrReset(keepsTurn && hadItsTime ? Duration.ZERO : settings.idleLimit());
@@ -129,13 +127,9 @@ public final class FlightPort implements AutoCloseable {
     }
   }
 
-  /** Every role may read. Without TLS, whoever is let in may also load. */
-  private Status answer(Exchange exchange, Optional<Identity> caller) {
+  private Status answer(Exchange exchange, Optional<Identity> caller, Gate.Pass turn) {
     try {
-      calls.answer(
-          exchange,
-          caller.map(Identity::role).orElse(Role.LOAD),
-          caller.map(Identity::limits).orElse(Limits.NONE));
+      calls.answer(exchange, caller, turn);
       return Status.OK;
     } catch (RuntimeException | Error e) {
       return Statuses.of(e);

@@ -1,5 +1,6 @@
 package dev.permacode.gateway.json;
 
+import dev.permacode.client.Assigned;
 import dev.permacode.client.Loaded;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
@@ -7,6 +8,7 @@ import dev.permacode.core.env.Meter;
 import dev.permacode.core.security.Role;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.gateway.service.Assigners;
 import dev.permacode.gateway.service.CallBudget;
 import dev.permacode.gateway.service.Dictionaries;
 import dev.permacode.gateway.service.Fields;
@@ -14,12 +16,13 @@ import dev.permacode.gateway.service.Request;
 import dev.permacode.gateway.service.Rules;
 import dev.permacode.gateway.service.Turns;
 import dev.permacode.web.Route;
+import dev.permacode.web.WebRequest;
 import dev.permacode.web.WebResponse;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Load, encode and decode of a few rows, each in one request and one answer. */
@@ -31,21 +34,25 @@ public final class JsonCalls {
       "If they are from this one, send the mark of the newest codes, or none.";
 
   private final Dictionaries dictionaries;
+  private final Assigners assigners;
   private final Meter meter;
 
-  public JsonCalls(Dictionaries dictionaries, Meter meter) {
+  public JsonCalls(Dictionaries dictionaries, Assigners assigners, Meter meter) {
     this.dictionaries = dictionaries;
+    this.assigners = assigners;
     this.meter = meter;
   }
 
   public List<Route> routes(Turns turns) {
     return List.of(
-        route("load", Role.LOAD, this::load).behind(turns),
-        route("encode", Role.READ, this::encode).behind(turns),
-        route("decode", Role.READ, this::decode).behind(turns));
+        route("load", Role.LOAD, (fields, _) -> load(fields)).behind(turns),
+        route("get_or_assign", Role.LOAD, this::getOrAssign).behind(turns),
+        route("encode", Role.READ, (fields, _) -> encode(fields)).behind(turns),
+        route("decode", Role.READ, (fields, _) -> decode(fields)).behind(turns));
   }
 
-  private Route route(String op, Role role, Function<Fields, Map<String, Object>> call) {
+  private Route route(
+      String op, Role role, BiFunction<Fields, WebRequest, Map<String, Object>> call) {
     return Route.post(
         "/v1/" + op,
         role,
@@ -53,7 +60,10 @@ public final class JsonCalls {
         request ->
             meter.measure(
                 "json_" + op,
-                () -> line(call.apply(new Fields(request.body()).within(request.limits(), op)))));
+                () ->
+                    line(
+                        call.apply(
+                            new Fields(request.body()).within(request.limits(), op), request))));
   }
 
   private static WebResponse line(Map<String, Object> answer) {
@@ -66,9 +76,18 @@ public final class JsonCalls {
   private Map<String, Object> load(Fields fields) {
     Strings values = JsonRows.values(fields.requiredArray("values"), fields.binary());
     Request.Load request = fields.whole(Request.Load::of);
-    Loaded loaded = dictionaries.in(request.dictionary(), it -> it.load(request.options(), values));
+    Loaded loaded = dictionaries.named(request.dictionary()).load(request.options(), values);
     Map<String, Object> answer = dictionaries.report(request, loaded.result());
     answer.put("codes", JsonRows.of(loaded.codes()));
+    return answer;
+  }
+
+  private Map<String, Object> getOrAssign(Fields fields, WebRequest call) {
+    Strings values = JsonRows.values(fields.requiredArray("values"), fields.binary());
+    Request.Assign request = fields.whole(Request.Assign::of);
+    Assigned assigned = assigners.getOrAssign(call.caller(), request, values, call.pass());
+    Map<String, Object> answer = dictionaries.report(request, assigned);
+    answer.put("codes", JsonRows.of(assigned.codes()));
     return answer;
   }
 

@@ -1,5 +1,6 @@
 package dev.permacode.gateway.service;
 
+import dev.permacode.client.Assigned;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.LoadResult;
 import dev.permacode.client.Mark;
@@ -9,7 +10,6 @@ import dev.permacode.core.PermacodeException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 
 /** The cluster's dictionaries, kept open because they cache where their shards are. */
 public final class Dictionaries {
@@ -23,29 +23,8 @@ public final class Dictionaries {
     this.cluster = cluster;
   }
 
-  /**
-   * After a rename, a drop or a restore a name may stand for another dictionary, and then the call
-   * is made on that.
-   */
-  public <T> T in(String name, Function<Dictionary, T> call) {
-    Dictionary known = named(name);
-    try {
-      return call.apply(known);
-    } catch (PermacodeException failure) {
-      if (failure.kind() != PermacodeException.Kind.NOT_FOUND) {
-        throw failure;
-      }
-      Dictionary current = cluster.dictionary(name);
-      if (current.isSameAs(known)) {
-        throw failure;
-      }
-      opened.put(name, current);
-      surveyed.remove(name);
-      return call.apply(current);
-    }
-  }
-
-  private Dictionary named(String name) {
+  /** It follows the name. */
+  public Dictionary named(String name) {
     // Not computeIfAbsent, which would hold a lock while the cluster is asked.
     Dictionary dictionary = opened.get(name);
     if (dictionary == null) {
@@ -56,7 +35,19 @@ public final class Dictionaries {
   }
 
   public Snapshot at(Request.Pin pin) {
-    return in(pin.dictionary(), pin::in);
+    Dictionary known = named(pin.dictionary());
+    if (pin.version().isEmpty()) {
+      return pin.in(known);
+    }
+
+    try {
+      return pin.in(known.fixed());
+    } catch (PermacodeException failure) {
+      failure.rethrowUnless(PermacodeException.Kind.NOT_FOUND);
+      // Each call opens the name, as a command does. Its mark is what ties it to earlier calls.
+      known.rule();
+      return pin.in(known.fixed());
+    }
   }
 
   /** An encode stores nothing in the cluster, since its caller may have no right to. */
@@ -89,6 +80,12 @@ public final class Dictionaries {
     report.put("nulls", result.nulls());
     report.put("invalid", result.invalid());
     report.put("new", result.added());
+    return report;
+  }
+
+  public Map<String, Object> report(Request.Assign assign, Assigned assigned) {
+    Map<String, Object> report = report(assign.dictionary(), assigned.mark());
+    report.put("invalid", assigned.invalid());
     return report;
   }
 

@@ -40,6 +40,12 @@ public final class Request {
     }
   }
 
+  public record Assign(String dictionary, Reading reading) {
+    public static Assign of(Fields fields) {
+      return new Assign(fields.requiredText("dictionary"), Request.reading(fields));
+    }
+  }
+
   /** The fields that say how cells become values. */
   private static Reading reading(Fields fields) {
     return Reading.DEFAULT

@@ -63,7 +63,7 @@ final class OwnPart {
           new Coding(
               outlet == null ? files : outlet.asReader(files),
               request.targets().stream()
-                  .map(it -> it.in(client.dictionary(it.dictionary())))
+                  .map(it -> it.in(client.dictionary(it.dictionary()).fixed()))
                   .toList(),
               request.reading(),
               request.framing(),

@@ -20,10 +20,8 @@ import java.util.Optional;
  */
 record Conditions(
     DictionarySpec spec, Lineage lineage, RuleState state, long mostlyKnownLoads, RowTally tally) {
-  // A load that passes all four of these has probably been given the wrong column.
+  // A flood that passes both of these has probably been given the wrong column.
   private static final int SETTLED_AFTER_LOADS = 3;
-  private static final int MANY_NEW = 10_000;
-  private static final int TIMES_LARGER = 10;
   private static final int FEW_KNOWN_PERCENT = 1;
 
   /** The state is read last, so that it has at least the spellings of the head. */
@@ -77,8 +75,7 @@ record Conditions(
     long held = lineage.count(spec);
     boolean isSuspect =
         mostlyKnownLoads >= SETTLED_AFTER_LOADS
-            && added > MANY_NEW
-            && held + added > TIMES_LARGER * held
+            && Ruling.isFlood(added, held)
             && 100 * tally.known() < FEW_KNOWN_PERCENT * tally.lookedUp();
     return isSuspect
         ? Optional.of(

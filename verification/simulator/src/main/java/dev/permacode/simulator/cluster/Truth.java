@@ -5,6 +5,7 @@ import dev.permacode.core.env.Spool;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.Version;
@@ -32,6 +33,7 @@ public final class Truth implements Observer {
       new Command.Commit(
           0, new Head(0, 0, 0), 0, new long[0], 0, new int[0], new int[0], new long[0], 0);
 
+  public final JoinedCalls joined = new JoinedCalls();
   private final World world;
   private final Ledger ledger;
   private final List<Observer> observers;
@@ -119,6 +121,9 @@ public final class Truth implements Observer {
   @Override
   public void request(SimProcess from, SimProcess to, Request<?> request) {
     askers.add(from);
+    if (request instanceof NodeRequest.Offer offer) {
+      joined.note(from, offer);
+    }
     // A voter that passes a report on is not its writer.
     if (request instanceof CatalogRequest.Report report && inputByWriter.containsKey(from.name())) {
       inputByRun.put(report.writer().run(), inputByWriter.get(from.name()));
@@ -196,7 +201,7 @@ public final class Truth implements Observer {
         commit,
         Arrays.stream(commit.runs())
             .filter(run -> !crewRuns.contains(run))
-            .mapToObj(this::inputOf)
+            .mapToObj(run -> joined.inputOf(run, recorded.loadId()).orElseGet(() -> inputOf(run)))
             .toList());
   }
 

@@ -93,6 +93,9 @@ public final class Workload {
       Duration delay = chance.within(span);
       cluster.world.after(delay, newJob()::start);
     }
+    if (chance.oneIn(3)) {
+      start(new AssignJob(this), span);
+    }
     for (int readers = chance.between(1, 2); readers > 0; readers--) {
       new Reader(this).readFor(span.plusSeconds(2));
     }

@@ -1,0 +1,87 @@
+package dev.permacode.client;
+
+import dev.permacode.client.routing.ShardMap;
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.protocol.CatalogRequest;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.RuleState;
+import dev.permacode.core.strings.Strings;
+import dev.permacode.core.values.Rule;
+import dev.permacode.core.values.ValueKind;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** One {@linkplain Dictionary#alter(UnaryOperator) change} of a dictionary's rule for values. */
+final class Alteration {
+  private final Opened opened;
+  private final ShardMap shardMap;
+
+  Alteration(Opened opened) {
+    this.opened = opened;
+    this.shardMap = opened.shardMap;
+  }
+
+  Rule run(UnaryOperator<Rule> change) {
+    Reply.Versions now = opened.newest(true);
+    RuleState old = now.values();
+    long random =
+        shardMap.context.scheduler().randomLong() >>> (Long.SIZE - Opened.RANDOM_BITS_OF_A_RULE);
+    long next = (Opened.AWAITS_A_VERSION << Opened.RANDOM_BITS_OF_A_RULE) | random;
+    Rule changed = change.apply(old.rule());
+    // The forms are not the caller's to set: they are a fact about the strings.
+    Rule wanted =
+        changed.kind() == old.rule().kind()
+            ? changed.withForms(old.rule().forms(), old.rule().strays())
+            : changed;
+    Rule rule = wanted.isSetLike(old.rule()) ? old.rule() : wanted.withId(next);
+    boolean audits = rule.kind() != old.rule().kind() && rule.kind() != ValueKind.BYTES;
+    KindAudit audit = new KindAudit(rule);
+    Deadline deadline = shardMap.context.newDeadline();
+    long leastBehind = Long.MAX_VALUE;
+    while (now.values().revision() == old.revision()) {
+      if (deadline.passed()) {
+        throw PermacodeException.unavailable(
+            "Loads add to '%s' faster than its strings can be checked. Pause them, and run this again. The dictionary is unchanged."
+                .formatted(shardMap.spec.name()));
+      }
+      long size = now.lineage().head().size();
+      Optional<Head> checked = audits ? Optional.of(now.lineage().head()) : Optional.empty();
+      Rule fitted = audits ? audit.fit(opened.snapshot(now)) : rule;
+      now =
+          opened.ask(
+              new CatalogRequest.Alter(shardMap.spec.id(), checked, fitted, old.revision(), next));
+      long behind = now.lineage().head().size() - size;
+      if (behind < leastBehind) {
+        leastBehind = behind;
+        deadline.restart();
+      }
+    }
+    if (now.values().revision() != next && now.values().rule().id() != next) {
+      throw new PermacodeException(
+          PermacodeException.Kind.OUTCOME_UNKNOWN,
+          "'%s' was altered by someone else meanwhile, and may have had this change first. Run this again."
+              .formatted(shardMap.spec.name()));
+    }
+    if (!now.isStopped() && !now.isHeld()) {
+      commitVersionUnder(now.values().rule(), now.lineage().head().version());
+    }
+    return now.values().rule();
+  }
+
+  /** Readers go by a version's own rule, so the new one reaches them only with a version. */
+  private void commitVersionUnder(Rule rule, long newest) {
+    try {
+      if (!opened.pin(newest).values().rule().readsLike(rule)) {
+        new Dictionary(opened, null).load("alter-%016x".formatted(rule.id()), new Strings());
+      }
+    } catch (PermacodeException failure) {
+      throw new PermacodeException(
+          PermacodeException.Kind.OUTCOME_UNKNOWN,
+          "The rule of '%s' has changed for loads, but readers may still have the old one: run the same alter again. %s"
+              .formatted(shardMap.spec.name(), failure.getMessage()),
+          failure);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.permacode.simulator;
+
+import dev.permacode.simulator.Plant.Edit;
+import java.util.List;
+
+/** Bugs in joined loads, and in what follows a dictionary's name. */
+final class DictionaryPlants {
+  static final List<Plant> ALL =
+      List.of(
+          new Plant(
+              "joined calls are judged together",
+              "test GetOrAssignTest othersRowsDiluteNoCallsInvalidOnes",
+              new Edit("client.Assigner", "base.surelyAdmits(call.cells)", "true")),
+          new Plant(
+              "one call's refusal is given to all that it was joined with",
+              "test GetOrAssignTest aRefusedLoadIsSplit",
+              new Edit("client.Assigner", "joined.size() > 1", "false")),
+          new Plant(
+              "a version's number is taken for that of the dictionary's namesake",
+              "test HousekeepingTest aKeptDictionaryFollowsItsNameAndAPinnedReaderDoesNot",
+              new Edit(
+                  "client.Dictionary",
+                  "first.snapshot(first.pin(version))",
+                  "current.snapshot(current.pin(version))")));
+
+  private DictionaryPlants() {}
+}

@@ -75,11 +75,20 @@ final class Span {
 
   /** All of a shape's, in the order of its text. */
   static Span[] of(Kernels.Routes shape, IntUnaryOperator placeOfPackedByte) {
+    return of(shape, placeOfPackedByte, BYTES);
+  }
+
+  /** For keys with no tag. Unpacking needs no zeros, so these use the last lane too. */
+  static Span[] forUnpacking(Kernels.Routes shape) {
+    return of(shape, at -> at, WIDTH);
+  }
+
+  private static Span[] of(Kernels.Routes shape, IntUnaryOperator placeOfPackedByte, int lanes) {
     List<Span> spans = new ArrayList<>();
     int length = shape.pattern().length();
-    for (int first = 0; first < length; first += BYTES) {
+    for (int first = 0; first < length; first += lanes) {
       int[] nibbles =
-          Arrays.stream(shape.nibbles(), first, Math.min(length, first + BYTES))
+          Arrays.stream(shape.nibbles(), first, Math.min(length, first + lanes))
               .map(each -> each < 0 ? each : 2 * placeOfPackedByte.applyAsInt(each / 2) + each % 2)
               .toArray();
       int[] ofKey =

@@ -56,6 +56,9 @@ final class VectorPacking implements Kernels.Packing {
 
   private final Span[] ofSlots;
 
+  /** None if two would write one vector of the text. */
+  private final Span[] ofEven;
+
   VectorPacking(List<Kernels.Routes> shapes) {
     int longest = shapes.stream().mapToInt(shape -> shape.pattern().length()).max().orElse(0);
     firstToTry =
@@ -73,6 +76,8 @@ final class VectorPacking implements Kernels.Packing {
     }
     boolean suitsSlots = !shapes.isEmpty() && keyLengths[0] <= Slots.LONGEST_SHORT_KEY;
     ofSlots = suitsSlots ? Span.of(shapes.getFirst(), Slots::placeOfPackedByte) : new Span[0];
+    Span[] even = shapes.isEmpty() ? new Span[0] : Span.forUnpacking(shapes.getFirst());
+    ofEven = Arrays.stream(even).anyMatch(span -> span.sharesText) ? new Span[0] : even;
   }
 
   private static Span[] afterTag(Kernels.Routes shape) {
@@ -228,6 +233,33 @@ final class VectorPacking implements Kernels.Packing {
           into.add(keys.bytes(), keys.start(row) + header, keys.length(row++) - header);
         }
       }
+    }
+  }
+
+  @Override
+  public boolean unpackEven(byte[] keys, int start, int count, byte[] into, int at) {
+    // The last span runs over into the next string's first.
+    for (int i = ofEven.length - 1; i >= 0; i--) {
+      unpackSpan(ofEven[i], keys, start, count, into, at);
+    }
+    return ofEven.length > 0;
+  }
+
+  private void unpackSpan(Span span, byte[] keys, int start, int count, byte[] into, int at) {
+    byte[] vectors = span.vectors;
+    ByteVector gaps = load(vectors, Span.GAPS);
+    ByteVector sources = load(vectors, Span.SOURCES);
+    ByteVector highBits = load(vectors, Span.HIGH_BITS);
+    ByteVector lowBits = load(vectors, Span.LOW_BITS);
+    ByteVector bases = load(vectors, Span.BASES);
+    int length = lengths[0];
+    int stride = keyLengths[0] - 1;
+    for (int row = 0, from = start + span.inKey, to = at + span.inText;
+        row < count;
+        row++, from += stride, to += length) {
+      ByteVector packed = sources.selectFrom(load(keys, from));
+      ByteVector values = packed.and(lowBits).or(lower(packed, 4).and(highBits));
+      values.add(bases).add(gaps, values.compare(GT, (byte) 9)).intoArray(into, to);
     }
   }
 

@@ -127,6 +127,7 @@ public final class Vectors {
     byte[] prefixed = Samples.prefixed(strings);
     long[] words = Slots.roomFor(count);
     Strings keys = new Strings();
+    byte[] even = new byte[count * shapes.getFirst().pattern().length() + Strings.SLACK];
     Strings copy = new Strings(count, 2 * prefixed.length);
     return () -> {
       keys.clear();
@@ -135,6 +136,7 @@ public final class Vectors {
       packing.packSlots(strings, 0, count, words);
       packing.pack(strings, 0, count, keys);
       packing.unpack(keys, copy);
+      packing.unpackEven(even, 0, count, even, 0);
       kernels.skipMatching(shapes.getFirst().pattern(), strings, 0);
       kernels.skipMatching(shapes.getFirst().pattern(), strings, count);
       for (int less = -1; less <= 1; less++) {

@@ -8,6 +8,8 @@ import dev.permacode.core.strings.Kernels;
 import dev.permacode.core.strings.KeyPacker;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Keys;
+import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Slots;
 import dev.permacode.core.strings.Strings;
@@ -110,6 +112,15 @@ class KernelsTest {
                 .mapToLong(word -> strings.isNull(1 + word / Slots.WORDS) ? 0 : slots[word])
                 .toArray();
           });
+    }
+  }
+
+  @Test
+  void blocksOfOneShape() {
+    for (int trial = 0; trial < TRIALS; trial++) {
+      Strings strings = Samples.strings(random, 200 + random.nextInt(500), templates()[0]);
+      byte[] block = Packer.pack(strings);
+      assertThat(bothWays(() -> cells(PackedBlock.unpack(block)))).isEqualTo(cells(strings));
     }
   }
 

@@ -38,6 +38,12 @@ public interface Kernels {
     boolean packSlots(Strings strings, int from, int to, long[] slots);
 
     void unpack(Strings keys, Strings into);
+
+    /**
+     * Unpacks strings of the first shape that lie end to end with no tags, if it is quick at that
+     * shape. Returns whether it did. Both arrays need {@link Strings#SLACK}.
+     */
+    boolean unpackEven(byte[] keys, int start, int count, byte[] into, int at);
   }
 
   /**

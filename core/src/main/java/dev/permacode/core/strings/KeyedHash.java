@@ -35,6 +35,11 @@ public final class KeyedHash {
     return whole(strings, index) & mask;
   }
 
+  /** Whether it keeps all 64 bits. */
+  boolean isWhole() {
+    return mask == -1;
+  }
+
   public long[] ofAll(Strings strings) {
     long[] hashes = new long[strings.count()];
     for (int from = 0; from < hashes.length; from += Strings.STRIDE) {

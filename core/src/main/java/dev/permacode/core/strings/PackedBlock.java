@@ -157,7 +157,28 @@ public final class PackedBlock {
 
   /** Adds all of a block's strings to a list. */
   public static void unpack(byte[] block, Strings into) {
-    unpack(block, new Strings(0, 0), into);
+    EvenKeys even = evenKeysOf(block);
+    if (even != null) {
+      even.unpack(0, even.count(), into);
+    } else {
+      unpack(block, new Strings(0, 0), into);
+    }
+  }
+
+  /** Null unless the block is uniform, and has no labels. */
+  static @Nullable EvenKeys evenKeysOf(byte[] block) {
+    try {
+      if (block[0] != UNIFORM) {
+        return null;
+      }
+      PackedBlock header = new PackedBlock(block, 0);
+      EvenKeys even = new EvenKeys(header.table, block, header.headerLength, header.count);
+      Objects.checkFromIndexSize(even.startOf(header.count), PADDING, block.length);
+      header.requirePlainBytes(header.count * even.shape().length);
+      return even;
+    } catch (IndexOutOfBoundsException e) {
+      throw malformed();
+    }
   }
 
   /**
@@ -180,15 +201,17 @@ public final class PackedBlock {
 
   /** Unpacks a block a part at a time, so that the strings stay in the processor's cache. */
   public static final class Parts {
-    private static final int STRINGS = 256 * GROUP;
+    private static final int STRINGS = 64 * GROUP;
 
     private final byte[] block;
     private final PackedBlock header;
+    private final @Nullable EvenKeys even;
     private int done;
     private int plainBytes;
 
     public Parts(byte[] block) {
       this.block = block;
+      this.even = evenKeysOf(block);
       try {
         this.header = new PackedBlock(block, 0);
       } catch (IndexOutOfBoundsException e) {
@@ -203,7 +226,9 @@ public final class PackedBlock {
     /** Replaces the strings with the next part's. */
     public void next(Strings keys, Strings strings) {
       strings.clear();
-      if (header.labels != null) {
+      if (even != null) {
+        even.unpack(done, done + Math.min(STRINGS, left()), strings);
+      } else if (header.labels != null) {
         unpack(block, keys, strings);
       } else {
         try {
@@ -361,6 +386,20 @@ public final class PackedBlock {
   public void read(Window offsets, Window data, long offset, int index, Strings into) {
     int at = show(offsets, data, offset, index);
     add(data.bytes(), at, into);
+  }
+
+  /**
+   * Whether one string is packed just as one of another block is. If not, they may still be the
+   * same.
+   */
+  public boolean isPackedAs(
+      Window offsets, Window data, long offset, int index, OpenBlock other, int otherIndex) {
+    int at = show(offsets, data, offset, index);
+    byte[] bytes = data.bytes();
+    int tag = uniform ? 0 : bytes[at++] & 0xFF;
+    return labels == null
+        && tag < Shapes.FIRST_PLAIN_TAG
+        && other.isPackedAs(otherIndex, table.shapes[tag], bytes, at);
   }
 
   /** One string's label. Its code is {@link Codes#NONE} if it has none. */

@@ -4,6 +4,7 @@ import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.wire.ByteReader;
 import dev.permacode.core.wire.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -28,6 +29,9 @@ final class Shape {
   private final byte[] alphabets;
   private final byte[] template;
   private final ShapeStep[] steps;
+
+  /** Its stored form, interned, so that shapes of different tables are compared in one step. */
+  private final String identity;
 
   /** Triples: position, position when packed, length. */
   private final int[] freeSpans;
@@ -69,6 +73,14 @@ final class Shape {
     this.steps = Arrays.copyOf(found, stepCount);
     this.freeSpans = spans.build().toArray();
     this.packedLength = packed;
+    ByteWriter stored = new ByteWriter(64);
+    write(stored);
+    this.identity = new String(stored.toArray(), StandardCharsets.ISO_8859_1).intern();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Both are interned.
+  boolean isSameAs(Shape other) {
+    return identity == other.identity;
   }
 
   private int endOf(byte alphabet, int start, int limit) {

@@ -1,6 +1,7 @@
 package dev.permacode.storage;
 
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.index.RunScan;
 import java.util.List;
@@ -57,7 +58,7 @@ final class ChainCheck {
 
   private void encode(Strings strings, long[] hashes, int from, int to, long firstRank) {
     Finder.Part part = new Finder.Part(shard, ranks.chain(), from, to);
-    long[] codes = finder.find(List.of(part), size, strings, hashes);
+    long[] codes = finder.find(List.of(part), size, OpenBlock.of(strings), hashes);
     for (int i = from; i < to; i++) {
       long rank = firstRank + i - from;
       if (codes[i] != strings.label(i).codeAt(ranks.codeOf(rank))) {

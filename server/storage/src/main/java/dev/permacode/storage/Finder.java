@@ -3,6 +3,7 @@ package dev.permacode.storage;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.index.Run;
 import java.util.ArrayList;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Finder {
 
   private static final int LEAST_BATCH = 64;
+
+  /** So many keys stay in the processor's cache from run to run. */
+  private static final int BATCH_IN_MEMORY = 8192;
 
   private final PackHoldings holdings;
   private final Indexes indexes;
@@ -40,7 +44,7 @@ public final class Finder {
   }
 
   /** Strings that {@code hash} gave these hashes, and the indexes of those that were not found. */
-  record Misses(KeyedHash hash, Strings strings, long[] hashes, int[] keys) {}
+  record Misses(KeyedHash hash, OpenBlock strings, long[] hashes, int[] keys) {}
 
   /** The outcome of both searches in one shard. A <em>miss</em> is a string with no code. */
   public static final class Found {
@@ -86,8 +90,17 @@ public final class Finder {
      */
     public long digestOfMisses(int from, int to) {
       long digest = 0;
-      for (int i = from; i < to; i++) {
-        digest += terms[misses[i]];
+      int falls = 0;
+      for (int i = from, previous = from == 0 ? -1 : misses[from - 1]; i < to; i++) {
+        int key = misses[i];
+        digest += terms[key];
+        falls |= key - previous - 1;
+        previous = key;
+      }
+      // One miss in place of another has a good term.
+      if (falls < 0) {
+        throw PermacodeException.damaged(
+            "A load's strings changed in memory. Test this machine's memory.");
       }
       return digest;
     }
@@ -98,44 +111,37 @@ public final class Finder {
     this.indexes = holdings.indexes();
     this.secondHash = secondHash;
     this.first = new Lookup(holdings, hash, Run.Copy.FIRST);
-    this.batch = Math.max(LEAST_BATCH, holdings.cache().batchPages());
+    int most = indexes.hasOutgrownCache() ? Integer.MAX_VALUE : BATCH_IN_MEMORY;
+    this.batch = Math.clamp(holdings.cache().batchPages(), LEAST_BATCH, most);
   }
 
   /**
    * Looks for strings of one shard among the codes up to {@code size}, and again for those that it
    * doesn't find (R4). They may come in any order, but segment order is the fastest.
    */
-  public Found findNew(int shard, Chain chain, long size, Strings strings, long[] hashes) {
+  public Found findNew(int shard, Chain chain, long size, OpenBlock strings, long[] hashes) {
     long[] codes = find(List.of(new Part(shard, chain, 0, hashes.length)), size, strings, hashes);
     SecondSearch search = new SecondSearch(holdings.spec(), holdings.shard(shard), chain, size);
     Found found = new Found(codes, new long[codes.length], new Checked(size, search.count()));
     Misses misses = new Misses(secondHash, strings, hashes, found.misses);
-    // Summed on both sides of the search, so that the terms are of what it looked for.
-    long before = noteTerms(found, misses);
+    // Before the search: a key that changes in the list after this has no term, or the wrong one.
+    noteTerms(found, misses);
     confirm(search, new Part(shard, chain, 0, found.missCount), size, misses);
-    if (noteTerms(found, misses) != before) {
-      throw PermacodeException.damaged(
-          "A load's strings changed in memory. Test this machine's memory.");
-    }
     return found;
   }
 
-  private long noteTerms(Found found, Misses misses) {
-    long sum = 0;
+  private void noteTerms(Found found, Misses misses) {
     for (int i = 0; i < found.missCount; i++) {
       int key = found.misses[i];
-      long term = secondHash.digestTerm(misses.strings, key, misses.hashes[key]);
-      found.terms[key] = term;
-      sum += term;
+      found.terms[key] = misses.strings.digestTerm(secondHash, key, misses.hashes[key]);
     }
-    return sum;
   }
 
   /**
    * The codes alone, for many shards at once, so that their waits overlap. A hit is its own proof.
    * A miss counts only once {@link #confirmMisses} has looked again.
    */
-  public long[] find(List<Part> parts, long size, Strings strings, long[] hashes) {
+  public long[] find(List<Part> parts, long size, OpenBlock strings, long[] hashes) {
     return indexes.reading(
         () -> {
           FirstSearch search = new FirstSearch(first, size, strings, hashes);
@@ -160,7 +166,7 @@ public final class Finder {
   }
 
   /** Throws if one of the strings is there after all. They must have been hashed afresh. */
-  public void confirmMisses(List<Part> parts, long size, Strings strings, long[] hashes) {
+  public void confirmMisses(List<Part> parts, long size, OpenBlock strings, long[] hashes) {
     Misses misses =
         new Misses(secondHash, strings, hashes, IntStream.range(0, hashes.length).toArray());
     for (Part part : parts) {

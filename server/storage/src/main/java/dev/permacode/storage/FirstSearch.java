@@ -1,11 +1,14 @@
 package dev.permacode.storage;
 
 import dev.permacode.core.strings.Codes;
-import dev.permacode.core.strings.Strings;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.storage.index.Outline.Cell;
+import dev.permacode.storage.index.Pairs;
 import dev.permacode.storage.index.Run;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Finds strings' codes, in any number of shards at once. Nearly every key that matches an entry is
@@ -16,24 +19,26 @@ final class FirstSearch {
   /** Stands in a key's code from its first match until its string is found. */
   private static final long MATCHED = -1;
 
+  /** Matched keys are taken out once they are one in so many. */
+  private static final int WORTH_SPARING = 8;
+
   /** The strings {@code from} to {@code to}, which are all of this shard. */
   record Part(ShardIndex.View view, int from, int to) {}
 
   private final Lookup lookup;
   private final long size;
-  private final Strings strings;
+  private final OpenBlock strings;
   private final long[] hashes;
   private final long[] codes;
-  private final int[] keys;
+  private boolean someDiffered;
 
   /** Among the codes up to {@code size}. */
-  FirstSearch(Lookup lookup, long size, Strings strings, long[] hashes) {
+  FirstSearch(Lookup lookup, long size, OpenBlock strings, long[] hashes) {
     this.lookup = lookup;
     this.size = size;
     this.strings = strings;
     this.hashes = hashes;
     this.codes = new long[hashes.length];
-    this.keys = new int[hashes.length];
   }
 
   long[] codes() {
@@ -41,65 +46,91 @@ final class FirstSearch {
   }
 
   void search(List<Part> parts) {
-    long[] counts = parts.stream().mapToLong(it -> it.view.ranks().countThrough(size)).toArray();
-    searchRuns(parts, counts, Codes.NONE);
-    searchRuns(parts, counts, MATCHED);
+    long[] counts = new long[parts.size()];
+    int[] starts = new int[parts.size() + 1];
+    lookup.clear();
+    for (int i = 0; i < counts.length; i++) {
+      Part part = parts.get(i);
+      counts[i] = part.view.ranks().countThrough(size);
+      lookup.want(hashes, part.from, part.to);
+      starts[i + 1] = lookup.wanted.count();
+    }
+    someDiffered = false;
+    searchRuns(parts, counts, starts, true);
+    if (someDiffered) {
+      lookup.clear();
+      for (int i = 0; i < counts.length; i++) {
+        int[] keys = stillMatched(parts.get(i));
+        lookup.want(hashes, keys, 0, keys.length);
+        starts[i + 1] = lookup.wanted.count();
+      }
+      searchRuns(parts, counts, starts, false);
+    }
     for (int i = 0; i < counts.length; i++) {
       finish(parts.get(i), counts[i]);
     }
   }
 
-  /** Each key goes from run to run for as long as it has this in place of its code. */
-  private void searchRuns(List<Part> parts, long[] counts, long state) {
-    int[] ends = parts.stream().mapToInt(part -> choose(part, state)).toArray();
-    lookup.clear();
-    for (int depth = 0, marked = 0; ; depth++) {
-      List<Lookup.Probe> probes = probesAt(depth, parts, counts, ends);
-      if (probes.isEmpty()) {
-        break;
+  private int[] stillMatched(Part part) {
+    IntStream.Builder keys = IntStream.builder();
+    for (int key = part.from; key < part.to; key++) {
+      if (codes[key] == MATCHED) {
+        keys.add(key);
       }
-      lookup.probe(probes, hashes, keys);
-      if (marked < lookup.matchCount()) {
+    }
+    return keys.build().toArray();
+  }
+
+  /** Part i has the wanted from {@code starts[i]} on. */
+  private void searchRuns(List<Part> parts, long[] counts, int[] starts, boolean sparing) {
+    int[] ends = Arrays.copyOfRange(starts, 1, starts.length);
+    for (int depth = 0, marked = 0; ; depth++) {
+      int left = lookup.wanted.count() - marked;
+      if (sparing && (lookup.matchCount() - marked) * (long) WORTH_SPARING > Math.max(0, left)) {
         for (; marked < lookup.matchCount(); marked++) {
           codes[lookup.keyOf(marked)] = MATCHED;
         }
         for (int i = 0; i < ends.length; i++) {
-          ends[i] = keep(parts.get(i).from, ends[i], state);
+          ends[i] = keepUnmatched(lookup.wanted.array(), starts[i], ends[i]);
         }
       }
+      List<Lookup.Probe> probes = probesAt(depth, parts, counts, starts, ends);
+      if (probes.isEmpty()) {
+        break;
+      }
+      lookup.probe(probes);
     }
-    lookup.compareMatches(
-        strings, hashes, (key, code) -> codes[key] = code == Codes.NONE ? codes[key] : code);
+    lookup.compareMatches(strings, hashes, this::note);
+  }
+
+  private void note(int key, long code) {
+    if (code == Codes.NONE) {
+      someDiffered = true;
+    } else {
+      codes[key] = code;
+    }
   }
 
   private static List<Lookup.Probe> probesAt(
-      int depth, List<Part> parts, long[] counts, int[] ends) {
+      int depth, List<Part> parts, long[] counts, int[] starts, int[] ends) {
     List<Lookup.Probe> probes = new ArrayList<>();
     for (int i = 0; i < ends.length; i++) {
-      Part part = parts.get(i);
-      List<Run> runs = part.view.runs();
-      if (part.from < ends[i] && depth < runs.size() && runs.get(depth).firstRank() < counts[i]) {
-        probes.add(new Lookup.Probe(part.view.ranks(), runs.get(depth), part.from, ends[i]));
+      ShardIndex.View view = parts.get(i).view;
+      List<Run> runs = view.runs();
+      if (starts[i] < ends[i] && depth < runs.size() && runs.get(depth).firstRank() < counts[i]) {
+        probes.add(new Lookup.Probe(view.ranks(), runs.get(depth), starts[i], ends[i]));
       }
     }
     return probes;
   }
 
-  private int choose(Part part, long state) {
-    for (int key = part.from; key < part.to; key++) {
-      keys[key] = key;
-    }
-    return keep(part.from, part.to, state);
-  }
-
-  private int keep(int from, int to, long state) {
+  private int keepUnmatched(long[] wanted, int from, int to) {
     int kept = from;
     for (int i = from; i < to; i++) {
-      int key = keys[i];
-      long other = codes[key] ^ state;
-      keys[kept] = key;
+      long pair = wanted[i];
+      wanted[kept] = pair;
       // No branch: the processor could not predict it.
-      kept += (int) (~(other | -other) >>> 63);
+      kept += (int) (~codes[Pairs.second(pair)] >>> 63);
     }
     return kept;
   }

@@ -2,7 +2,7 @@ package dev.permacode.storage;
 
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
-import dev.permacode.core.strings.Strings;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
@@ -23,10 +23,7 @@ final class Lookup {
   /** Strings that are no further apart than this are asked for as one range. */
   private static final int NEAR_RANKS = 32;
 
-  /** Comparing a string straight after it is unpacked stalls the processor. */
-  private static final int READ_AT_ONCE = 64;
-
-  /** The keys {@code from} to {@code to} of a list, and where to look for them. */
+  /** The wanted {@code from} to {@code to}, which are at least one, and where to look for them. */
   record Probe(Ranks ranks, Run run, int from, int to) {}
 
   /** Hears of each comparison. The code is {@link Codes#NONE} if the strings differ. */
@@ -37,24 +34,26 @@ final class Lookup {
   /** The matches {@code from} to {@code to}, which are from one run and in its order. */
   private record Group(Ranks ranks, Run run, int from, int to) {}
 
+  /** Pairs of a fingerprint and a key, which the search fills in. Those of a probe are sorted. */
+  final Pairs wanted = new Pairs();
+
   private final int shards;
   private final Cache cache;
-  private final KeyedHash hash;
+
   private final Run.Copy copy;
   private final RunReader index;
   private final StringSearch stored;
   private final Ranges ranges = new Ranges();
-  private final Strings read = new Strings();
-  private final long[] codesRead = new long[READ_AT_ONCE];
+
   private final Pairs matches = new Pairs();
   private final List<Group> groups = new ArrayList<>();
 
   Lookup(PackHoldings holdings, KeyedHash hash, Run.Copy copy) {
     this.shards = holdings.spec().shards();
     this.cache = holdings.cache();
-    this.hash = hash;
+
     this.copy = copy;
-    this.index = new RunReader(shards, copy);
+    this.index = new RunReader(copy);
     this.stored =
         new StringSearch(
             holdings.spec(),
@@ -63,27 +62,43 @@ final class Lookup {
             holdings.indexes().hasOutgrownCache());
   }
 
-  /** Forgets the matches. */
+  /** Forgets the wanted and the matches. */
   void clear() {
+    wanted.clear();
     ranges.clear();
     matches.clear();
     groups.clear();
   }
 
   /** Adds a match for each entry that has a key's fingerprint. */
-  void probe(List<Probe> probes, long[] hashes, int[] keys) {
+  void probe(List<Probe> probes) {
     for (Probe probe : probes) {
-      index.want(probe.run, hashes, keys, probe.from, probe.to, ranges);
+      index.want(probe.run, wanted, probe.from, probe.to, ranges);
     }
     cache.fetch(ranges, Priority.LOAD);
     for (Probe probe : probes) {
       int before = matches.count();
-      index.probe(probe.run, hashes, keys, probe.from, probe.to, matches);
+      index.probe(probe.run, wanted, probe.from, probe.to, matches);
       if (matches.count() > before) {
         matches.sortFrom(before);
         groups.add(new Group(probe.ranks, probe.run, before, matches.count()));
       }
     }
+  }
+
+  /** Adds the keys {@code from} to {@code to} to the wanted, sorted. */
+  void want(long[] hashes, int from, int to) {
+    wanted.addFingerprints(hashes, from, to, shards);
+  }
+
+  /** The same for those keys of a list. */
+  void want(long[] hashes, int[] keys, int from, int to) {
+    int first = wanted.count();
+    long[] into = wanted.extend(to - from);
+    for (int i = from; i < to; i++) {
+      into[first - from + i] = Pairs.of(KeyedHash.placeInRange(hashes[keys[i]], shards), keys[i]);
+    }
+    wanted.sortFrom(first);
   }
 
   int matchCount() {
@@ -94,7 +109,7 @@ final class Lookup {
     return Pairs.second(matches.get(match));
   }
 
-  void compareMatches(Strings strings, long[] hashes, Outcome outcome) {
+  void compareMatches(OpenBlock strings, long[] hashes, Outcome outcome) {
     for (Group group : groups) {
       if (group.run.isExact()) {
         wantRanks(group);
@@ -123,29 +138,16 @@ final class Lookup {
     }
   }
 
-  private void compareRanks(Group group, Strings strings, Outcome outcome) {
+  private void compareRanks(Group group, OpenBlock strings, Outcome outcome) {
     int end = group.to;
     // A run may be newer than the chain.
     while (end > group.from && rankOf(group, end - 1) >= group.ranks.count()) {
       end--;
     }
-    for (int from = group.from; from < end; from += READ_AT_ONCE) {
-      read(group, from, Math.min(end, from + READ_AT_ONCE));
-      compareRead(from, strings, outcome);
-    }
-  }
-
-  private void read(Group group, int from, int to) {
-    read.clear();
-    for (int match = from; match < to; match++) {
-      codesRead[match - from] = stored.read(group.ranks, rankOf(group, match), read);
-    }
-  }
-
-  private void compareRead(int from, Strings strings, Outcome outcome) {
-    for (int i = 0; i < read.count(); i++) {
-      int key = keyOf(from + i);
-      outcome.accept(key, hash.same(read, i, strings, key) ? codesRead[i] : Codes.NONE);
+    for (int from = group.from; from < end; ) {
+      from =
+          stored.compare(
+              group.ranks, group.run.firstRank(), matches.array(), from, end, strings, outcome);
     }
   }
 
@@ -159,7 +161,7 @@ final class Lookup {
     }
   }
 
-  private void compareCells(Group group, Strings strings, long[] hashes, Outcome outcome) {
+  private void compareCells(Group group, OpenBlock strings, long[] hashes, Outcome outcome) {
     for (int match = group.from; match < group.to; match++) {
       int key = keyOf(match);
       // Strings of one stretch that share a fingerprint have equal entries.
@@ -176,7 +178,7 @@ final class Lookup {
   }
 
   /** Looks at the strings alone. */
-  long codeIn(Ranks ranks, Cell cell, Strings strings, long[] hashes, int key) {
-    return stored.codeIn(ranks, cell, strings, key, hashes[key]);
+  long codeIn(Ranks ranks, Cell cell, OpenBlock strings, long[] hashes, int key) {
+    return stored.codeOfKeyIn(ranks, cell, strings, key, hashes[key]);
   }
 }

@@ -12,7 +12,6 @@ import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunOutput;
 import dev.permacode.storage.index.RunReader;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Finds the strings of a staged slab that rival loads have committed. Every replica does this, so
@@ -115,8 +114,9 @@ final class Rivals {
 
   private void probeOwnRun() {
     Run run = ownRun();
-    RunReader index = new RunReader(spec.shards(), Run.Copy.FIRST);
+    RunReader index = new RunReader(Run.Copy.FIRST);
     SlabReader stored = new SlabReader(staged);
+    Pairs wanted = new Pairs();
     Pairs matches = new Pairs();
     ranks.scan(
         hash,
@@ -124,7 +124,9 @@ final class Rivals {
         rivals.to(),
         (strings, hashes, from, to, _) -> {
           matches.clear();
-          index.probe(run, hashes, IntStream.range(0, to).toArray(), from, to, matches);
+          wanted.clear();
+          wanted.addFingerprints(hashes, from, to, spec.shards());
+          index.probe(run, wanted, 0, wanted.count(), matches);
           for (int match = 0; match < matches.count(); match++) {
             int ordinal = (int) Pairs.first(matches.get(match));
             int i = Pairs.second(matches.get(match));

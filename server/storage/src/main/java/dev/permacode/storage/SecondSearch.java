@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.index.Outline.Cell;
 import dev.permacode.storage.index.Run;
@@ -52,11 +53,12 @@ final class SecondSearch {
 
   /** Throws if the string of one of the keys {@code from} to {@code to} is there. */
   void confirmMisses(Finder.Misses misses, int from, int to, ShardIndex.View view, Lookup lookup) {
-    Strings strings = misses.strings();
+    OpenBlock strings = misses.strings();
     long[] hashes = misses.hashes();
     long covered = Math.min(view.covered(), count);
     lookup.clear();
-    lookup.probe(probesOf(view.runs(), covered, from, to), hashes, misses.keys());
+    lookup.want(hashes, misses.keys(), from, to);
+    lookup.probe(probesOf(view.runs(), covered, to - from));
     lookup.compareMatches(strings, hashes, (key, code) -> requireMiss(misses, key, code));
     Cell rest = Cell.anywhereIn(covered, count);
     for (int i = from; covered < count && i < to; i++) {
@@ -65,7 +67,7 @@ final class SecondSearch {
     }
   }
 
-  private List<Lookup.Probe> probesOf(List<Run> runs, long covered, int from, int to) {
+  private List<Lookup.Probe> probesOf(List<Run> runs, long covered, int keys) {
     List<Lookup.Probe> probes = new ArrayList<>();
     for (long reached = 0; reached < covered; ) {
       if (probes.size() == runs.size() || runs.get(probes.size()).firstRank() != reached) {
@@ -73,7 +75,7 @@ final class SecondSearch {
       }
       Run run = runs.get(probes.size());
       run.requireIntact();
-      probes.add(new Lookup.Probe(ranks, run, from, to));
+      probes.add(new Lookup.Probe(ranks, run, 0, keys));
       reached = run.endRank();
     }
     return probes;
@@ -86,7 +88,7 @@ final class SecondSearch {
     }
     // Both searches compared these bytes, which may have changed since they were hashed.
     KeyedHash hash = misses.hash();
-    if (hash.of(misses.strings(), key) != misses.hashes()[key]) {
+    if (hash.of(misses.strings().alone(key, new Strings(1, 0)), 0) != misses.hashes()[key]) {
       throw PermacodeException.damaged(
           "A string changed while it was looked for. Test this machine's memory.");
     }

@@ -2,12 +2,14 @@ package dev.permacode.storage;
 
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Label;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
 import java.util.Arrays;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads strings in one slab at a time. Fastest in rising order. Not thread-safe. */
 final class SlabReader {
@@ -26,6 +28,12 @@ final class SlabReader {
   private Slab slab;
   private Slab.Opened opened;
   private int stringBlock;
+
+  // Of that block, once it has been entered.
+  private @Nullable PackedBlock entered;
+  private int startOfBlock;
+  private int endOfBlock;
+  private long blockOffset;
 
   SlabReader(Slab slab) {
     this(slab, Slab::open, false);
@@ -53,11 +61,19 @@ final class SlabReader {
 
     offsets.moveTo(slab);
     data.moveTo(slab);
-    stringBlock = 0;
+    startOfBlock = 0;
+    endOfBlock = 0;
   }
 
   boolean holds(int ordinal, Strings strings, int index, KeyedHash hash) {
     return hash.same(readOne(ordinal), 0, strings, index);
+  }
+
+  /** If so it holds that string. If not it still may, in another form. */
+  boolean holdsPacked(int ordinal, OpenBlock strings, int index) {
+    PackedBlock header = enterBlockOf(ordinal);
+    return !(fromDisk && header.hasOffsets())
+        && header.isPackedAs(offsets, data, blockOffset, indexInBlock(ordinal), strings, index);
   }
 
   long hashAt(int ordinal, KeyedHash hash) {
@@ -80,9 +96,9 @@ final class SlabReader {
     PackedBlock header = enterBlockOf(ordinal);
     int index = indexInBlock(ordinal);
     if (fromDisk && header.hasOffsets()) {
-      header.read(offsets, data, keyOffsets(), blockOffset(), index, index + 1, into);
+      header.read(offsets, data, keyOffsets(), blockOffset, index, index + 1, into);
     } else {
-      header.read(offsets, data, blockOffset(), index, into);
+      header.read(offsets, data, blockOffset, index, into);
     }
   }
 
@@ -90,15 +106,15 @@ final class SlabReader {
   void want(int from, int to, Ranges ranges) {
     for (int ordinal = from, end; ordinal < to; ordinal = end) {
       PackedBlock header = enterBlockOf(ordinal);
-      end = Math.min(to, endOfBlock());
+      end = Math.min(to, endOfBlock);
       PackedBlock.Range keys =
           header.locate(
-              offsets, keyOffsets(), blockOffset(), indexInBlock(ordinal), indexInBlock(end));
+              offsets, keyOffsets(), blockOffset, indexInBlock(ordinal), indexInBlock(end));
       slab.want(ranges, keys.offset(), keys.length());
       if (!fromDisk && header.hasOffsets()) {
         long first = header.placeOfOffset(indexInBlock(ordinal));
         long last = header.placeOfOffset(indexInBlock(end - 1));
-        slab.want(ranges, blockOffset() + first, (int) (last - first) + Long.BYTES);
+        slab.want(ranges, blockOffset + first, (int) (last - first) + Long.BYTES);
       }
     }
   }
@@ -106,12 +122,12 @@ final class SlabReader {
   /** Adds the string at an ordinal to a list. */
   void read(int ordinal, Strings into) {
     PackedBlock header = enterBlockOf(ordinal);
-    header.read(offsets, data, blockOffset(), indexInBlock(ordinal), into);
+    header.read(offsets, data, blockOffset, indexInBlock(ordinal), into);
   }
 
   /** The label of the string at an ordinal. */
   Label label(int ordinal) {
-    return enterBlockOf(ordinal).label(offsets, data, blockOffset(), indexInBlock(ordinal));
+    return enterBlockOf(ordinal).label(offsets, data, blockOffset, indexInBlock(ordinal));
   }
 
   /**
@@ -120,15 +136,9 @@ final class SlabReader {
   void read(int from, int to, Strings into) {
     for (int ordinal = from, end; ordinal < to; ordinal = end) {
       PackedBlock header = enterBlockOf(ordinal);
-      end = Math.min(to, endOfBlock());
+      end = Math.min(to, endOfBlock);
       header.read(
-          offsets,
-          data,
-          keyOffsets(),
-          blockOffset(),
-          indexInBlock(ordinal),
-          indexInBlock(end),
-          into);
+          offsets, data, keyOffsets(), blockOffset, indexInBlock(ordinal), indexInBlock(end), into);
     }
   }
 
@@ -139,16 +149,11 @@ final class SlabReader {
     return length <= (known.length - 1) * MOST_BYTES_TO_SKIP ? known : NO_OFFSETS;
   }
 
-  private int endOfBlock() {
-    int[] firsts = opened.contents().blockOrdinals();
-    return stringBlock + 1 < firsts.length ? firsts[stringBlock + 1] : slab.header().count();
-  }
-
   /** Asks the disk for the header of a string's block, unless that has been read. */
   void wantHeader(int ordinal, Ranges ranges) {
     moveToBlockOf(ordinal);
     if (opened.contents().guide().isEmpty() && opened.blocks().get(stringBlock) == null) {
-      slab.want(ranges, blockOffset(), HEADER_BYTES);
+      slab.want(ranges, blockOffset, HEADER_BYTES);
     }
   }
 
@@ -156,35 +161,39 @@ final class SlabReader {
   void wantOffset(int ordinal, Ranges ranges) {
     PackedBlock header = enterBlockOf(ordinal);
     if (header.hasOffsets()) {
-      slab.want(ranges, blockOffset() + header.placeOfOffset(indexInBlock(ordinal)), Long.BYTES);
+      slab.want(ranges, blockOffset + header.placeOfOffset(indexInBlock(ordinal)), Long.BYTES);
     }
   }
 
   void wantString(int ordinal, Ranges ranges) {
     PackedBlock header = enterBlockOf(ordinal);
-    PackedBlock.Range packed = header.locate(offsets, blockOffset(), indexInBlock(ordinal));
+    PackedBlock.Range packed = header.locate(offsets, blockOffset, indexInBlock(ordinal));
     slab.want(ranges, packed.offset(), packed.length());
   }
 
   private PackedBlock enterBlockOf(int ordinal) {
     moveToBlockOf(ordinal);
-    return opened.header(stringBlock, offsets);
+    if (entered == null) {
+      entered = opened.header(stringBlock, offsets);
+    }
+    return entered;
   }
 
   private void moveToBlockOf(int ordinal) {
-    int[] firsts = opened.contents().blockOrdinals();
-    if (ordinal < firsts[stringBlock]
-        || (stringBlock + 1 < firsts.length && ordinal >= firsts[stringBlock + 1])) {
+    if (ordinal < startOfBlock || ordinal >= endOfBlock) {
+      int[] firsts = opened.contents().blockOrdinals();
       stringBlock = Spans.floor(Arrays.binarySearch(firsts, ordinal));
+      entered = null;
+      endOfBlock = 0;
+      startOfBlock = firsts[stringBlock];
+      blockOffset = opened.contents().blockOffsets()[stringBlock];
+      endOfBlock =
+          stringBlock + 1 < firsts.length ? firsts[stringBlock + 1] : slab.header().count();
     }
   }
 
-  private long blockOffset() {
-    return opened.contents().blockOffsets()[stringBlock];
-  }
-
   private int indexInBlock(int ordinal) {
-    return ordinal - opened.contents().blockOrdinals()[stringBlock];
+    return ordinal - startOfBlock;
   }
 
   /** A whole block of strings, still packed. */

@@ -9,6 +9,7 @@ import dev.permacode.core.protocol.Reply.Acknowledgement;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.records.StoredSlab;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -200,9 +201,23 @@ public final class StagedSegment {
    */
   public boolean codesOf(int[] ordinals, long[] into, int at) {
     Numbering numbering = adopted;
-    for (int i = 0; numbering != null && i < ordinals.length; i++) {
-      into[at + i] = numbering.codeOf(ordinals[i]);
+    if (numbering == null) {
+      return false;
     }
-    return numbering != null;
+    boolean whole = !hasDrops();
+    long first = numbering.firstCode();
+    for (int i = 0; i < ordinals.length; i++) {
+      into[at + i] =
+          whole
+              ? first + Objects.checkIndex(ordinals[i], header.count())
+              : numbering.codeOf(ordinals[i]);
+    }
+    return true;
+  }
+
+  /** Whether it was committed without some of its strings. */
+  public boolean hasDrops() {
+    Numbering numbering = adopted;
+    return numbering != null && numbering.lastCode() - numbering.firstCode() + 1 != header.count();
   }
 }

@@ -3,10 +3,14 @@ package dev.permacode.storage;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Ranges;
 import dev.permacode.storage.index.Outline;
 import dev.permacode.storage.index.Outline.Cell;
+import dev.permacode.storage.index.Pairs;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,7 @@ final class StringSearch {
   private final KeyedHash hash;
   private final Function<Slab, Slab.Opened> opener;
   private final boolean fromDisk;
+  private final Strings one = new Strings(1, 128);
   private @Nullable SlabReader reader;
 
   /** The stretch of ranks that was last looked at. */
@@ -68,17 +73,65 @@ final class StringSearch {
     want(ranks, from, Math.min(to, ranks.count()), ranges);
   }
 
-  /** Adds the string of a rank to a list, and returns its code. */
-  long read(Ranks ranks, long rank, Strings into) {
-    Ranks.Place at = enter(ranks, rank);
-    int ordinal = at.ordinalOf(rank);
+  /**
+   * Compares keys with the strings of the ranks that they have matched, as far as those are in one
+   * segment. Returns the first match that it has left.
+   *
+   * @param matches sorted pairs of a rank less {@code firstRank}, and a key
+   */
+  int compare(
+      Ranks ranks,
+      long firstRank,
+      long[] matches,
+      int from,
+      int to,
+      OpenBlock strings,
+      Lookup.Outcome outcome) {
+    long first = Pairs.first(matches[from]);
+    Ranks.Place at = enter(ranks, firstRank + first);
+    int ordinal = at.ordinalOf(firstRank + first);
+    long code = at.link().codeOf(ordinal);
+    int end =
+        to - from == 1 || at.hasDrops()
+            ? from + 1
+            : endBelow(at.endOfSegment(firstRank + first) - firstRank, matches, from + 1, to);
+    int span = (int) (Pairs.first(matches[end - 1]) - first);
+    // A link skips either ordinals or codes, never both, so if the ends agree all between do.
+    if (span != 0 && at.link().codeOf(ordinal + span) != code + span) {
+      throw at.slab().markChanged();
+    }
     try {
-      readerOf(at.slab()).readWanted(ordinal, into);
+      SlabReader stored = readerOf(at.slab());
+      for (int i = from; i < end; i++) {
+        long match = matches[i];
+        int step = Objects.checkIndex((int) (Pairs.first(match) - first), span + 1);
+        int key = Pairs.second(match);
+        outcome.accept(
+            key,
+            stored.holdsPacked(ordinal + step, strings, key)
+                ? code + step
+                : codeIfSame(stored, ordinal + step, code + step, strings.alone(key, one)));
+      }
     } catch (IndexOutOfBoundsException e) {
       throw at.slab().markChanged();
     }
-    long position = at.link().codeOf(ordinal);
-    return into.hasLabels() ? into.label(into.count() - 1).codeAt(position) : position;
+    return end;
+  }
+
+  private static int endBelow(long limit, long[] matches, int from, int to) {
+    int found = Arrays.binarySearch(matches, from, to, Pairs.of(limit, 0) - 1);
+    return Math.abs(found + 1);
+  }
+
+  private long codeIfSame(SlabReader stored, int ordinal, long position, Strings string) {
+    return stored.holds(ordinal, string, 0, hash)
+        ? stored.lastLabel().codeAt(position)
+        : Codes.NONE;
+  }
+
+  /** {@link #codeIn}, for a string that may be packed. */
+  long codeOfKeyIn(Ranks ranks, Cell cell, OpenBlock strings, int key, long stringHash) {
+    return codeIn(ranks, cell, strings.alone(key, one), 0, stringHash);
   }
 
   /** The string's code, if it is in the part of the cell that the chain has. */

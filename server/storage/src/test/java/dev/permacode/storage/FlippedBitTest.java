@@ -8,6 +8,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply.Acknowledgement;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.records.CheckTimes;
@@ -181,7 +182,8 @@ class FlippedBitTest {
     long[] hashes = spec.hash().ofAll(strings);
     strings.bytes()[0] ^= 1;
     Chain chain = replica.holdings.shard(0).chain();
-    assertThatThrownBy(() -> replica.holdings.newFinder().findNew(0, chain, 1, strings, hashes))
+    assertThatThrownBy(
+            () -> replica.holdings.newFinder().findNew(0, chain, 1, OpenBlock.of(strings), hashes))
         .hasMessageContaining("A string changed");
   }
 

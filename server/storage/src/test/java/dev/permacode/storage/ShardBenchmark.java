@@ -7,6 +7,8 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
+import dev.permacode.core.strings.OpenBlock;
+import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
@@ -130,6 +132,7 @@ final class ShardBenchmark {
 
   private void search(String what, Batch batch) {
     long[][] found = new long[1][];
+    OpenBlock strings = OpenBlock.of(Packer.pack(batch.strings), new Strings(), new Strings());
     time(
         what,
         batch.ids.length,
@@ -137,7 +140,7 @@ final class ShardBenchmark {
             found[0] =
                 holdings
                     .newFinder()
-                    .findNew(0, shard.chain(), head.size(), batch.strings, batch.hashes)
+                    .findNew(0, shard.chain(), head.size(), strings, batch.hashes)
                     .codes);
     if (!Arrays.equals(found[0], Arrays.stream(batch.ids).mapToLong(id -> codes[id]).toArray())) {
       throw new AssertionError("A wrong code.");

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Reply.Acknowledgement;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.testkit.InlineScheduler;
@@ -79,7 +81,14 @@ final class TestReplica {
     Chain chain = holdings.shard(shard).provenThrough(version);
     return holdings
         .newFinder()
-        .findNew(shard, chain, version.size(), strings, spec.hash().ofAll(strings));
+        .findNew(shard, chain, version.size(), open(strings), spec.hash().ofAll(strings));
+  }
+
+  /** Packed, as in a request, unless they are too many for a block. */
+  private static OpenBlock open(Strings strings) {
+    return PackedBlock.isFull(strings)
+        ? OpenBlock.of(strings)
+        : OpenBlock.of(Packer.pack(strings), new Strings(), new Strings());
   }
 
   /** The second search alone. */
@@ -88,7 +97,8 @@ final class TestReplica {
     Finder.Part all = new Finder.Part(shard, holdings.shard(shard).chain(), 0, strings.count());
     holdings
         .newFinder()
-        .confirmMisses(List.of(all), reference.head().size(), strings, spec.hash().ofAll(strings));
+        .confirmMisses(
+            List.of(all), reference.head().size(), open(strings), spec.hash().ofAll(strings));
   }
 
   /** Builds, saves and merges runs until nothing is due. */

@@ -10,7 +10,10 @@ final class IndexPlants {
       List.of(
           new Plant(
               "R3 a lookup trusts the hash",
-              new Edit("storage.Lookup", "hash.same(read, i, strings, key)", "true"),
+              new Edit(
+                  "storage.StringSearch",
+                  "stored.holdsPacked(ordinal + step, strings, key)",
+                  "true"),
               new Edit(
                   "storage.SlabReader", "hash.same(readOne(ordinal), 0, strings, index)", "true")),
           new Plant(

@@ -21,7 +21,7 @@ final class StoragePlants {
           new Plant(
               "an imported string's position is given out as its code",
               "test ImportAndEraseTest aLoadFromBeforeAnImportGetsTheImportedCodes",
-              new Edit("storage.StringSearch", "into.hasLabels()", "false"),
+              new Edit("storage.StringSearch", "stored.lastLabel().codeAt(position)", "position"),
               new Edit(
                   "storage.StringSearch", "readerOf(at.slab()).lastLabel().codeAt(code)", "code")),
           new Plant(

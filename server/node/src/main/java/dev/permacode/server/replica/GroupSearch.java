@@ -5,8 +5,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.Deduplicator;
 import dev.permacode.core.strings.KeyedHash;
-import dev.permacode.core.strings.Keys;
-import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.server.replica.Offers.Waiting;
@@ -20,7 +19,7 @@ import java.util.List;
 /** The anti-join: one search for several pieces of a shard. Reusable; not thread-safe. */
 final class GroupSearch {
   /** A piece whose strings have been checked, and start at {@code from} among the group's. */
-  private record Opened(Waiting offer, Keys keys, long[] hashes, int from) {}
+  private record Opened(Waiting offer, OpenBlock strings, long[] hashes, int from) {}
 
   private static final int LARGE_PIECE_BYTES = 64 << 10;
 
@@ -51,13 +50,16 @@ final class GroupSearch {
     boolean oneRun = group.stream().allMatch(offer -> offer.run() == group.getFirst().run());
     for (Waiting offer : group) {
       try {
+        boolean alone = group.size() == 1 || (oneRun && isLarge(offer));
         Opened piece =
-            open(offer, oneRun && isLarge(offer) ? keyBuffer : new Strings(0, 0), all.count());
+            alone
+                ? open(offer, keyBuffer, strings, 0)
+                : open(offer, new Strings(0, 0), new Strings(0, 0), all.count());
         // Equal strings may differ in their labels.
-        if (group.size() == 1 || (oneRun && isLarge(offer)) || strings.hasLabels()) {
-          finish(piece, search(offer.target(), strings, piece.hashes));
+        if (alone || piece.strings.hasLabels()) {
+          finish(piece, search(offer.target(), piece.strings, piece.hashes));
         } else {
-          all.addAll(strings, 0, strings.count());
+          piece.strings.unpack(all);
           together.add(piece);
         }
       } catch (PermacodeException failure) {
@@ -73,13 +75,12 @@ final class GroupSearch {
     return offer.piece().strings().length >= LARGE_PIECE_BYTES;
   }
 
-  private Opened open(Waiting offer, Strings forKeys, int from) {
-    strings.clear();
-    Keys keys = PackedBlock.unpack(offer.piece().strings(), forKeys, strings);
-    long[] hashes = hash.ofAll(strings);
+  private Opened open(Waiting offer, Strings forKeys, Strings forStrings, int from) {
+    OpenBlock block = OpenBlock.of(offer.piece().strings(), forKeys, forStrings);
+    long[] hashes = block.hashes(hash);
     checkPlaces(offer.piece(), hashes);
-    checkOrder(offer.piece().shard(), strings, hashes);
-    return new Opened(offer, keys, hashes, from);
+    checkOrder(offer.piece().shard(), block, hashes);
+    return new Opened(offer, block, hashes, from);
   }
 
   private void searchTogether(List<Opened> pieces, Strings all) {
@@ -95,14 +96,15 @@ final class GroupSearch {
     Arrays.setAll(distinctHashes, i -> hashes[chosen[i]]);
     strings.clear();
     strings.addChosen(all, chosen, 0, count);
-    Finder.Found found = search(pieces.getFirst().offer.target(), strings, distinctHashes);
+    Finder.Found found =
+        search(pieces.getFirst().offer.target(), OpenBlock.of(strings), distinctHashes);
     for (Opened piece : pieces) {
       int end = piece.from + piece.hashes.length;
       finish(piece, found.select(Arrays.copyOfRange(deduplicator.ranks(), piece.from, end)));
     }
   }
 
-  private Finder.Found search(Offers.Target target, Strings distinct, long[] hashes) {
+  private Finder.Found search(Offers.Target target, OpenBlock distinct, long[] hashes) {
     return holdings.reading(
         () -> {
           Chain chain = proof.proven(target.shard(), target.base());
@@ -113,7 +115,7 @@ final class GroupSearch {
   private void finish(Opened piece, Finder.Found found) {
     Waiting offer = piece.offer;
     candidates.add(
-        offer.run(), offer.piece(), new Candidates.Searched(piece.keys, piece.hashes, found));
+        offer.run(), offer.piece(), new Candidates.Searched(piece.strings, piece.hashes, found));
     offer.codes().complete(PackedCodes.pack(found.codes));
   }
 
@@ -130,12 +132,14 @@ final class GroupSearch {
   }
 
   /** The writer's word is not taken: a string in the wrong shard could get a second code. */
-  private void checkOrder(int shard, Strings strings, long[] hashes) {
+  private void checkOrder(int shard, OpenBlock block, long[] hashes) {
     int last = hashes.length - 1;
     boolean ordered =
         last < 0 || (spec.shardOf(hashes[0]) == shard && spec.shardOf(hashes[last]) == shard);
     for (int i = 0; i < last; i++) {
-      ordered &= KeyedHash.compare(hashes[i], strings, i, hashes[i + 1], strings, i + 1) < 0;
+      if (Long.compareUnsigned(hashes[i], hashes[i + 1]) >= 0) {
+        ordered &= hashes[i] == hashes[i + 1] && block.compare(i, i + 1) < 0;
+      }
     }
     if (!ordered) {
       throw PermacodeException.invalid("A piece is out of order, or in the wrong shard.");

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Packer;
@@ -53,23 +54,23 @@ final class Lookups {
 
   long[] find(Finder finder, int shard, Chain chain, Head version, Strings strings) {
     Finder.Part all = new Finder.Part(shard, chain, 0, strings.count());
-    return finder.find(List.of(all), version.size(), strings, hash.ofAll(strings));
+    return finder.find(List.of(all), version.size(), OpenBlock.of(strings), hash.ofAll(strings));
   }
 
   Reply.Blocks encode(NodeRequest.Encode encode) {
     Finder finder = holdings.newFinder();
-    Strings strings = new Strings();
+    Strings forKeys = new Strings(0, 0);
+    Strings forStrings = new Strings(0, 0);
     List<byte[]> answers = new ArrayList<>();
     int total = 0;
     for (byte[] block : encode.blocks()) {
-      strings.clear();
-      PackedBlock.unpack(block, strings);
+      OpenBlock strings = OpenBlock.of(block, forKeys, forStrings);
       total += strings.count();
       if (total > MAX_STRINGS_TO_ENCODE) {
         throw PermacodeException.invalid(
             "A request has over " + MAX_STRINGS_TO_ENCODE + " strings.");
       }
-      long[] hashes = hash.ofAll(strings);
+      long[] hashes = strings.hashes(hash);
       List<Finder.Part> parts = byShard(hashes, encode.at());
       long[] codes = finder.find(parts, encode.at().size(), strings, hashes);
       confirmMisses(finder, encode.at(), strings, codes);
@@ -79,7 +80,7 @@ final class Lookups {
   }
 
   /** A miss is worked out twice (R4). A hit is its own proof. */
-  private void confirmMisses(Finder finder, Head version, Strings strings, long[] codes) {
+  private void confirmMisses(Finder finder, Head version, OpenBlock strings, long[] codes) {
     if (spec.shards() != secondShardCount) {
       throw PermacodeException.damaged(
           "The shard count of '%s' has changed in memory. Restart this node, and test its memory."
@@ -88,11 +89,11 @@ final class Lookups {
     Strings misses = new Strings(0, 0);
     for (int i = 0; i < codes.length; i++) {
       if (codes[i] == Codes.NONE) {
-        misses.add(strings, i);
+        strings.unpack(i, misses);
       }
     }
     long[] hashes = secondHash.ofAll(misses);
-    finder.confirmMisses(byShard(hashes, version), version.size(), misses, hashes);
+    finder.confirmMisses(byShard(hashes, version), version.size(), OpenBlock.of(misses), hashes);
   }
 
   private List<Finder.Part> byShard(long[] hashes, Head version) {

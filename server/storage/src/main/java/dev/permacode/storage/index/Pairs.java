@@ -1,5 +1,6 @@
 package dev.permacode.storage.index;
 
+import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.UniformSort;
 import java.util.Arrays;
 
@@ -14,7 +15,7 @@ public final class Pairs {
   private int count;
 
   /** The first has up to 32 bits. */
-  static long of(long first, int second) {
+  public static long of(long first, int second) {
     return first << SECOND_BITS | second;
   }
 
@@ -31,7 +32,7 @@ public final class Pairs {
     return pair ^ (pair >>> 29);
   }
 
-  void add(long pair) {
+  public void add(long pair) {
     if (count == pairs.length) {
       pairs = Arrays.copyOf(pairs, 4 * count);
     }
@@ -39,12 +40,33 @@ public final class Pairs {
   }
 
   /** Adds so many for the caller to set, and returns the array that they are the last of. */
-  long[] extend(int added) {
+  public long[] extend(int added) {
     count += added;
     if (count > pairs.length) {
       pairs = Arrays.copyOf(pairs, 2 * count);
     }
     return pairs;
+  }
+
+  /** It starts with the pairs. Adding one may replace it. */
+  public long[] array() {
+    return pairs;
+  }
+
+  public void cutTo(int kept) {
+    count = kept;
+  }
+
+  /**
+   * Adds the fingerprint and the index of each of the hashes {@code from} to {@code to}, sorted.
+   */
+  public void addFingerprints(long[] hashes, int from, int to, int shards) {
+    int first = count;
+    long[] into = extend(to - from);
+    for (int i = from; i < to; i++) {
+      into[first - from + i] = of(KeyedHash.placeInRange(hashes[i], shards), i);
+    }
+    sortFrom(first);
   }
 
   public long get(int index) {

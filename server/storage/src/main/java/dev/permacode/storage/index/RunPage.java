@@ -40,7 +40,7 @@ final class RunPage {
   int buckets;
   int lowsAt;
   private int valuesAt;
-  private int lowBits;
+  int lowBits;
   private int valueBits;
   private boolean inPlace;
 

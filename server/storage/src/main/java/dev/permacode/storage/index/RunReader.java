@@ -1,26 +1,27 @@
 package dev.permacode.storage.index;
 
 import dev.permacode.core.Bytes;
-import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.storage.cache.Ranges;
 
 /**
- * Probes runs for the fingerprints of <em>keys</em>, which are indexes into a list of hashes. It is
- * fastest when those rise, since each page is then checked once. Not thread-safe.
+ * Probes runs for the <em>wanted</em>: sorted pairs of a fingerprint and a key, which names the
+ * string that is looked for. Each page is checked once. Not thread-safe.
  */
 public final class RunReader {
-
   /** With a key for every so many pages, nearly each block of the disk is wanted. */
   private static final int DENSE_PAGES = 4;
+
+  /** With a key for every so many entries, a {@link PageFilter} pays for its making. */
+  private static final int DENSE_ENTRIES = 6;
 
   private static final int KEYS_AT_ONCE = 128;
 
   /** Any bit or entry of a page is numbered in so many. */
   private static final int PLACE_BITS = 12;
 
-  private final int shards;
   private final Run.Copy copy;
   private final RunPage page = new RunPage();
+  private final PageFilter filter = new PageFilter();
 
   /** The lowest bit of each of the lows that one word can test at once. */
   private long laneEnds;
@@ -28,56 +29,51 @@ public final class RunReader {
   private int lowBits;
   private int lanes;
 
-  /** The fingerprints of the keys that are being probed on one page. */
-  private final long[] fingerprints = new long[KEYS_AT_ONCE];
-
-  /** For each of those that may match: its place there, its bucket's first entry and bit. */
+  /** For each key that may match: its place among the keys, its bucket's first entry and bit. */
   private final int[] suspects = new int[KEYS_AT_ONCE + 1];
 
-  public RunReader(int shards, Run.Copy copy) {
-    this.shards = shards;
+  public RunReader(Run.Copy copy) {
     this.copy = copy;
   }
 
-  /** Adds the pages that {@link #probe} will read. */
-  public void want(Run run, long[] hashes, int[] keys, int from, int to, Ranges ranges) {
-    long lowest = RunPage.MAX_FINGERPRINT;
-    long highest = 0;
-    for (int i = from; i < to; i++) {
-      long fingerprint = KeyedHash.placeInRange(hashes[keys[i]], shards);
-      lowest = Math.min(lowest, fingerprint);
-      highest = Math.max(highest, fingerprint);
-    }
+  /** Adds the pages that {@link #probe} will read. Returns whether they are scattered. */
+  public boolean want(Run run, Pairs wanted, int from, int to, Ranges ranges) {
+    long lowest = Pairs.first(wanted.get(from));
+    long highest = Pairs.first(wanted.get(to - 1));
     Outline outline = run.outline(copy);
     if (((highest - lowest) * run.header.pages()) >> Integer.SIZE
         < (long) DENSE_PAGES * (to - from - 1)) {
       int first = outline.pageOf(lowest);
       run.want(ranges, first, outline.pageOf(highest) + 1 - first);
-      return;
+      return false;
     }
     for (int i = from; i < to; i++) {
-      run.want(ranges, outline.pageOf(KeyedHash.placeInRange(hashes[keys[i]], shards)), 1);
+      run.want(ranges, outline.pageOf(Pairs.first(wanted.get(i))), 1);
     }
+    return true;
   }
 
-  /** Adds a pair of value and key for each entry that has the fingerprint of one of the keys. */
-  public void probe(Run run, long[] hashes, int[] keys, int from, int to, Pairs matches) {
+  /** Adds a pair of value and key for each entry that has one of the fingerprints. */
+  public void probe(Run run, Pairs wanted, int from, int to, Pairs matches) {
     Outline outline = run.outline(copy);
     setLanes(run.header.lowBits());
+    long[] keys = wanted.array();
     try {
       for (int next = from; next < to; ) {
-        long fingerprint = KeyedHash.placeInRange(hashes[keys[next]], shards);
+        long fingerprint = Pairs.first(keys[next]);
         int number = outline.pageOf(fingerprint);
         page.read(run, number);
         if (fingerprint > page.highest || (number > 0 && fingerprint <= page.lowest)) {
           throw run.damaged("has changed in memory");
         }
+        int end = probePage(keys, next, to, matches);
         // Equal fingerprints may run on into the next pages.
-        while (fingerprint == page.highest && number + 1 < run.header.pages()) {
-          probePage(hashes, keys, next, next + 1, matches);
+        while (Pairs.first(keys[end - 1]) == page.highest && number + 1 < run.header.pages()) {
+          next = endThrough(page.highest - 1, keys, next, end);
           page.read(run, ++number);
+          end = probePage(keys, next, to, matches);
         }
-        next = probePage(hashes, keys, next, to, matches);
+        next = end;
       }
     } catch (IndexOutOfBoundsException e) {
       throw run.damaged("has changed in memory");
@@ -93,44 +89,52 @@ public final class RunReader {
     }
   }
 
-  /** Takes the first key, and some after it that can be on no other page. Returns their end. */
-  private int probePage(long[] hashes, int[] keys, int from, int to, Pairs matches) {
-    int count = gather(hashes, keys, from, Math.min(to, from + KEYS_AT_ONCE));
-    int mask = (1 << PLACE_BITS) - 1;
-    for (int i = 0, end = sift(count); i < end; i++) {
-      int key = suspects[i] >>> (2 * PLACE_BITS);
-      int entry = (suspects[i] >>> PLACE_BITS) & mask;
-      collect(fingerprints[key], suspects[i] & mask, entry, keys[from + key], matches);
+  private static int endThrough(long fingerprint, long[] keys, int from, int to) {
+    int end = from;
+    while (end + Long.BYTES <= to && Pairs.first(keys[end + Long.BYTES - 1]) <= fingerprint) {
+      end += Long.BYTES;
     }
-    return from + count;
+    while (end < to && Pairs.first(keys[end]) <= fingerprint) {
+      end++;
+    }
+    return end;
   }
 
-  private int gather(long[] hashes, int[] keys, int from, int to) {
-    fingerprints[0] = KeyedHash.placeInRange(hashes[keys[from]], shards);
-    long least = Math.max(fingerprints[0], page.lowest + 1);
-    int count = 1;
-    for (; count < to - from; count++) {
-      long fingerprint = KeyedHash.placeInRange(hashes[keys[from + count]], shards);
-      if (fingerprint < least || fingerprint >= page.highest) {
-        break;
-      }
-      fingerprints[count] = fingerprint;
-      least = fingerprint;
+  /** Takes the keys that the page speaks for, and returns their end. */
+  private int probePage(long[] keys, int from, int to, Pairs matches) {
+    int end = endThrough(page.highest, keys, from + 1, to);
+    if ((end - from - 1) * DENSE_ENTRIES > page.count && lowBits >= PageFilter.LEAST_LOW_BITS) {
+      Pairs passed = filter.pass(page, keys, from, end);
+      match(passed.array(), 0, passed.count(), matches);
+    } else {
+      match(keys, from, end, matches);
     }
-    return count;
+    return end;
+  }
+
+  private void match(long[] keys, int from, int to, Pairs matches) {
+    int mask = (1 << PLACE_BITS) - 1;
+    for (int first = from; first < to; first += KEYS_AT_ONCE) {
+      int count = sift(keys, first, Math.min(to, first + KEYS_AT_ONCE));
+      for (int i = 0; i < count; i++) {
+        long key = keys[first + (suspects[i] >>> (2 * PLACE_BITS))];
+        collect(key, suspects[i] & mask, (suspects[i] >>> PLACE_BITS) & mask, matches);
+      }
+    }
   }
 
   /** Lists the suspects, with no branch on what it finds: the processor could not predict it. */
-  private int sift(int count) {
+  private int sift(long[] keys, int from, int to) {
     byte[] bytes = page.bytes;
     long firstBucket = page.lowest >>> lowBits;
     int word = RunPage.HEADER_BYTES;
     long starts = ~Bytes.getLong(bytes, word);
     int bucketsBefore = 0;
     int found = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
+      long fingerprint = Pairs.first(keys[i]);
       // Those past the last bucket go to the empty one that closes the list.
-      int bucket = Math.min((int) ((fingerprints[i] >>> lowBits) - firstBucket), page.buckets);
+      int bucket = Math.min((int) ((fingerprint >>> lowBits) - firstBucket), page.buckets);
       while (bucket - bucketsBefore >= Long.bitCount(starts)) {
         bucketsBefore += Long.bitCount(starts);
         word += Long.BYTES;
@@ -141,30 +145,31 @@ public final class RunReader {
               + Long.numberOfTrailingZeros(Long.expand(1L << (bucket - bucketsBefore), starts));
       int entry = start - RunPage.BUCKETS_AT - bucket;
       int size = Long.numberOfTrailingZeros(~page.bitsAt(start + 1));
-      suspects[found] = (i << PLACE_BITS | entry) << PLACE_BITS | (start + 1);
-      found += (int) ((-equalLanes(fingerprints[i], entry, size) | (lanes - size)) >>> 63);
+      suspects[found] = ((i - from) << PLACE_BITS | entry) << PLACE_BITS | (start + 1);
+      found += (int) ((-equalLanes(fingerprint, entry) | (lanes - size)) >>> 63);
     }
     return found;
   }
 
-  private void collect(long fingerprint, int firstBit, int entry, int key, Pairs matches) {
-    for (int done = 0, size = lanes; size == lanes; done += size) {
-      size = Math.min(lanes, Long.numberOfTrailingZeros(~page.bitsAt(firstBit + done)));
-      for (long equal = equalLanes(fingerprint, entry + done, size);
+  private void collect(long key, int firstBit, int entry, Pairs matches) {
+    for (int done = 0, left = Integer.MAX_VALUE; left > lanes; done += lanes) {
+      left = Long.numberOfTrailingZeros(~page.bitsAt(firstBit + done));
+      long inBucket = (1L << (Math.min(lanes, left) * lowBits)) - 1;
+      for (long equal = equalLanes(Pairs.first(key), entry + done) & inBucket;
           equal != 0;
           equal &= equal - 1) {
         int lane = Long.bitCount(laneEnds & (equal ^ (equal - 1))) - 1;
-        matches.add(Pairs.of(page.valueOf(entry + done + lane), key));
+        matches.add(Pairs.of(page.valueOf(entry + done + lane), Pairs.second(key)));
       }
     }
   }
 
   /** Compares the lows of a few entries in one word, and sets the top bit of those that match. */
-  private long equalLanes(long fingerprint, int entry, int size) {
+  private long equalLanes(long fingerprint, int entry) {
     long tops = laneEnds << (lowBits - 1);
     long rests = tops - laneEnds;
     long wanted = (fingerprint & ((1L << lowBits) - 1)) * laneEnds;
     long differing = page.bitsAt(page.lowsAt + entry * lowBits) ^ wanted;
-    return ~(((differing & rests) + rests) | differing) & tops & ((1L << (size * lowBits)) - 1);
+    return ~(((differing & rests) + rests) | differing) & tops;
   }
 }

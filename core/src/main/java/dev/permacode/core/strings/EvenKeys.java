@@ -1,0 +1,62 @@
+package dev.permacode.core.strings;
+
+import dev.permacode.core.Bytes;
+
+/** The strings of a uniform block with no labels, which are used where they lie. */
+record EvenKeys(Shapes table, byte[] block, int start, int count) {
+  Shape shape() {
+    return table.shapes[0];
+  }
+
+  int startOf(int index) {
+    return start + index * shape().packedLength;
+  }
+
+  /** Adds one string to a list. */
+  void unpack(int index, Strings into) {
+    int at = into.extend(shape().length);
+    shape().unpack(block, startOf(index), into.bytes(), at);
+  }
+
+  /** Adds the strings {@code from} to {@code to} to a list. */
+  void unpack(int from, int to, Strings into) {
+    // Words and vectors would be read past the block's end.
+    int withSlack = (block.length - Strings.SLACK - start) / Math.max(1, shape().packedLength);
+    int together = Math.max(0, Math.min(to, withSlack) - from);
+    int at = into.totalBytes();
+    into.reserve(to - from, (to - from) * shape().length);
+    into.extendEvenly(together, shape().length);
+    Kernels.Packing kernel = table.packingFor(together);
+    if (kernel == null || !kernel.unpackEven(block, startOf(from), together, into.bytes(), at)) {
+      unpackInSteps(from, together, into.bytes(), at);
+    }
+    for (int index = from + together; index < to; index++) {
+      unpack(index, into);
+    }
+  }
+
+  private void unpackInSteps(int first, int strings, byte[] target, int at) {
+    int batch = Math.min(Strings.STRIDE / 4, strings);
+    int[] sources = new int[batch];
+    int[] targets = new int[batch];
+    long[] scratch = new long[batch];
+    for (int done = 0; done < strings; done += batch) {
+      for (int i = 0; i < batch; i++) {
+        sources[i] = startOf(first + done + i);
+        targets[i] = at + (done + i) * shape().length;
+      }
+      shape().unpack(block, sources, target, targets, Math.min(batch, strings - done), scratch);
+    }
+  }
+
+  /** A block of the strings {@code chosen[from]} to {@code chosen[to - 1]}. */
+  byte[] select(int[] chosen, int from, int to) {
+    byte[] selected = Packer.emptyUniform(table, 0, to - from);
+    int stride = shape().packedLength;
+    int at = selected.length - PackedBlock.PADDING - (to - from) * stride;
+    for (int i = from; i < to; i++, at += stride) {
+      Bytes.copy(block, start + chosen[i] * stride, selected, at, stride);
+    }
+    return selected;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.permacode.core.strings;
+
+import dev.permacode.core.Bytes;
+import dev.permacode.core.Digests;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Strings that are to be hashed, compared and chosen from. Those of one shape stay packed, which
+ * spares most of the work and the memory. Not thread-safe.
+ */
+public final class OpenBlock {
+  /** So many strings stay in the processor's first cache from their unpacking to their hashing. */
+  private static final int HASHED_AT_ONCE = 256;
+
+  /**
+   * Some of the chosen strings, as a block.
+   *
+   * @param end where among the chosen the next block starts
+   * @param wellPacked see {@link Packer#isWellPacked}
+   */
+  public record Selection(byte[] block, int end, int plainBytes, boolean wellPacked) {}
+
+  private final byte[] block;
+  private final @Nullable EvenKeys even;
+  private final @Nullable Keys keys;
+
+  /** All of the strings, unless they are even: then it is only room to work in. */
+  private final Strings plain;
+
+  private OpenBlock(byte[] block, @Nullable EvenKeys even, @Nullable Keys keys, Strings plain) {
+    this.block = block;
+    this.even = even;
+    this.keys = keys;
+    this.plain = plain;
+  }
+
+  /** Nothing can be selected from it. */
+  public static OpenBlock of(Strings strings) {
+    return new OpenBlock(new byte[0], null, null, strings);
+  }
+
+  /** It clears both lists, and uses them for as long as it is used. */
+  public static OpenBlock of(byte[] block, Strings forKeys, Strings forStrings) {
+    forStrings.clear();
+    EvenKeys even = PackedBlock.evenKeysOf(block);
+    Keys keys = even == null ? PackedBlock.unpack(block, forKeys, forStrings) : null;
+    return new OpenBlock(block, even, keys, forStrings);
+  }
+
+  public int count() {
+    return even != null ? even.count() : plain.count();
+  }
+
+  public boolean hasLabels() {
+    return plain.hasLabels();
+  }
+
+  /** Adds one string to a list. */
+  public void unpack(int index, Strings into) {
+    if (even != null) {
+      even.unpack(index, into);
+    } else {
+      into.add(plain, index);
+    }
+  }
+
+  /** Adds all of the strings to a list. */
+  public void unpack(Strings into) {
+    if (even != null) {
+      even.unpack(0, even.count(), into);
+    } else {
+      into.addAll(plain, 0, plain.count());
+    }
+  }
+
+  /** Makes one string the only one of a list, and returns that. */
+  public Strings alone(int index, Strings list) {
+    list.clear();
+    unpack(index, list);
+    return list;
+  }
+
+  public long[] hashes(KeyedHash hash) {
+    if (even == null) {
+      return hash.ofAll(plain);
+    }
+    long[] hashes = new long[even.count()];
+    for (int from = 0; from < hashes.length; from += HASHED_AT_ONCE) {
+      plain.clear();
+      even.unpack(from, Math.min(hashes.length, from + HASHED_AT_ONCE), plain);
+      hash.ofRange(plain, 0, plain.count(), hashes, from);
+    }
+    return hashes;
+  }
+
+  /** See {@link KeyedHash#digestTerm}. */
+  public long digestTerm(KeyedHash hash, int index, long itsHash) {
+    if (even == null) {
+      return hash.digestTerm(plain, index, itsHash);
+    }
+    return hash.isWhole() ? Digests.mix(itsHash) : hash.digestTerm(alone(index, plain), 0, itsHash);
+  }
+
+  /** Compares two of the strings as unsigned bytes. */
+  public int compare(int index, int other) {
+    Strings both = alone(index, new Strings());
+    unpack(other, both);
+    return both.compare(0, both, 1);
+  }
+
+  /** Whether a string was packed by the same shape, to the same bytes. */
+  boolean isPackedAs(int index, Shape shape, byte[] bytes, int at) {
+    if (even != null) {
+      return even.shape().isSameAs(shape)
+          && Bytes.equal(block, even.startOf(index), bytes, at, shape.packedLength);
+    } else if (keys == null || hasLabels()) {
+      return false;
+    }
+    byte[] own = keys.list().bytes();
+    int start = keys.list().start(index);
+    int tag = own[start] & 0xFF;
+    return tag < Shapes.FIRST_PLAIN_TAG
+        && keys.shapes().shapes[tag].isSameAs(shape)
+        && Bytes.equal(own, start + 1, bytes, at, shape.packedLength);
+  }
+
+  /** Takes strings as a {@link Packer} does. The chosen must rise. */
+  public Selection select(int[] chosen, int from, int limit, int maxBytes) {
+    if (even != null) {
+      int length = even.shape().length;
+      int taken = Math.min(limit - from, (maxBytes - 1) / Math.max(1, length) + 1);
+      byte[] selected = taken == count() ? block : even.select(chosen, from, from + taken);
+      return new Selection(selected, from + taken, taken * length, true);
+    }
+    Packer packer = new Packer(Objects.requireNonNull(keys), chosen, from, limit, maxBytes);
+    byte[] selected = packer.end() - from == count() ? block : packer.block();
+    return new Selection(selected, packer.end(), packer.plainBytes(), packer.isWellPacked());
+  }
+}

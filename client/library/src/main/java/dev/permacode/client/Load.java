@@ -230,7 +230,9 @@ public final class Load implements AutoCloseable {
     }
     List<Receipt.Facts> receipts = receiptsOf(crew);
     enlist(receipts, read);
-    participation.announceSending();
+    // Every node would be sent every part's list of shards, so only a lone part has one.
+    participation.announceSending(
+        options.parts() == 1 ? Optional.of(waves.keepToTouchedShards()) : Optional.empty());
     waves.sendLastWave(true);
     sent = run.withLookups(read);
     enlist(receipts, sent);

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -95,12 +96,17 @@ class SeenVersionsTest {
     send(new NodeRequest.Offer(dictionary, attempt, runs[0], first.parent(), List.of(piece)));
     LocalNodes.await(
         () ->
-            send(new NodeRequest.Stage(dictionary, attempt, runs, Strikes.NONE, true))
+            send(
+                        new NodeRequest.Stage(
+                            dictionary, attempt, runs, Strikes.NONE, true, Optional.empty()))
                     instanceof Reply.Staged staged
                 && staged.complete());
     StagingId staging = StagingId.of(attempt, runs);
 
-    assertThat(send(new NodeRequest.Rebase(dictionary, staging, 1, first.epoch(), first.parent())))
+    assertThat(
+            send(
+                new NodeRequest.Rebase(
+                    dictionary, staging, 1, first.epoch(), first.parent(), Optional.empty())))
         .isInstanceOfSatisfying(
             Reply.Failure.class,
             refusal -> assertThat(refusal.message()).contains("has seen version 1"));

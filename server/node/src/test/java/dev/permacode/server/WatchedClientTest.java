@@ -360,7 +360,8 @@ class WatchedClientTest {
                   it.tally(),
                   it.work(),
                   it.bases(),
-                  it.terms());
+                  it.terms(),
+                  it.sparse());
           return network.call(
               to, new Envelope(sent.cluster(), sent.node(), sent.revision(), report).encode());
         };

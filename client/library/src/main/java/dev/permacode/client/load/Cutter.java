@@ -10,7 +10,9 @@ import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Slots;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,7 +32,7 @@ final class Cutter {
   private final List<Lane> lanes;
   private final Partitions partitions;
   private final int[] nextNumbers;
-  private final boolean markLast;
+  private final Optional<BitSet> toClose;
   private final int[] groupsLeft;
   private final List<Group> groups = new ArrayList<>();
   private final Permits cores;
@@ -45,7 +47,7 @@ final class Cutter {
    * Plans the groups.
    *
    * @param nextNumbers for each shard, the number of the run's next piece
-   * @param markLast whether every shard needs a piece that says it is the run's last (R5)
+   * @param toClose in a run's last wave, the shards that need a piece which says so (R5)
    */
   Cutter(
       Scheduler scheduler,
@@ -53,14 +55,14 @@ final class Cutter {
       Shapes shapes,
       List<Lane> lanes,
       int[] nextNumbers,
-      boolean markLast) {
+      Optional<BitSet> toClose) {
     this.scheduler = scheduler;
     this.geometry = geometry;
     this.shapes = shapes;
     this.lanes = lanes;
     this.partitions = new Partitions(scheduler, geometry, lanes);
     this.nextNumbers = nextNumbers;
-    this.markLast = markLast;
+    this.toClose = toClose;
     this.groupsLeft = new int[nextNumbers.length];
     this.cores = new Permits(scheduler, scheduler.parallelism());
     this.positions = partitions.firstPosition(geometry.partitions());
@@ -77,7 +79,11 @@ final class Cutter {
         to++;
       }
       int count = slotsIn(from, to);
-      if (count > 0 || markLast) {
+      boolean closes = toClose.isPresent() && toClose.get().get(shard);
+      if (count > 0 && toClose.isPresent() && !closes) {
+        throw new IllegalStateException(
+            "Shard " + shard + " has strings, and was said to have none.");
+      } else if (count > 0 || closes) {
         groups.add(new Group(shard, from, to, count, count * bytesPerSlot));
         groupsLeft[shard]++;
       }
@@ -146,7 +152,7 @@ final class Cutter {
   private synchronized Piece number(
       int shard, boolean endsGroup, int first, int count, int places, byte[] packed) {
     groupsLeft[shard] -= endsGroup ? 1 : 0;
-    boolean last = markLast && groupsLeft[shard] == 0;
+    boolean last = toClose.isPresent() && groupsLeft[shard] == 0;
     return new Piece(shard, nextNumbers[shard]++, last, first, count, places, packed);
   }
 

@@ -86,6 +86,18 @@ final class Lanes {
     idle.add(lane);
   }
 
+  synchronized boolean touches(int shard) {
+    int perShard = geometry.partitions() / geometry.shards();
+    for (Lane lane : all) {
+      for (int partition = shard * perShard; partition < (shard + 1) * perShard; partition++) {
+        if (lane.slotsIn(partition) > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Starts the next wave. No stream may be adding. */
   synchronized List<Lane> take() {
     List<Lane> taken = List.copyOf(all);

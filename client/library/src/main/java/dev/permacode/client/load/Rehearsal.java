@@ -13,6 +13,7 @@ import dev.permacode.core.values.SpellingScan;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.LongStream;
 
@@ -44,7 +45,8 @@ public final class Rehearsal {
       new SpellingScan().scan(rows, (spelling, row) -> {});
       Deque<Chunk> chunks = new ArrayDeque<>();
       lanes.add(rows, 0, shapes, chunks);
-      Cutter cutter = new Cutter(scheduler, geometry, shapes, lanes.take(), new int[1], false);
+      Cutter cutter =
+          new Cutter(scheduler, geometry, shapes, lanes.take(), new int[1], Optional.empty());
       List<Piece> pieces = cutter.cut(cutter.groups());
       pieces.forEach(piece -> answer(piece, spool));
       new Wave(pieces, List.of(), cutter.keepWayBack(spool)).handOutCodes(scheduler, spool, true);

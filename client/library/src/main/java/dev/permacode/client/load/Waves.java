@@ -11,9 +11,11 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,6 +49,9 @@ public final class Waves implements AutoCloseable {
   private final int[] nextNumbers;
   private final Lanes lanes;
 
+  /** The shards that need a piece which says that it is the run's last (R5). */
+  private final BitSet toClose = new BitSet();
+
   /** A stream holds one while it adds rows, and whoever sends a wave holds all. */
   private final Permits filling;
 
@@ -79,6 +84,7 @@ public final class Waves implements AutoCloseable {
     this.lanes = new Lanes(geometry, scheduler.parallelism(), waveBytes);
     this.roomForPieces = memory / 16 / BYTES_PER_PIECE;
     this.nextNumbers = new int[shards];
+    toClose.set(0, shards);
     this.filling = new Permits(scheduler, scheduler.parallelism());
   }
 
@@ -178,6 +184,14 @@ public final class Waves implements AutoCloseable {
         });
   }
 
+  /** Once it is sealed: returns the shards that have any string, and sends no others a piece. */
+  public BitSet keepToTouchedShards() {
+    for (int shard = 0; shard < nextNumbers.length; shard++) {
+      toClose.set(shard, nextNumbers[shard] > 0 || lanes.touches(shard));
+    }
+    return (BitSet) toClose.clone();
+  }
+
   public void sendLastWave(boolean markLast) {
     filling.run(
         Long.MAX_VALUE,
@@ -201,7 +215,13 @@ public final class Waves implements AutoCloseable {
         beforeLargeFirstWave.run();
       }
       Cutter cutter =
-          new Cutter(scheduler, geometry, shapesLike(new Strings()), filled, nextNumbers, markLast);
+          new Cutter(
+              scheduler,
+              geometry,
+              shapesLike(new Strings()),
+              filled,
+              nextNumbers,
+              markLast ? Optional.of(toClose) : Optional.empty());
       List<Piece> pieces = Collections.synchronizedList(new ArrayList<>());
       frames.forEach(
           cutter.groups(),

@@ -5,6 +5,7 @@ import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.Call;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
+import dev.permacode.core.protocol.Routing;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,6 +31,8 @@ final class Liveness {
   private final long startNanos;
   private final Map<Integer, Peer> peers = new HashMap<>();
   private int openCalls;
+  private int awaitedPeers;
+  private long slowestAnswerNanos;
 
   Liveness(ShardMap shardMap, Duration pauseAllowed) {
     this.shardMap = shardMap;
@@ -50,6 +53,7 @@ final class Liveness {
   /** Watches a call that has just been made, until it ends or is cancelled. */
   synchronized Watch watch(Router.Route route, Call<?> call) {
     Watch watch = new Watch(route);
+    awaitedPeers += watch.peer.open.isEmpty() ? 1 : 0;
     watch.peer.open.add(watch);
     openCalls++;
     var unused = call.future().whenComplete((reply, failure) -> end(watch, failure == null));
@@ -60,10 +64,18 @@ final class Liveness {
     Peer peer = watch.peer;
     if (answered) {
       peer.heardAt = now();
+      slowestAnswerNanos = Math.max(slowestAnswerNanos, peer.heardAt - watch.sentAt);
       peer.movedUpAt = peer.open.iterator().next().equals(watch) ? peer.heardAt : peer.movedUpAt;
     }
     peer.open.remove(watch);
+    awaitedPeers -= peer.open.isEmpty() ? 1 : 0;
     openCalls--;
+  }
+
+  private synchronized Duration silenceAllowed() {
+    return Routing.areNearlyAll(peers.size() - awaitedPeers, peers.size())
+        ? Routing.pauseAllowedToTheLast(pauseAllowed, Duration.ofNanos(slowestAnswerNanos))
+        : pauseAllowed;
   }
 
   private final class Peer {
@@ -127,7 +139,7 @@ final class Liveness {
      * Ask often: this sends the probes.
      */
     boolean isHopeless(int[] others) {
-      long limit = pauseAllowed.toNanos() * leniency;
+      long limit = silenceAllowed().toNanos() * leniency;
       if (now() - sentAt < limit / 4) {
         return false;
       }
@@ -138,7 +150,7 @@ final class Liveness {
           heldAt = Math.max(heldAt, peer.vitalsAskedAt);
         }
         boolean isLinkFree = openCalls == peer.open.size() && others.length > 0;
-        long lostAfter = isLinkFree ? 3 * limit : TRANSIT_NANOS * leniency;
+        long lostAfter = (isLinkFree ? 3 * pauseAllowed.toNanos() : TRANSIT_NANOS) * leniency;
         return isSilent(others, limit)
             || now() - Math.max(heldAt, peer.movedUpAt) >= lostAfter
             || Math.min(waited, peer.vitals.stillNanos()) >= HUNG_NANOS * leniency;

@@ -2,6 +2,7 @@ package dev.permacode.core.protocol;
 
 import dev.permacode.core.wire.Tag;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -41,11 +42,21 @@ public record Layout(
   }
 
   public int[] shardsOf(int node) {
-    return IntStream.range(0, spec.shards()).filter(shard -> holds(node, shard)).toArray();
+    IntStream.Builder shards = IntStream.builder();
+    for (int slot = 0; slot < holders.length; slot++) {
+      if (holders[slot] == node) {
+        shards.add(slot / spec.replicas());
+      }
+    }
+    return shards.build().toArray();
   }
 
   /** Every node that holds a shard, in rising order. */
   public int[] nodes() {
-    return Arrays.stream(holders).distinct().sorted().toArray();
+    BitSet nodes = new BitSet();
+    for (int node : holders) {
+      nodes.set(node);
+    }
+    return nodes.stream().toArray();
   }
 }

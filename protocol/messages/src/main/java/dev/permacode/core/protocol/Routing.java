@@ -3,6 +3,8 @@ package dev.permacode.core.protocol;
 import dev.permacode.core.Digests;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Which holder serves each shard, at one moment. Whoever only sends or stages work asks this, and
@@ -18,6 +20,19 @@ public record Routing(Layout layout, Strikes strikes) {
   public static Duration pauseAllowed(int nodes) {
     double doublings = Math.log(2.0 * nodes) / Math.log(2);
     return Duration.ofNanos((long) (PER_DOUBLING_OF_NODES.toNanos() * doublings));
+  }
+
+  public static boolean areNearlyAll(int some, int nodes) {
+    return 8L * some >= 7L * nodes;
+  }
+
+  /**
+   * The pause allowed to a silent node once nearly all others have finished. The less time they
+   * took, the less a false strike can cost.
+   */
+  public static Duration pauseAllowedToTheLast(Duration usual, Duration othersTook) {
+    Duration scaled = Collections.max(List.of(pauseAllowed(3), othersTook.multipliedBy(2)));
+    return Collections.min(List.of(usual, scaled));
   }
 
   /** Its holder with the fewest strikes. */

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Reply.Acknowledgement;
+import dev.permacode.core.protocol.SparseRun;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.records.Attempt;
@@ -17,6 +18,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -42,7 +44,8 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   private final Quorums<Acknowledgement> acknowledged;
   private final Map<Integer, String> trouble = new TreeMap<>();
 
-  RebaseRound(Office office, Signal news, Attempt attempt, long[] runs) {
+  RebaseRound(
+      Office office, Signal news, Attempt attempt, long[] runs, Optional<SparseRun> onlyRun) {
     this.office = office;
     this.runs = runs;
     this.began = office.scheduler.now();
@@ -56,7 +59,8 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
             StagingId.of(attempt.id(), runs),
             office.scheduler.randomLong(),
             layout.epoch(),
-            head);
+            head,
+            onlyRun);
     this.poll = new Poll<>(office, news);
     this.acknowledged = new Quorums<>(layout);
   }

@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.CatalogRequest.Report;
 import dev.permacode.core.protocol.CommitTerms;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Routing;
+import dev.permacode.core.protocol.SparseRun;
 import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.values.RowTally;
 import java.time.Duration;
@@ -37,7 +38,7 @@ final class Roster {
   }
 
   /** What some runs have read, and what their writers ask of the commit. */
-  record Proposal(long[] runs, RowTally tally, CommitTerms terms) {}
+  record Proposal(long[] runs, RowTally tally, CommitTerms terms, Optional<SparseRun> onlyRun) {}
 
   private final Scheduler scheduler;
   private final int parts;
@@ -133,7 +134,16 @@ final class Roster {
     }
     List<RowTally> tallies =
         byPart.values().stream().flatMap(h -> h.report().tally().stream()).toList();
-    return Optional.of(new Proposal(runs, RowTally.sum(tallies), terms()));
+    return Optional.of(
+        new Proposal(
+            runs, RowTally.sum(tallies), terms(), sparseAmong(runs).filter(_ -> runs.length == 1)));
+  }
+
+  /** The one of these runs that has said which shards it touches. */
+  synchronized Optional<SparseRun> sparseAmong(long[] runs) {
+    return Optional.ofNullable(byPart.get(0))
+        .flatMap(heard -> heard.report().sparse())
+        .filter(it -> it.run() == runs[0]);
   }
 
   synchronized CommitTerms terms() {

@@ -11,17 +11,18 @@ import java.util.function.Function;
 
 /** Lets an item wait a moment for others with the same key, and then sends them all together. */
 final class Batches<K, T, R> {
-  private static final Duration LINGER = Duration.ofMillis(50);
 
   private record Batch<T, R>(List<T> items, CompletableFuture<R> result) {}
 
   private final Scheduler scheduler;
+  private final Duration linger;
   private final Function<List<T>, R> send;
   private final Map<K, Batch<T, R>> filling = new HashMap<>();
 
-  Batches(Scheduler scheduler, Function<List<T>, R> send) {
+  Batches(Scheduler scheduler, Duration linger, Function<List<T>, R> send) {
     this.scheduler = scheduler;
     this.send = send;
+    this.linger = linger;
   }
 
   /** Never waits. The result is that of the item's whole batch. */
@@ -38,7 +39,7 @@ final class Batches<K, T, R> {
   }
 
   private R sendLater(K key, Batch<T, R> batch) {
-    scheduler.sleep(LINGER);
+    scheduler.sleep(linger);
     synchronized (this) {
       filling.remove(key);
     }

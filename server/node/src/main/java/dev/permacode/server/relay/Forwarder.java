@@ -20,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 public final class Forwarder {
   private static final Duration FRESH_FOR = Duration.ofMillis(500);
 
+  /** The commit waits this long for the last writer's report. */
+  private static final Duration LINGER = Duration.ofMillis(10);
+
   /** All writers of an attempt get the same answer. */
   private record Attempt(long dictionary, String loadId, long id) {}
 
@@ -38,7 +41,9 @@ public final class Forwarder {
     this.watches = new Shared<>(scheduler, Duration.ZERO);
     this.batches =
         new Batches<>(
-            scheduler, reports -> membership.ask(new CatalogRequest.Reports(reports, false)));
+            scheduler,
+            LINGER,
+            reports -> membership.ask(new CatalogRequest.Reports(reports, false)));
   }
 
   public Reply forward(CatalogRequest<?> request) {

@@ -22,7 +22,8 @@ import java.util.concurrent.CompletableFuture;
 /** A relay's work in the writers' grid: it merges their requests for each node of its column. */
 public final class Junction {
   private static final byte[] NO_REPLY = new byte[0];
-  private static final Duration LEAST_FOR_STRAGGLERS = Duration.ofMillis(500);
+  private static final Duration LEAST_FOR_STRAGGLERS = Duration.ofMillis(250);
+  private static final Duration LINGER = Duration.ofMillis(25);
 
   private final Scheduler scheduler;
   private final Membership membership;
@@ -33,7 +34,7 @@ public final class Junction {
   public Junction(Scheduler scheduler, Membership membership) {
     this.scheduler = scheduler;
     this.membership = membership;
-    this.batches = new Batches<>(scheduler, this::send);
+    this.batches = new Batches<>(scheduler, LINGER, this::send);
   }
 
   public Reply.Blocks relay(long revision, Bundle bundle) {

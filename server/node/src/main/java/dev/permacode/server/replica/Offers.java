@@ -1,12 +1,14 @@
 package dev.permacode.server.replica;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.NodeRequest.Piece;
 import dev.permacode.core.protocol.Work;
 import dev.permacode.core.strings.PackedBlock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,6 +33,13 @@ final class Offers {
   /** Fewer strings are not worth waking another thread for. */
   private static final int STRINGS_PER_THREAD = 1024;
 
+  /** From so many runs on, small pieces wait for each other. They then share the index's pages. */
+  private static final int CROWD = 8;
+
+  private static final int STRINGS_WORTH_A_SEARCH = 8192;
+  private static final Duration GAP_THAT_ENDS_GATHERING = Duration.ofMillis(10);
+  private static final int MOST_GAPS = 15;
+
   /** Pieces that may be searched together. */
   record Target(int shard, Head base) {}
 
@@ -54,6 +63,7 @@ final class Offers {
     }
   }
 
+  private final Scheduler scheduler;
   private final WorkQueue threads;
   private final int mostThreads;
   private final Supplier<Consumer<List<Waiting>>> newSearch;
@@ -61,14 +71,22 @@ final class Offers {
   private final SequencedMap<Target, Queue<Waiting>> queues = new LinkedHashMap<>();
   private final Map<Name, Waiting> unanswered = new LinkedHashMap<>();
   private final Set<Long> runsTurnedAway = new HashSet<>();
+  private final Set<Long> runs = new HashSet<>();
   private int turns;
+  private boolean gathering;
+  private long arrivals;
+
+  /** So many of the oldest queues have had their gathering. */
+  private int gathered;
 
   /** Each thread makes a search of its own, which must answer every piece that it is given. */
   Offers(
+      Scheduler scheduler,
       WorkQueue threads,
       int mostThreads,
       WorkCount count,
       Supplier<Consumer<List<Waiting>>> newSearch) {
+    this.scheduler = scheduler;
     this.threads = threads;
     this.mostThreads = mostThreads;
     this.count = count;
@@ -89,8 +107,49 @@ final class Offers {
                         new CompletableFuture<>()))
             .toList();
     List<CompletableFuture<byte[]>> answers = pieces.stream().map(this::enqueue).toList();
+    if (beginsGathering(offer.run())) {
+      scheduler.execute(this::gather);
+    }
     startTurns();
     return answers;
+  }
+
+  private synchronized boolean beginsGathering(long run) {
+    arrivals++;
+    if (runs.size() < CROWD) {
+      runs.add(run);
+    }
+    boolean begins = !gathering && runs.size() == CROWD && hasThinQueues();
+    gathering |= begins;
+    return begins;
+  }
+
+  private synchronized boolean hasThinQueues() {
+    return count.read().waiting() < (long) STRINGS_WORTH_A_SEARCH * queues.size();
+  }
+
+  private synchronized boolean hasReadyQueue() {
+    return !queues.isEmpty() && (!gathering || gathered > 0);
+  }
+
+  private synchronized long arrivals() {
+    return arrivals;
+  }
+
+  private void gather() {
+    try {
+      long seen = -1;
+      for (int gap = 0; gap < MOST_GAPS && seen != arrivals() && hasThinQueues(); gap++) {
+        seen = arrivals();
+        scheduler.sleep(GAP_THAT_ENDS_GATHERING);
+      }
+    } finally {
+      synchronized (this) {
+        gathering = false;
+        gathered = queues.size();
+      }
+      startTurns();
+    }
   }
 
   private synchronized CompletableFuture<byte[]> enqueue(Waiting piece) {
@@ -114,7 +173,7 @@ final class Offers {
   private synchronized boolean claimTurn() {
     Work now = count.read();
     long wanted = 2 + (now.waiting() + now.running()) / STRINGS_PER_THREAD;
-    boolean needed = !queues.isEmpty() && turns < Math.min(mostThreads, wanted);
+    boolean needed = hasReadyQueue() && turns < Math.min(mostThreads, wanted);
     turns += needed ? 1 : 0;
     return needed;
   }
@@ -152,10 +211,11 @@ final class Offers {
   /** As much as one block holds, which bounds a search's memory (R12). */
   private synchronized List<Waiting> nextGroup() {
     List<Waiting> group = new ArrayList<>();
-    Map.Entry<Target, Queue<Waiting>> oldest = queues.pollFirstEntry();
+    Map.Entry<Target, Queue<Waiting>> oldest = hasReadyQueue() ? queues.pollFirstEntry() : null;
     if (oldest == null) {
       return group;
     }
+    gathered = Math.max(0, gathered - 1);
     Queue<Waiting> queue = oldest.getValue();
     long strings = 0;
     long bytes = 0;

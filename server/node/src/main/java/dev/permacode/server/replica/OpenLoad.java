@@ -48,6 +48,7 @@ final class OpenLoad implements AutoCloseable {
     this.linger = new Deadline(shards.machine.scheduler(), LINGER);
     this.offers =
         new Offers(
+            shards.machine.scheduler(),
             shards.machine.searches(),
             shards.machine.lookupThreads() + 1,
             new WorkCount(shards.machine.scheduler()),
@@ -107,7 +108,10 @@ final class OpenLoad implements AutoCloseable {
     Deadline hold = new Deadline(shards.machine.scheduler(), Call.HOLD);
     StagingId id = StagingId.of(request.attempt(), request.runs());
     Layout layout = shards.layout();
-    int[] held = layout.shardsOf(shards.machine.membership().id());
+    int[] held =
+        Arrays.stream(layout.shardsOf(shards.machine.membership().id()))
+            .filter(request::touches)
+            .toArray();
     Routing routing = new Routing(layout, request.strikes());
     StagingPass current = passFor(request, routing, held);
     if (!current.isFor(id, routing)) {

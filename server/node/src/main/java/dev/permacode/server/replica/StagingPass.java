@@ -42,7 +42,7 @@ final class StagingPass {
   private final Machine machine;
   private final OpenLoad load;
   private final StagingId id;
-  private final long[] runs;
+  private final NodeRequest.Stage request;
   private final long routingDigest;
   private final List<Integer> toServe = new ArrayList<>();
   private final Map<Integer, List<Integer>> toCopy = new TreeMap<>();
@@ -62,7 +62,7 @@ final class StagingPass {
     this.machine = shards.machine;
     this.load = load;
     this.id = StagingId.of(request.attempt(), request.runs());
-    this.runs = request.runs();
+    this.request = request;
     this.routingDigest = routing.digest();
     for (int shard : lacking) {
       int server = routing.serverOf(shard);
@@ -163,7 +163,8 @@ final class StagingPass {
       int unbuilt = toBuild.get();
       waiting.removeIf(
           shard -> {
-            Optional<Candidates.Proven> proven = load.candidates.prove(runs, shard);
+            Optional<Candidates.Proven> proven =
+                load.candidates.prove(request.runsIn(shard), shard);
             proven.ifPresent(all -> startBuild(file, shard, all, builders, tasks));
             return proven.isPresent();
           });
@@ -211,7 +212,7 @@ final class StagingPass {
       }
     } catch (RuntimeException e) {
       if (e instanceof PermacodeException damage && damage.kind() == Kind.DAMAGED) {
-        load.candidates.forget(runs, shard);
+        load.candidates.forget(request.runsIn(shard), shard);
       }
       fail(List.of(shard), e);
     }

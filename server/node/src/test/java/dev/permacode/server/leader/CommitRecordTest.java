@@ -12,6 +12,7 @@ import dev.permacode.server.ManualClock;
 import dev.permacode.server.catalog.Catalog;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,7 +42,8 @@ class CommitRecordTest {
             office,
             new Signal(office.scheduler),
             office.catalog.attempts().getFirst(),
-            new long[] {9})) {
+            new long[] {9},
+            Optional.empty())) {
       round.advance();
       assertThat(round.advance()).isTrue();
       Command.Commit commit = round.commit();

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,7 +49,8 @@ class RebaseRoundTest {
   private RebaseRound begin() {
     Office office = FakeNodes.office(clock, folder, this::answer);
     FakeNodes.createOnThree(office, 1, 3);
-    return new RebaseRound(office, new Signal(clock), new Attempt(1, 1, "id", 1), new long[] {7});
+    return new RebaseRound(
+        office, new Signal(clock), new Attempt(1, 1, "id", 1), new long[] {7}, Optional.empty());
   }
 
   private boolean mayCommit(RebaseRound round) {

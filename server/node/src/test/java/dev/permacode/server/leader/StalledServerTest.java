@@ -66,7 +66,8 @@ class StalledServerTest {
             Optional.empty(),
             0,
             List.of(),
-            CommitTerms.NONE),
+            CommitTerms.NONE,
+            Optional.empty()),
         layout);
     Attempt attempt = new Attempt(1, 1, "id", 1);
     Balancer balancer = new Balancer(office, attempt, roster, _ -> Optional.of(Work.NONE));

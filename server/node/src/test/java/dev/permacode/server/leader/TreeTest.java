@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TreeTest implements Poll.Listener<Reply.Rebased> {
   private static final int LEADER = -1;
   private static final NodeRequest.Rebase REQUEST =
-      new NodeRequest.Rebase(1, new StagingId(1, 1), 1, 1, new Head(0, 0, 0));
+      new NodeRequest.Rebase(1, new StagingId(1, 1), 1, 1, new Head(0, 0, 0), Optional.empty());
 
   private record Link(int from, int to) {}
 

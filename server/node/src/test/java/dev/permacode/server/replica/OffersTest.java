@@ -22,7 +22,7 @@ class OffersTest extends InlineScheduler {
   private final Queue<Runnable> threads = new ArrayDeque<>();
   private final List<List<Long>> runsOfEachSearch = new ArrayList<>();
   private final Offers offers =
-      new Offers(new WorkQueue(this, 4), 2, new WorkCount(this), () -> this::search);
+      new Offers(this, new WorkQueue(this, 4), 2, new WorkCount(this), () -> this::search);
 
   @Override
   public void execute(Runnable task) {

@@ -4,8 +4,8 @@ import dev.permacode.core.wire.Tag;
 import java.util.List;
 
 /**
- * The start of a snapshot of the catalog. Its {@link VersionRecord}s follow, dictionary by
- * dictionary.
+ * The start of a snapshot of the catalog. The {@link VersionRecord}s that are not sealed follow,
+ * dictionary by dictionary.
  *
  * @param heads the newest version of each of the topology's dictionaries
  * @param halted only from format 1, which closed all dictionaries at once
@@ -28,4 +28,5 @@ public record CatalogSnapshot(
     @Tag(31) StoredPosition lastResumeAt,
     @Tag(400) List<Hold> holds,
     @Tag(600) List<UnfinishedRestore> restores,
-    @Tag(601) List<LastBackup> backups) {}
+    @Tag(601) List<LastBackup> backups,
+    @Tag(800) List<SealedVersions> sealed) {}

@@ -49,7 +49,16 @@ public record VersionRecord(
     @Tag(2)
     IMPORT,
     @Tag(3)
-    ERASE
+    ERASE;
+
+    public Version.Kind toKind() {
+      return switch (this) {
+        case LOAD -> Version.Kind.LOAD;
+        case RESUME -> Version.Kind.RESUME;
+        case IMPORT -> Version.Kind.IMPORT;
+        case ERASE -> Version.Kind.ERASE;
+      };
+    }
   }
 
   /** An operator's word: the codes after the parent's, up to the word's, are never given out. */
@@ -125,14 +134,17 @@ public record VersionRecord(
         digest,
         era,
         retired,
-        switch (kind) {
-          case LOAD -> Version.Kind.LOAD;
-          case RESUME -> Version.Kind.RESUME;
-          case IMPORT -> Version.Kind.IMPORT;
-          case ERASE -> Version.Kind.ERASE;
-        },
+        kind.toKind(),
         timeMillis,
         credential);
+  }
+
+  /** Takes every shard's size and digest from the parent's to this version's. */
+  public void addTo(long[] sizes, long[] digests) {
+    for (int i = 0; i < shards.length; i++) {
+      sizes[shards[i]] += counts[i];
+      digests[shards[i]] = shardDigests[i];
+    }
   }
 
   public Reply.Spread spread() {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ final class Applier {
   private long bytesSinceSnapshot;
   private Deadline snapshotPause;
 
+  /** The last snapshot that it took, until the archive has been rid of all other files. */
+  private @Nullable Taken taken;
+
+  private record Taken(Snapshot snapshot, List<Long> sealedFiles) {}
+
   // Guarded by the voter.
   private long boot;
   private Position applied = Position.NONE;
@@ -40,6 +46,7 @@ final class Applier {
     this.voter = voter;
     this.log = voter.log;
     this.machine = machine;
+    machine.attach(voter.archive);
     this.boot = voter.boot();
     this.snapshotPause = new Deadline(voter.scheduler, Duration.ZERO);
   }
@@ -63,6 +70,10 @@ final class Applier {
 
   void replaceSnapshot() {
     voter.change(() -> snapshotWanted = true);
+  }
+
+  void snapshotIfAhead() {
+    voter.change(() -> snapshotWanted |= applied().index() > log.snapshot().at().index());
   }
 
   boolean isReplacingSnapshot() {
@@ -113,8 +124,19 @@ final class Applier {
       rebuildSoon("A temporary file is damaged.");
     } else if (voter.read(this::isSnapshotDue)) {
       takeSnapshot();
+    } else if (taken != null && voter.folder.hasSaved(taken.snapshot)) {
+      tidyArchive(taken);
     } else {
       applyNext();
+    }
+  }
+
+  private void tidyArchive(Taken saved) {
+    taken = null;
+    try {
+      voter.archive.keepOnly(saved.snapshot, saved.sealedFiles);
+    } catch (PermacodeException afterTheNextSnapshot) {
+      LOG.log(Level.DEBUG, afterTheNextSnapshot.getMessage());
     }
   }
 
@@ -209,12 +231,16 @@ final class Applier {
   }
 
   private void takeSnapshot() throws IOException {
+    taken = null;
     try (SnapshotFiles.Draft draft = voter.folder.snapshots.newDraft()) {
       OutputStream out = new BufferedOutputStream(draft, 1 << 18);
+      List<Long> sealedFiles = machine.seal();
       machine.snapshot(out);
+      out.write(SnapshotFiles.listOf(sealedFiles));
       out.write(Terms.trailer(voter.read(() -> log.termStartsThrough(applied.index()))));
       out.flush();
       Snapshot snapshot = draft.finish(applied, roster);
+      taken = new Taken(snapshot, sealedFiles);
       bytesSinceSnapshot = 0;
       voter.change(
           () -> {

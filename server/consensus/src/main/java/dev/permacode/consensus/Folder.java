@@ -21,8 +21,9 @@ final class Folder {
   private static final System.Logger LOG = System.getLogger(Folder.class.getName());
 
   final SnapshotFiles snapshots;
+  final Disk disk;
   private final Scheduler scheduler;
-  private final Disk disk;
+
   private final LogFile logFile;
 
   /** Keeps a check from reading a file that is half replaced. */
@@ -73,6 +74,12 @@ final class Folder {
   void setAsideBeforeNextSave() {
     setsAsideNext = true;
     hasSetAside = true;
+  }
+
+  /** Whether a restart would go on from this snapshot. */
+  boolean hasSaved(Snapshot snapshot) {
+    Saved known = saved;
+    return known != null && known.snapshot().equals(snapshot);
   }
 
   boolean hasSetAside() {

@@ -11,14 +11,20 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
- * The files {@code snapshot-NUMBER}. Each has the state machine's bytes and then its {@link Terms},
- * and counts only while the log describes it.
+ * The files {@code snapshot-NUMBER}. Each has the state machine's bytes, the ids of its {@link
+ * Archive}'s files, and its {@link Terms}, and counts only while the log describes it.
  */
 final class SnapshotFiles {
   private static final String PREFIX = "snapshot-";
+
+  /** Follows the ids and their count, from format 4 on: "PCSEALS1". */
+  private static final long IDS_LABEL = 0x5043_5345_414c_5331L;
+
+  private static final int IDS_FOOTER_BYTES = Integer.BYTES + Long.BYTES;
 
   private final Scheduler scheduler;
   private final Disk disk;
@@ -60,7 +66,37 @@ final class SnapshotFiles {
   }
 
   static InputStream state(Disk.File file) {
-    return new FileStream(file, file.size() - trailerBytes(file));
+    return new FileStream(file, file.size() - trailerBytes(file) - idsBytes(file));
+  }
+
+  static byte[] listOf(List<Long> sealedFiles) {
+    ByteBuffer bytes = ByteBuffer.allocate(sealedFiles.size() * Long.BYTES + IDS_FOOTER_BYTES);
+    sealedFiles.forEach(bytes::putLong);
+    return bytes.putInt(sealedFiles.size()).putLong(IDS_LABEL).array();
+  }
+
+  /** Of an intact snapshot. */
+  List<Long> sealedFiles(Snapshot snapshot) {
+    if (snapshot.equals(Snapshot.NONE)) {
+      return List.of();
+    }
+    try (Disk.File file = open(snapshot)) {
+      int length = idsBytes(file);
+      ByteBuffer ids = tail(file, trailerBytes(file) + length);
+      return Stream.generate(ids::getLong)
+          .limit(Math.max(0, length - IDS_FOOTER_BYTES) / Long.BYTES)
+          .toList();
+    }
+  }
+
+  private static int idsBytes(Disk.File file) {
+    int fromEnd = trailerBytes(file) + IDS_FOOTER_BYTES;
+    if (file.size() < fromEnd) {
+      return 0;
+    }
+    ByteBuffer footer = tail(file, fromEnd);
+    int count = footer.getInt();
+    return footer.getLong() == IDS_LABEL ? count * Long.BYTES + IDS_FOOTER_BYTES : 0;
   }
 
   private static int trailerBytes(Disk.File file) {

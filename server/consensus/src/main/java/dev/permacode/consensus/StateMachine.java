@@ -3,6 +3,7 @@ package dev.permacode.consensus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -10,6 +11,14 @@ import java.util.function.Predicate;
  * log restores the last snapshot and applies what follows. Calls come one at a time.
  */
 public interface StateMachine {
+  /** Comes before any other call. */
+  default void attach(Archive archive) {}
+
+  /** Comes before each snapshot. Moves state into the archive, and returns every file in use. */
+  default List<Long> seal() {
+    return List.of();
+  }
+
   /** Applies a committed command. If this throws, the voter must stop rather than skip it. */
   byte[] apply(byte[] command);
 

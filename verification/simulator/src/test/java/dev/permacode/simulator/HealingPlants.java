@@ -55,7 +55,7 @@ final class HealingPlants {
               "R11 latest is told before the nodes have started",
               LATE_NODE,
               new Edit(
-                  "server.leader.Leader", "!pulses.awaitEvidence()", "!pulses.awaitFirstRound()")),
+                  "server.leader.Hearing", "!pulses.awaitEvidence()", "!pulses.awaitFirstRound()")),
           new Plant(
               "a load commits before the nodes have started",
               LATE_NODE,

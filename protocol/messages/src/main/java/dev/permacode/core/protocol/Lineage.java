@@ -156,15 +156,18 @@ public record Lineage(
 
   /** This history with one more version. */
   public Lineage then(Version version) {
-    Head next = version.head();
+    return then(version.head(), version.kind(), version.added());
+  }
+
+  public Lineage then(Head next, Version.Kind kind, long added) {
     return new Lineage(
         next,
         next.era() == head.era() ? eras : plus(eras, new Era(next.era(), next.version())),
-        version.kind() == Version.Kind.RESUME
+        kind == Version.Kind.RESUME
             ? plus(resumptions, new Resumption(next.version(), head.size(), next.size()))
             : resumptions,
-        version.kind() == Version.Kind.IMPORT
-            ? plus(imports, new Import(next.version(), head.size(), next.size(), version.added()))
+        kind == Version.Kind.IMPORT
+            ? plus(imports, new Import(next.version(), head.size(), next.size(), added))
             : imports);
   }
 

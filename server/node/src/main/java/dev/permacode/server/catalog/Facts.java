@@ -192,15 +192,14 @@ public final class Facts {
         changes,
         changes.isEmpty() ? lineage : lineage.through(changes.getLast().head()),
         catalog.read(
-            request.dictionary(), log -> log.erasures.isEmpty() ? 0 : log.erasures.lastKey()));
+            request.dictionary(), log -> log.erasures.isEmpty() ? 0 : log.erasures.last()));
   }
 
   public Reply.Erased erased(CatalogRequest.ListErased request) {
     long dictionary = request.dictionary();
     long through = record(dictionary, request.upTo()).version().version();
     List<Long> versions =
-        catalog.read(
-            dictionary, log -> List.copyOf(log.erasures.tailMap(request.after(), false).keySet()));
+        catalog.read(dictionary, log -> List.copyOf(log.erasures.tailSet(request.after(), false)));
     IntStream.Builder shards = IntStream.builder();
     LongStream.Builder positions = LongStream.builder();
     for (int next = 0, entries = 0;

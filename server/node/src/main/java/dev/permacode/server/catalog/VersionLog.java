@@ -1,5 +1,6 @@
 package dev.permacode.server.catalog;
 
+import dev.permacode.consensus.Archive;
 import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Spool;
@@ -13,44 +14,57 @@ import dev.permacode.core.wire.Codec;
 import dev.permacode.records.Attempt;
 import dev.permacode.records.Command;
 import dev.permacode.records.Hold;
+import dev.permacode.records.SealedVersions;
 import dev.permacode.records.VersionRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
-/** A dictionary's version records. They are paged from disk; only a few words each stay (R12). */
+/** A dictionary's version records. The newest are in a spool, until a snapshot seals them (R12). */
 final class VersionLog {
+  /** A record that is not sealed. Its weight is about its bytes, and the same in every release. */
+  private record Recent(Head head, int loadIdHash, int weight, Supplier<byte[]> bytes) {}
+
   final RuleLog rules = new RuleLog();
+  final SealedRecords sealed;
 
   private final DictionarySpec spec;
-  private final Spool spool;
-  private final List<Supplier<byte[]>> records = new ArrayList<>();
+  private final List<Recent> recent = new ArrayList<>();
 
-  /** The load ids of the erasures, by their versions. */
-  final NavigableMap<Long, String> erasures = new TreeMap<>();
+  /** The versions that erased strings. */
+  final NavigableSet<Long> erasures = new TreeSet<>();
 
   private final long[] shardDigests;
   private final long[] shardSizes;
   private Lineage lineage;
   private long changedMillis;
-  private long[] sizes = new long[16];
-  private long[] digests = new long[16];
-  private long[] loadIdHashes = new long[16];
+  private Spool spool;
 
-  VersionLog(DictionarySpec spec, Rule rule, Spool spool) {
+  VersionLog(DictionarySpec spec, Rule rule, Spool spool, Supplier<Archive> archive) {
     rules.start(rule);
     this.spec = spec;
     this.spool = spool;
     this.shardSizes = new long[spec.shards()];
     this.shardDigests = new long[spec.shards()];
     lineage = Lineage.empty(spec);
-    sizes[0] = spec.emptyHead().size();
-    digests[0] = spec.emptyHead().digest();
+    sealed = new SealedRecords(spec, archive);
+  }
+
+  /** For a log that is still empty. */
+  void restore(SealedVersions saved) {
+    sealed.restore(saved);
+    lineage = sealed.lineage();
+    System.arraycopy(saved.shardSizes(), 0, shardSizes, 0, shardSizes.length);
+    System.arraycopy(saved.shardDigests(), 0, shardDigests, 0, shardDigests.length);
+    saved.landmarks().stream()
+        .filter(each -> each.kind() == VersionRecord.Kind.ERASE)
+        .forEach(each -> erasures.add(each.head().version()));
   }
 
   Head head() {
@@ -66,7 +80,18 @@ final class VersionLog {
   }
 
   Head head(long version) {
-    return new Head(version, sizes[(int) version], digests[(int) version], lineage.eraOf(version));
+    if (version == 0) {
+      return spec.emptyHead();
+    }
+    return version > sealedCount() ? recent(version).head : sealed.read(version).version().head();
+  }
+
+  long sealedCount() {
+    return head().version() - recent.size();
+  }
+
+  private Recent recent(long version) {
+    return recent.get((int) (version - sealedCount() - 1));
   }
 
   /** How many strings one of its versions has. */
@@ -124,40 +149,64 @@ final class VersionLog {
   }
 
   void erase(Command.Erase word) {
-    if (!erasures.containsValue(word.places().loadId())) {
+    if (find(word.places().loadId()).isEmpty()) {
       append(VersionRecord.erase(head(), word, ownEra(word.era())));
     }
   }
 
   void append(VersionRecord record) {
-    byte[] bytes = Codec.encode(VersionRecord.class, record);
+    lineage = lineage.then(record.version());
+    int entries = record.shards().length + record.erased().map(it -> it.shards().length).orElse(0);
+    recent.add(
+        new Recent(
+            head(),
+            SealedRecords.hash(record.loadId()),
+            128 + 12 * entries + 8 * record.runs().length,
+            keep(Codec.encode(VersionRecord.class, record))));
+    changedMillis = record.timeMillis();
+    record.erased().ifPresent(_ -> erasures.add(head().version()));
+    record.addTo(shardSizes, shardDigests);
+  }
+
+  private Supplier<byte[]> keep(byte[] bytes) {
     try {
-      records.add(spool.keep(bytes));
+      return spool.keep(bytes);
     } catch (PermacodeException diskFull) {
       // A committed command can't be refused.
-      records.add(() -> bytes);
-    }
-    int version = records.size();
-    if (version == sizes.length) {
-      sizes = Arrays.copyOf(sizes, 2 * version);
-      digests = Arrays.copyOf(digests, 2 * version);
-      loadIdHashes = Arrays.copyOf(loadIdHashes, 2 * version);
-    }
-    lineage = lineage.then(record.version());
-    Head head = lineage.head();
-    changedMillis = record.timeMillis();
-    record.erased().ifPresent(_ -> erasures.put(head.version(), record.loadId()));
-    sizes[version] = head.size();
-    digests[version] = head.digest();
-    loadIdHashes[version] = hash(record.loadId());
-    for (int i = 0; i < record.shards().length; i++) {
-      shardSizes[record.shards()[i]] += record.counts()[i];
-      shardDigests[record.shards()[i]] = record.shardDigests()[i];
+      return () -> bytes;
     }
   }
 
+  /** A spool never shrinks, so after sealing the rest go to a new one. */
+  void moveTo(Spool next) {
+    spool = next;
+    recent.replaceAll(it -> new Recent(it.head, it.loadIdHash, it.weight, keep(it.bytes.get())));
+  }
+
+  /**
+   * The records of the next file, if there are enough besides the head's. Where a file ends depends
+   * only on the records, so all voters make the same files, whenever they take their snapshots.
+   */
+  List<VersionRecord> dueForSealing() {
+    long wanted = sealed.nextFileBytes();
+    for (int count = 1; count < recent.size(); count++) {
+      wanted -= recent.get(count - 1).weight;
+      if (wanted <= 0) {
+        return LongStream.rangeClosed(1, count).mapToObj(at -> read(sealedCount() + at)).toList();
+      }
+    }
+    return List.of();
+  }
+
+  void noteSealed(SealedVersions.File file, List<VersionRecord> records) {
+    sealed.add(file, records);
+    recent.subList(0, records.size()).clear();
+  }
+
   VersionRecord read(long version) {
-    return Codec.decode(VersionRecord.class, records.get((int) version - 1).get());
+    return version > sealedCount()
+        ? Codec.decode(VersionRecord.class, recent(version).bytes.get())
+        : sealed.read(version);
   }
 
   Optional<LoadState.Committed> committed(String loadId) {
@@ -175,30 +224,21 @@ final class VersionLog {
   }
 
   private Optional<VersionRecord> find(String loadId) {
-    long hash = hash(loadId);
-    for (int version = records.size(); version > 0; version--) {
-      if (loadIdHashes[version] == hash && read(version).loadId().equals(loadId)) {
-        return Optional.of(read(version));
+    int hash = SealedRecords.hash(loadId);
+    for (Recent each : recent.reversed()) {
+      if (each.loadIdHash == hash && read(each.head.version()).loadId().equals(loadId)) {
+        return Optional.of(read(each.head.version()));
       }
     }
-    return Optional.empty();
+    return sealed.find(loadId);
   }
 
   /** The first version whose highest code is at least this one. */
   long versionOf(long code) {
-    int low = 0;
-    for (int high = records.size() + 1; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (sizes[middle] < code) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  private static long hash(String loadId) {
-    return Digests.fold(0, loadId.chars().asLongStream().toArray());
+    return code <= sealed.head().size()
+        ? sealed.versionOf(code)
+        : sealedCount()
+            + 1
+            + SealedRecords.firstOf(recent.size(), at -> recent.get(at).head.size() >= code);
   }
 }

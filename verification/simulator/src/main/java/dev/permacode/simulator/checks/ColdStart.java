@@ -56,15 +56,22 @@ final class ColdStart {
 
   private String read(Permacode client, Ledger ledger, int version) {
     Dictionary dictionary = client.dictionary(ledger.dictionary);
-    if (dictionary.latest().version() < version) {
+    long latest = dictionary.latest().version();
+    if (latest < version) {
       return "version " + version + " is gone";
     }
     Snapshot snapshot = dictionary.at(version);
     long[] codes = ledger.codes(version);
     Strings strings = Strings.of(Arrays.stream(codes).mapToObj(ledger::value).toList());
     Strings decoded = snapshot.decode(new Codes(codes.clone()));
+    // The copy's logs may hold an erasure that the original has yet to commit.
     boolean right =
         IntStream.range(0, codes.length)
+                .filter(
+                    i ->
+                        !(latest > ledger.latest()
+                            && decoded.isNull(i)
+                            && ledger.isProposedToErase(codes[i])))
                 .allMatch(i -> ledger.mayDecode(codes[i], version, decoded.text(i)))
             && Arrays.equals(snapshot.codes(0, Long.MAX_VALUE).toArray(), codes)
             && Arrays.equals(snapshot.find(strings).array(), codes);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -59,6 +60,7 @@ public final class Ledger {
   private final NavigableMap<Long, String> byCode = new TreeMap<>();
   private final Map<String, Long> codes = new HashMap<>();
   private final Map<String, Integer> erasedIn = new TreeMap<>();
+  private final Set<String> proposedToErase = new HashSet<>();
 
   /** Where each string is stored: at the code that a load would have given it. */
   private final Map<Long, String> byPosition = new HashMap<>();
@@ -113,6 +115,17 @@ public final class Ledger {
     for (long position : positions) {
       erasedIn.putIfAbsent(Objects.requireNonNull(byPosition.get(position)), latest());
     }
+  }
+
+  void proposeToErase(long[] positions) {
+    Arrays.stream(positions)
+        .mapToObj(byPosition::get)
+        .filter(Objects::nonNull)
+        .forEach(proposedToErase::add);
+  }
+
+  public boolean isProposedToErase(long code) {
+    return proposedToErase.contains(value(code));
   }
 
   public boolean isErased(String value, long version) {

@@ -1,5 +1,6 @@
 package dev.permacode.simulator.cluster;
 
+import dev.permacode.consensus.Archive;
 import dev.permacode.consensus.Consensus;
 import dev.permacode.consensus.Position;
 import dev.permacode.consensus.StateMachine;
@@ -88,6 +89,16 @@ public final class LogTap {
         applied = new DataInputStream(in).readInt();
         restores += applied > 0 ? 1 : 0;
         machine.restore(in);
+      }
+
+      @Override
+      public void attach(Archive archive) {
+        machine.attach(archive);
+      }
+
+      @Override
+      public List<Long> seal() {
+        return machine.seal();
       }
 
       @Override

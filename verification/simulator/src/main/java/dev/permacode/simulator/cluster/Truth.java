@@ -152,6 +152,11 @@ public final class Truth implements Observer {
 
   void beforeLogged(byte[] bytes) {
     Command command = decode(bytes);
+    if (command instanceof Command.Erase erase) {
+      ledgers().stream()
+          .filter(each -> layout(each).spec().id() == erase.dictionary())
+          .forEach(each -> each.proposeToErase(erase.places().positions()));
+    }
     observers.forEach(observer -> observer.proposed(command));
   }
 

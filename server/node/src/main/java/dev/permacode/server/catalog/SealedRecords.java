@@ -1,0 +1,188 @@
+package dev.permacode.server.catalog;
+
+import dev.permacode.consensus.Archive;
+import dev.permacode.core.Digests;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lineage;
+import dev.permacode.core.protocol.Version;
+import dev.permacode.records.Frame;
+import dev.permacode.records.SealedVersions;
+import dev.permacode.records.StoredHead;
+import dev.permacode.records.VersionRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A dictionary's older version records, in the archive. Four bytes of each stay in memory. */
+final class SealedRecords {
+  private final DictionarySpec spec;
+  private final Supplier<Archive> archive;
+  private final List<SealedVersions.File> files = new ArrayList<>();
+  private final List<SealedVersions.Landmark> landmarks = new ArrayList<>();
+  private long[] shardSizes = {};
+  private long[] shardDigests = {};
+
+  /** Codes are located in rising order, so the last index that was read is the next one needed. */
+  private SealedVersions.Index index = new SealedVersions.Index(new long[0], new int[0]);
+
+  private int indexedFile = -1;
+
+  SealedRecords(DictionarySpec spec, Supplier<Archive> archive) {
+    this.spec = spec;
+    this.archive = archive;
+  }
+
+  static int hash(String loadId) {
+    return (int) Digests.fold(0, loadId.chars().asLongStream().toArray());
+  }
+
+  Head head() {
+    return headBefore(files.size());
+  }
+
+  private Head headBefore(int file) {
+    return file == 0 ? spec.emptyHead() : files.get(file - 1).last().toHead();
+  }
+
+  List<Long> ids() {
+    return files.stream().map(SealedVersions.File::id).toList();
+  }
+
+  /**
+   * Files grow, so that a quiet dictionary leaves little to each snapshot and a busy one has few.
+   */
+  long nextFileBytes() {
+    return (long) archive.get().smallestFileBytes() * Math.min(32, files.size() + 1);
+  }
+
+  VersionRecord read(long version) {
+    int file = firstFile(last -> last.version() >= version);
+    return read(file, (int) (version - headBefore(file).version()), VersionRecord.class);
+  }
+
+  private <T> T read(int file, int part, Class<T> type) {
+    return Frame.decode(type, archive.get().read(files.get(file).id(), part), "A sealed version");
+  }
+
+  private int firstFile(Predicate<StoredHead> endsLateEnough) {
+    return firstOf(files.size(), file -> endsLateEnough.test(files.get(file).last()));
+  }
+
+  /** The first number that passes a test which all higher ones pass too, or else the count. */
+  static int firstOf(int count, IntPredicate test) {
+    int low = 0;
+    for (int high = count; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (test.test(middle)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private SealedVersions.Index indexOf(int file) {
+    if (file != indexedFile) {
+      index = read(file, 0, SealedVersions.Index.class);
+      indexedFile = file;
+    }
+    return index;
+  }
+
+  /** The first version whose highest code is at least this one, which the head's is. */
+  long versionOf(long code) {
+    if (code <= spec.emptyHead().size()) {
+      return 0;
+    }
+    int file = firstFile(last -> last.size() >= code);
+    long[] sizes = indexOf(file).sizes();
+    return headBefore(file).version() + 1 + firstOf(sizes.length, at -> sizes[at] >= code);
+  }
+
+  Optional<VersionRecord> find(String loadId) {
+    int hash = hash(loadId);
+    return IntStream.range(0, files.size())
+        .filter(file -> Arrays.binarySearch(files.get(file).loadIds(), hash) >= 0)
+        .boxed()
+        .flatMap(file -> withHash(file, hash))
+        .filter(record -> record.loadId().equals(loadId))
+        .findFirst();
+  }
+
+  private Stream<VersionRecord> withHash(int file, int hash) {
+    int[] hashes = indexOf(file).loadIds();
+    return IntStream.range(0, hashes.length)
+        .filter(at -> hashes[at] == hash)
+        .mapToObj(at -> read(file, at + 1, VersionRecord.class));
+  }
+
+  /** Writes the next versions' file. It changes nothing here, so it needs no lock. */
+  SealedVersions.File write(List<VersionRecord> records, int level) {
+    long[] sizes = records.stream().mapToLong(record -> record.version().size()).toArray();
+    int[] hashes = records.stream().mapToInt(record -> hash(record.loadId())).toArray();
+    List<byte[]> parts = new ArrayList<>();
+    parts.add(
+        Frame.encode(SealedVersions.Index.class, new SealedVersions.Index(sizes, hashes), level));
+    records.forEach(record -> parts.add(Frame.encode(VersionRecord.class, record, level)));
+    Head last = records.getLast().version().head();
+    long id =
+        Digests.fold(
+            spec.id(),
+            records.size(),
+            last.version(),
+            last.digest(),
+            last.era(),
+            Arrays.hashCode(hashes));
+    archive.get().write(id, parts);
+    return new SealedVersions.File(
+        id, StoredHead.of(last), IntStream.of(hashes).sorted().toArray());
+  }
+
+  void add(SealedVersions.File file, List<VersionRecord> records) {
+    files.add(file);
+    shardSizes = Arrays.copyOf(shardSizes, spec.shards());
+    shardDigests = Arrays.copyOf(shardDigests, spec.shards());
+    for (VersionRecord record : records) {
+      record.addTo(shardSizes, shardDigests);
+      if (record.kind() != VersionRecord.Kind.LOAD || record.era() != record.parent().era()) {
+        Version version = record.version();
+        landmarks.add(
+            new SealedVersions.Landmark(
+                record.kind(), record.parent(), StoredHead.of(version.head()), version.added()));
+      }
+    }
+  }
+
+  Lineage lineage() {
+    Lineage lineage = Lineage.empty(spec);
+    for (SealedVersions.Landmark each : landmarks) {
+      lineage =
+          lineage
+              .through(each.parent().toHead())
+              .then(each.head().toHead(), each.kind().toKind(), each.added());
+    }
+    return lineage.through(head());
+  }
+
+  Optional<SealedVersions> saved() {
+    return Optional.of(
+            new SealedVersions(
+                spec.id(), List.copyOf(files), List.copyOf(landmarks), shardSizes, shardDigests))
+        .filter(_ -> !files.isEmpty());
+  }
+
+  void restore(SealedVersions saved) {
+    files.addAll(saved.files());
+    landmarks.addAll(saved.landmarks());
+    shardSizes = saved.shardSizes();
+    shardDigests = saved.shardDigests();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.permacode.server.leader;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Layout;
+import dev.permacode.core.protocol.Lineage;
+import dev.permacode.core.protocol.Member;
+import dev.permacode.records.Command;
+import dev.permacode.server.catalog.Catalog;
+import dev.permacode.server.catalog.LostHistory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Places a new dictionary, and adds it to the catalog. */
+final class Creations {
+  private static final int MAX_DICTIONARIES = 4096;
+
+  private final Office office;
+  private final Catalog catalog;
+  private final Pulses pulses;
+  private final WitnessKeeper witness;
+  private final Outages outages;
+  private final ShardRoom shardRoom;
+
+  Creations(
+      Office office, Pulses pulses, WitnessKeeper witness, Outages outages, long memoryBytes) {
+    this.office = office;
+    this.catalog = office.catalog;
+    this.pulses = pulses;
+    this.witness = witness;
+    this.outages = outages;
+    this.shardRoom = new ShardRoom(office, pulses, memoryBytes);
+  }
+
+  void create(DictionarySpec wanted, Function<Layout, Command> command) {
+    // A refusal is final, so it must not come from an old list of members.
+    office.barrier();
+    if (catalog.layout(wanted.name()).isEmpty() && !catalog.hasEverHad(wanted.id())) {
+      if (catalog.topology().layouts().size() >= MAX_DICTIONARIES) {
+        throw PermacodeException.invalid(
+            "A cluster has at most " + MAX_DICTIONARIES + " dictionaries.");
+      }
+      // It may be the lost one's name, whose values would all get second codes.
+      new Hearing(office, pulses).awaitJoiningNodes();
+      List<String> lost = pulses.sightings.lostDictionaries();
+      if (!lost.isEmpty()) {
+        throw new PermacodeException(Kind.HALTED, lost.getFirst());
+      }
+      // With no dictionary to resume, the new one takes the word on a missing witness.
+      boolean lacksWitness = witness.checkIfMissing();
+      if (lacksWitness && catalog.isAnyOpen()) {
+        throw witness.whyLoadsWait();
+      }
+      List<Layout> stopped = catalog.isAnyOpen() ? List.of() : catalog.topology().layouts();
+      // It would be lost if the newest folders were put back, so some resume must come first.
+      stopped.stream()
+          .filter(layout -> witness.fork(layout.spec().id()).isEmpty())
+          .filter(new Resumptions(office, pulses)::isPossible)
+          .forEach(layout -> catalog.refuseIfClosed(layout.spec().id()));
+      if (wanted.firstCode() >= Lineage.CODE_LIMIT) {
+        throw PermacodeException.invalid("Codes stay below 2^47.");
+      }
+      outages.update();
+      List<Member> eligible = outages.eligible(wanted.majority());
+      List<Member> members = membersFor(wanted, eligible);
+      DictionarySpec spec =
+          wanted.shards() > 0
+              ? wanted
+              : wanted.withShards(Placer.defaultShards(Math.max(members.size(), eligible.size())));
+      Layout layout = Placer.initial(spec, members);
+      shardRoom.admit(layout, () -> add(command.apply(layout), lacksWitness || !stopped.isEmpty()));
+      pulses.hurry();
+    }
+    Layout made =
+        catalog
+            .layout(wanted.name())
+            .orElseThrow(() -> PermacodeException.unavailable("A node was drained just then."));
+    if (made.spec().id() != wanted.id()) {
+      throw Names.taken(wanted.name());
+    }
+    witness.requireRecordOf(wanted.id());
+  }
+
+  /** If no other dictionary can be resumed, the operator's word is given on the new one. */
+  private void add(Command create, boolean startsStopped) {
+    CompletableFuture<?> created = office.submit(create);
+    if (startsStopped) {
+      office.propose(new Command.Halt(LostHistory.BORN_STOPPED));
+    }
+    office.await(created);
+  }
+
+  private List<Member> membersFor(DictionarySpec spec, List<Member> eligible) {
+    List<Member> fit = outages.fitAmong(eligible, spec.replicas(), _ -> false);
+    List<Member> all = catalog.topology().members().stream().filter(m -> !m.draining()).toList();
+    if (all.size() >= spec.replicas()) {
+      return fit.size() >= spec.replicas() ? fit : all;
+    }
+    String shortfall =
+        "%d replicas need as many nodes, and the cluster has %d. Add nodes, or ask for fewer replicas (--replicas)."
+            .formatted(spec.replicas(), all.size());
+    boolean stillJoining = catalog.topology().members().size() < office.consensus.voters().size();
+    throw stillJoining || all.isEmpty()
+        ? PermacodeException.unavailable(shortfall)
+        : PermacodeException.invalid(shortfall);
+  }
+}

@@ -116,6 +116,23 @@ final class BitmapTablesTest extends Workbench {
   }
 
   @Test
+  void aKindHoldsOnlyForTheColumnThatItNames() throws Exception {
+    String rows = write("a.csv", "bid,app,code\n0.5,1.1,1\n0.50,1.10,2\n0.5,1.10,3\n");
+    var bitmap =
+        List.of("bitmap", rows, "--column=code", "--by=bid", "--by=app", "--table", "--out=t");
+    cli.run(bitmap).failed(1, "Make them one with --as bid=number");
+    cli.run(bitmap, "--as", "number").failed(2, "say which");
+    cli.run(bitmap, "--as", "bids=number").failed(2, "no --by");
+    cli.run(bitmap, "--as", "bid=number").failed(1, "--as app=bytes");
+    cli.run(bitmap, "--as", "bid=number", "--as", "app=bytes").succeeded();
+
+    assertThat(count("t", "--by=bid", "--by=app", "--as", "app=bytes"))
+        .isEqualTo("0.5\t1.1\t1\n0.5\t1.10\t2\n");
+    cli.run("count", "t", "--where", "bid=0.50", "--where", "app=1.1", "--as", "bid=number")
+        .failed(1, "--as app=bytes");
+  }
+
+  @Test
   void spellingsAndComparisonsAreNotGuessed() throws Exception {
     table(
         write("a.csv", "g,dt,code\n7,2026-01-05,1\n,2026-01-05,2\n8,2026-01-05,\n"),

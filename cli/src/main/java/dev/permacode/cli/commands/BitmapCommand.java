@@ -8,6 +8,8 @@ import dev.permacode.formats.Columns;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.formats.parquet.BitmapTableWriter;
+import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.counts.Question;
 import dev.permacode.pipeline.counts.Synonyms;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Outlet;
@@ -72,9 +74,9 @@ final class BitmapCommand extends CountingCommand {
     if (table) {
       checkColumnsOfTable();
     }
-    if (exact && synonyms.kind == Synonyms.UNSAID) {
-      synonyms.kind = Synonyms.BYTES;
-    }
+    Merging merging =
+        synonyms.merging(
+            assumeSame, exact ? Synonyms.BYTES : Synonyms.UNSAID, by, Question.EVERY_ROW);
     ReadOptions options = framing.toReadCodes(exact);
     BitmapTask.Result report;
     try (Closeable _ = output.begin(null, Part.WHOLE, paths);
@@ -90,7 +92,7 @@ final class BitmapCommand extends CountingCommand {
                       column,
                       by,
                       options,
-                      merging(),
+                      merging,
                       table ? null : format,
                       outlet),
                   progress);

@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 import dev.permacode.cli.support.Exit;
 import dev.permacode.pipeline.counts.GroupName;
 import dev.permacode.pipeline.counts.Label;
+import dev.permacode.pipeline.counts.Merging;
 import dev.permacode.pipeline.counts.Question;
+import dev.permacode.pipeline.counts.Synonyms;
 import dev.permacode.pipeline.counts.Unions;
 import dev.permacode.pipeline.support.Progress;
 import dev.permacode.pipeline.support.UsageException;
@@ -61,16 +63,17 @@ final class CountCommand extends CountingCommand {
         "--by-name is for a file for each group, and the other options are for tables.");
     UsageException.check(
         top == null || (top > 0 && !by.isEmpty()), "--top needs --by, and a number from 1.");
+    Merging merging = synonyms.merging(assumeSame, Synonyms.UNSAID, by, question);
     try (var opened = input.open(paths, "stdin", null, memory.spillFolder())) {
       if (asksTables) {
-        var task = CountTask.inTables(opened.selection(), column, question, by, merging());
+        var task = CountTask.inTables(opened.selection(), column, question, by, merging);
         print(memory.pipeline().run(task, Progress.NONE));
       } else if (byName) {
         printByName(
-            memory.pipeline().run(CountTask.byName(opened.selection(), merging()), Progress.NONE));
+            memory.pipeline().run(CountTask.byName(opened.selection(), merging), Progress.NONE));
       } else {
         var total =
-            memory.pipeline().run(CountTask.ofAll(opened.selection(), merging()), Progress.NONE);
+            memory.pipeline().run(CountTask.ofAll(opened.selection(), merging), Progress.NONE);
         printer.print(total, Long.toString(total.count()));
       }
     }

@@ -1,6 +1,5 @@
 package dev.permacode.cli.commands;
 
-import dev.permacode.pipeline.counts.Merging;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -29,8 +28,4 @@ abstract class CountingCommand implements Callable<Integer> {
   @Mixin final PathOptions input = new PathOptions();
   @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final Printer printer = new Printer();
-
-  Merging merging() {
-    return new Merging(assumeSame, synonyms.kind);
-  }
 }

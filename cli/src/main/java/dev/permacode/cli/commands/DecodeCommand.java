@@ -5,7 +5,7 @@ import static dev.permacode.cli.support.Words.counted;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.permacode.client.Permacode;
 import dev.permacode.formats.Input.Layout;
-import dev.permacode.pipeline.counts.Merging;
+import dev.permacode.pipeline.counts.Synonyms;
 import dev.permacode.pipeline.tasks.DecodeTask;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -87,7 +87,7 @@ final class DecodeCommand extends FileCommand {
                     selection,
                     targets,
                     framing.toReadCodes(exact),
-                    new Merging(assumeSame, synonyms.kind),
+                    synonyms.merging(assumeSame, Synonyms.UNSAID, List.of(), asked.question()),
                     version::of,
                     valuesOnly ? Layout.NEW_COLUMN_ONLY : Layout.WHOLE_TABLE,
                     asked.question(),

@@ -38,12 +38,14 @@ public record Condition(String column, String operator, String value) {
   }
 
   /** Gives {@link #MET} for the cells that meet it. Any number of threads may use it. */
-  Numbering judge(Synonyms synonyms) {
+  Numbering judge(Merging merging) {
+    Synonyms synonyms = merging.synonymsOf(column);
+    String option = merging.optionFor(column);
     Map<String, Integer> verdicts = new ConcurrentHashMap<>();
     Predicate<byte[]> test =
         switch (operator) {
-          case "=" -> equality(synonyms);
-          case "!=" -> equality(synonyms).negate();
+          case "=" -> equality(synonyms, option);
+          case "!=" -> equality(synonyms, option).negate();
           case "<" -> name -> compare(name, synonyms) < 0;
           case "<=" -> name -> compare(name, synonyms) <= 0;
           case ">" -> name -> compare(name, synonyms) > 0;
@@ -58,12 +60,12 @@ public record Condition(String column, String operator, String value) {
             });
   }
 
-  private Predicate<byte[]> equality(Synonyms synonyms) {
+  private Predicate<byte[]> equality(Synonyms synonyms, String option) {
     byte[] wanted = synonyms.nameOfGroup(value.getBytes(UTF_8));
     return name -> {
       boolean equal = Arrays.equals(name, wanted);
       if (!equal) {
-        synonyms.checkApart(name, value.getBytes(UTF_8));
+        synonyms.checkApart(name, value.getBytes(UTF_8), option);
       }
       return equal;
     };

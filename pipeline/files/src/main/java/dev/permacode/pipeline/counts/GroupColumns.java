@@ -26,13 +26,13 @@ final class GroupColumns {
       ReadOptions options,
       Merging merging)
       throws IOException, InterruptedException {
-    // pandas makes floats of a column of integers on any day that it has a null.
-    ValueKind kind =
-        options.exact() && merging.synonyms() == Synonyms.BYTES
-            ? ValueKind.BYTES
-            : ValueKind.INTEGER;
-    var forGroups = new ReadOptions(options.framing(), () -> kind, options.exact(), false);
     for (String name : names) {
+      // pandas makes floats of a column of integers on any day that it has a null.
+      ValueKind kind =
+          options.exact() && merging.synonymsOf(name) == Synonyms.BYTES
+              ? ValueKind.BYTES
+              : ValueKind.INTEGER;
+      var forGroups = new ReadOptions(options.framing(), () -> kind, options.exact(), false);
       List<Column> columns = Column.openAnother(files, name, option, forGroups);
       Origin origin = Provenance.ofGroups(columns).merge(merging.assumeSame());
       described.add(

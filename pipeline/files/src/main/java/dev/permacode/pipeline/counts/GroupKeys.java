@@ -26,9 +26,12 @@ public final class GroupKeys {
       throws IOException, InterruptedException {
     opened = new GroupColumns(files, by, "--by", options, merging);
     int columnCount = by.size();
-    synonyms = merging.synonyms();
+    synonyms = by.isEmpty() ? merging.synonyms() : merging.synonymsOf(by.getFirst());
     assumeSame = merging.assumeSame();
-    columns = Stream.generate(() -> new Groups(synonyms)).limit(columnCount).toArray(Groups[]::new);
+    columns =
+        by.stream()
+            .map(name -> new Groups(merging.synonymsOf(name), merging.optionFor(name)))
+            .toArray(Groups[]::new);
     joins = Stream.generate(Pairs::new).limit(Math.max(0, columnCount - 1)).toArray(Pairs[]::new);
   }
 

@@ -23,13 +23,15 @@ final class Groups implements Numbering {
 
   private final KeyedHash hasher = new KeyedHash(ThreadLocalRandom.current().nextLong(), Long.SIZE);
   private final Synonyms synonyms;
+  private final String option;
   private final Map<String, Integer> numbers = new LinkedHashMap<>();
   private final Map<String, byte[]> namesByStem = new HashMap<>();
   private int namesInTable;
   private volatile @Nullable Group[] table = new Group[4096];
   private volatile int nullNumber = -1;
 
-  Groups(Synonyms synonyms) {
+  Groups(Synonyms synonyms, String option) {
+    this.option = option;
     this.synonyms = synonyms;
   }
 
@@ -113,7 +115,7 @@ final class Groups implements Numbering {
   }
 
   synchronized void checkSpellings() {
-    synonyms.check(List.copyOf(numbers.keySet()), namesByStem::get);
+    synonyms.check(List.copyOf(numbers.keySet()), namesByStem::get, option);
   }
 
   /** By number. */

@@ -51,7 +51,7 @@ public record Question(SortedMap<String, List<Condition>> sets, SetExpression of
     return new Question(sets, of);
   }
 
-  List<Condition> conditions() {
+  public List<Condition> conditions() {
     return sets.values().stream().flatMap(List::stream).distinct().toList();
   }
 }

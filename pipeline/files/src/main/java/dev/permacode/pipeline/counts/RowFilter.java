@@ -19,7 +19,7 @@ final class RowFilter {
     List<Condition> conditions = question.conditions();
     List<String> names = conditions.stream().map(Condition::column).toList();
     columns = new GroupColumns(files, names, "--where and --set", ReadOptions.DEFAULT, merging);
-    judges = conditions.stream().map(condition -> condition.judge(merging.synonyms())).toList();
+    judges = conditions.stream().map(condition -> condition.judge(merging)).toList();
     conditionsOfSets =
         question.sets().values().stream()
             .map(own -> own.stream().mapToInt(conditions::indexOf).toArray())

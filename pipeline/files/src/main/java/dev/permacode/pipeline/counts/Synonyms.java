@@ -52,14 +52,10 @@ public enum Synonyms {
   private static final Map<String, String> BOOLEANS =
       Map.of("true", "true", "t", "true", "false", "false", "f", "false");
 
-  public static Synonyms named(String kind) {
+  public static Optional<Synonyms> named(String kind) {
     return Stream.of(values())
         .filter(each -> each != UNSAID && each.name().equalsIgnoreCase(kind))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                PermacodeException.invalid(
-                    "Groups can be read as integer, number, uuid, boolean, time, text or bytes."));
+        .findFirst();
   }
 
   /** The stem of the group that the name with this stem belongs to. */
@@ -177,10 +173,10 @@ public enum Synonyms {
   }
 
   /** {@code names} gives a stem's name, where that is known. */
-  void check(Collection<String> stems, Function<String, byte @Nullable []> names) {
+  void check(Collection<String> stems, Function<String, byte @Nullable []> names, String option) {
     if (this == UNSAID) {
       KINDS.parallelStream()
-          .flatMap(kind -> Stream.ofNullable(kind.findTwoSpellings(stems, names)))
+          .flatMap(kind -> Stream.ofNullable(kind.findTwoSpellings(stems, names, option)))
           .findFirst()
           .ifPresent(
               problem -> {
@@ -190,12 +186,12 @@ public enum Synonyms {
   }
 
   /** Refuses two names that differ, if they may be one group. */
-  void checkApart(byte[] one, byte[] other) {
+  void checkApart(byte[] one, byte[] other, String option) {
     if (this == UNSAID
         && KINDS.stream()
             .anyMatch(kind -> Arrays.equals(kind.nameOfGroup(one), kind.nameOfGroup(other)))) {
       List<String> stems = List.of(GroupName.stem(one), GroupName.stem(other));
-      check(stems, stem -> stem.equals(stems.getFirst()) ? one : other);
+      check(stems, stem -> stem.equals(stems.getFirst()) ? one : other, option);
     }
   }
 
@@ -225,7 +221,7 @@ public enum Synonyms {
   }
 
   private @Nullable String findTwoSpellings(
-      Collection<String> stems, Function<String, byte @Nullable []> names) {
+      Collection<String> stems, Function<String, byte @Nullable []> names, String option) {
     if (stems.parallelStream().allMatch(stem -> groupOf(stem, names.apply(stem)).equals(stem))) {
       return null;
     }
@@ -234,10 +230,13 @@ public enum Synonyms {
       String group = groupOf(stem, names.apply(stem));
       String other = spellings.put(group, stem);
       if (other != null && (this == TEXT || !group.equals(GroupName.NULL))) {
-        return ("The groups '%s' and '%s' spell the same %3$s. Make them one with --as %3$s, or keep"
-                + " them apart with --as bytes.")
+        return ("The groups '%s' and '%s' spell the same %3$s. Make them one with %4$s%3$s, or keep"
+                + " them apart with %4$sbytes.")
             .formatted(
-                GroupName.label(other), GroupName.label(stem), name().toLowerCase(Locale.ROOT));
+                GroupName.label(other),
+                GroupName.label(stem),
+                name().toLowerCase(Locale.ROOT),
+                option);
       }
     }
     return null;

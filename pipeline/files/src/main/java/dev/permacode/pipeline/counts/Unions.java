@@ -69,7 +69,7 @@ public final class Unions {
                 byStem
                     .computeIfAbsent(synonyms.groupOf(stem), _ -> new ArrayList<>())
                     .addAll(same));
-    synonyms.check(byStem.keySet(), GroupName::bytes);
+    synonyms.check(byStem.keySet(), GroupName::bytes, "--as ");
     if (synonyms == Synonyms.UNSAID || synonyms == Synonyms.NUMBER) {
       joinFloats(byStem, synonyms);
     }

@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -169,7 +170,7 @@ final class BitmapFoldersTest {
     assertThat(count("day=1/true.roaring", "day=2/t.roaring")).isEqualTo(2);
     assertThat(count("day=1/web.roaring")).isOne();
     assertThat(count(mail[0])).isOne();
-    Merging apart = new Merging(false, Synonyms.BYTES);
+    Merging apart = new Merging(false, Synonyms.BYTES, Map.of());
     assertThat(run(CountTask.ofAll(select(mail), apart)).count()).isEqualTo(2);
   }
 

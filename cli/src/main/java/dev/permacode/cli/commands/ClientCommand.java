@@ -7,10 +7,8 @@ import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.security.Credential;
 import dev.permacode.pipeline.support.UsageException;
-import dev.permacode.pipeline.worker.Workers;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -31,8 +29,6 @@ abstract class ClientCommand implements Callable<Integer> {
   String credential = invocation.variable(CREDENTIAL_VARIABLE);
 
   @Mixin final Printer printer = new Printer();
-
-  private @Nullable ClientOptions connectedWith;
 
   /** Throws {@link UsageException} for options that don't go together. */
   void checkUsage() {}
@@ -68,15 +64,11 @@ abstract class ClientCommand implements Callable<Integer> {
 
   private Permacode connect() throws IOException {
     Preload.awaitNetwork();
-    connectedWith =
+    ClientOptions options =
         clientOptions()
             .withCredential(credential())
             .withStateFolder(StateFolder.find(invocation.environment()).orElse(null));
-    return Permacode.connect(cluster.addresses(), connectedWith);
-  }
-
-  Workers workersOf(Permacode permacode) {
-    return Workers.of(permacode, Objects.requireNonNull(connectedWith));
+    return invocation.caller().connect(cluster.addresses(), options);
   }
 
   private @Nullable Credential credential() {

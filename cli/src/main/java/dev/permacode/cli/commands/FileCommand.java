@@ -8,6 +8,7 @@ import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.Coder;
+import dev.permacode.pipeline.worker.Workers;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ abstract class FileCommand extends ColumnCommand {
   @Override
   Coder.Maker codersFor(Permacode permacode, Selection files) {
     return isOnWorkers()
-        ? workersOf(permacode).sharing(files.paths(), output.folder())
+        ? Workers.of(permacode).sharing(files.paths(), output.folder())
         : super.codersFor(permacode, files);
   }
 

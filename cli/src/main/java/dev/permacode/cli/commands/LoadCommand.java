@@ -17,6 +17,7 @@ import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.Coding;
 import dev.permacode.pipeline.tasks.LoadTask;
 import dev.permacode.pipeline.worker.OwnFilesLoad;
+import dev.permacode.pipeline.worker.Workers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -169,7 +170,7 @@ final class LoadCommand extends FileCommand {
               new LoadTask.Terms(Optional.ofNullable(maxNew), allowEmpty, dryRun);
           if (ownFiles) {
             return new OwnFilesLoad(
-                workersOf(permacode),
+                Workers.of(permacode),
                 expectedWorkers,
                 coding,
                 id == null ? LoadOptions.defaults().id() : id,

@@ -5,7 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.permacode.cli.handoff.Wire.Kind;
 import dev.permacode.cli.handoff.Wire.Message;
 import dev.permacode.cli.support.Caller;
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.KeptConnections;
+import dev.permacode.client.Permacode;
 import dev.permacode.core.FileErrors;
+import dev.permacode.core.env.Address;
 import dev.permacode.pipeline.support.BlockOutput;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -14,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +32,7 @@ final class FrontCaller implements Caller, AutoCloseable {
   private static final String GONE = "the command has ended";
 
   private final Wire wire;
+  private final KeptConnections connections;
   private final boolean hasTerminal;
   private final Path temporaryFolder;
 
@@ -38,7 +44,8 @@ final class FrontCaller implements Caller, AutoCloseable {
   private boolean isGone;
   private volatile OutputStream input = OutputStream.nullOutputStream();
 
-  FrontCaller(Wire wire, boolean hasTerminal, Path temporaryFolder) {
+  FrontCaller(Wire wire, KeptConnections connections, boolean hasTerminal, Path temporaryFolder) {
+    this.connections = connections;
     this.wire = wire;
     this.hasTerminal = hasTerminal;
     this.temporaryFolder = temporaryFolder;
@@ -158,6 +165,11 @@ final class FrontCaller implements Caller, AutoCloseable {
   @Override
   public Path temporaryFolder() {
     return temporaryFolder;
+  }
+
+  @Override
+  public Permacode connect(List<Address> cluster, ClientOptions options) {
+    return connections.connect(cluster, options);
   }
 
   /** It asks the front, so nothing commits for one that has been killed or is paused. */

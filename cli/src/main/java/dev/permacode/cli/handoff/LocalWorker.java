@@ -5,6 +5,7 @@ import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.Terminal;
 import dev.permacode.cli.support.Times;
+import dev.permacode.client.KeptConnections;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.support.IdleHeap;
 import dev.permacode.store.LocalFile;
@@ -39,6 +40,7 @@ public final class LocalWorker implements Closeable {
   private final Circumstances own = Circumstances.of("self");
   private final Map<String, String> traits = own.traits();
   private final Map<String, String> s3Settings = own.s3Settings();
+  private final KeptConnections connections = new KeptConnections();
   private final IdleHeap heap = new IdleHeap();
   private final Semaphore turn = new Semaphore(1);
   private final ToIntBiFunction<Invocation, Exit> commands;
@@ -126,6 +128,7 @@ public final class LocalWorker implements Closeable {
     FrontCaller caller =
         new FrontCaller(
             wire,
+            connections,
             Boolean.parseBoolean(offer.get(2)),
             folder.resolve(temporary.isEmpty() ? "/tmp" : temporary));
     Call call =

@@ -2,10 +2,14 @@ package dev.permacode.cli.support;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.env.Address;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The process that the user started: this one, or one that has handed its command to a worker. */
 public interface Caller {
@@ -26,6 +30,11 @@ public interface Caller {
   boolean hasTerminal();
 
   Path temporaryFolder();
+
+  /** A worker has connections open already. */
+  default Permacode connect(List<Address> cluster, ClientOptions options) {
+    return Permacode.connect(cluster, options);
+  }
 
   /** Whether a signal to stop has come, by this very moment. */
   boolean askedToStop();

@@ -75,6 +75,11 @@ public final class Contribution implements AutoCloseable {
     shardMap.follow(load.edition());
   }
 
+  /** Keeps away from the nodes that have failed another contribution to the same load. */
+  public void learnFrom(Contribution other) {
+    router.choice.merge(other.router.choice.strikes());
+  }
+
   public RowStream newStream() {
     return newStream(Origin.UNNAMED);
   }

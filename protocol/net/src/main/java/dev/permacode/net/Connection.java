@@ -9,10 +9,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.util.concurrent.Future;
+import io.netty.channel.socket.nio.NioChannelOption;
 import java.util.ArrayDeque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +21,14 @@ import org.jspecify.annotations.Nullable;
  * a call is open, each end sends something every second. All state belongs to the event loop.
  *
  * <p>Time is counted in ticks, so that a process that was paused doesn't blame its peers on waking.
+ * An idle connection has none, and so costs only its memory. The kernel then watches the peer.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 abstract class Connection extends ChannelInboundHandlerAdapter implements FrameReader.Receiver {
   static final String CLOSED_BY_PEER = "it closed the connection";
+
+  /** Under the time after which firewalls commonly forget a connection. */
+  private static final int KEEP_ALIVE_SECONDS = 60;
 
   final Channel channel;
   final FrameWriter writer = new FrameWriter();
@@ -33,6 +38,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   private final int silenceLimitSeconds;
   private final @Nullable Tls tls;
   private @Nullable Identity identity;
+  private boolean isTicking;
   private int silentSeconds;
   private long receivedBytes;
   private boolean greeted;
@@ -51,6 +57,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
 
   abstract void everySecond();
 
+  /** Whether it has something to time, though no call is open. */
+  abstract boolean needsTicks();
+
   abstract void closed(String reason);
 
   /** The peer has proved who it is. The connection is then either greeted or refused. */
@@ -62,6 +71,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   /** Takes the channel over. */
   final void attach() {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel
+        .config()
+        .setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEP_ALIVE_SECONDS);
     channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(256, 2048, 1 << 18));
     channel.pipeline().addLast(this);
     if (tls != null) {
@@ -98,6 +111,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
   /** The callback runs when the frame has left, or never will. */
   final void send(Frame frame, Runnable whenGone) {
     writer.add(frame, whenGone);
+    wake();
     // Frames sent in one turn of the event loop share a system call.
     if (!writeScheduled) {
       writeScheduled = true;
@@ -156,7 +170,18 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
     }
   }
 
+  final void wake() {
+    if (!isTicking && channel.isActive()) {
+      isTicking = true;
+      channel.eventLoop().schedule(this::tick, 1, TimeUnit.SECONDS);
+      checkCredential();
+    }
+  }
+
   private void tick() {
+    if (!channel.isActive()) {
+      return;
+    }
     boolean paused = !unread.isEmpty();
     boolean busy = hasOpenCalls() || reader.isMidway();
     boolean peersTurn = busy && !(paused && channel.isWritable());
@@ -168,8 +193,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
     if (busy && writer.unsentBytes() == 0) {
       send(Frame.of(Frame.Kind.PULSE, 0, Frame.EMPTY));
     }
-    checkCredential();
     everySecond();
+    isTicking = false;
+    if (busy || paused || writer.unsentBytes() > 0 || !channel.isWritable() || needsTicks()) {
+      wake();
+    }
   }
 
   /** TLS looks at a certificate's dates only in the handshake. */
@@ -186,8 +214,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
 
   @Override
   public final void channelActive(ChannelHandlerContext context) {
-    Future<?> ticks = context.executor().scheduleWithFixedDelay(this::tick, 1, 1, TimeUnit.SECONDS);
-    channel.closeFuture().addListener(closed -> ticks.cancel(false));
+    wake();
     if (tls == null) {
       greet();
     }
@@ -195,6 +222,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameR
 
   @Override
   public final void channelRead(ChannelHandlerContext context, Object bytes) {
+    wake();
     if (deaf) {
       ((ByteBuf) bytes).release();
       return;

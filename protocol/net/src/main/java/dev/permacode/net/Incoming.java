@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Incoming extends Connection {
   private static final int SILENCE_LIMIT_SECONDS = 30;
 
+  /** For a peer that never sends a frame. Callers close their own idle connections. */
+  private static final int MUTE_LIMIT_SECONDS = 120;
+
   /** How long a caller may dawdle over a request whose memory others need. */
   private static final int SENDING_IN_THE_WAY_SECONDS = 2;
 
@@ -55,7 +58,8 @@ final class Incoming extends Connection {
   private RequestBudget.@Nullable Share arriving;
 
   private int unanswered;
-  private int idleSeconds;
+  private boolean hasSpoken;
+  private int muteSeconds;
 
   /** Null until the caller has been let in. */
   private @Nullable Role role;
@@ -128,7 +132,7 @@ final class Incoming extends Connection {
 
   @Override
   public void receive(Frame frame) {
-    idleSeconds = 0;
+    hasSpoken = true;
     long callId = frame.header().callId();
     switch (frame.header().kind()) {
       case REQUEST -> handle(frame);
@@ -255,12 +259,16 @@ final class Incoming extends Connection {
   }
 
   @Override
+  boolean needsTicks() {
+    return !hasSpoken;
+  }
+
+  @Override
   void everySecond() {
-    // Callers close their idle connections first, so this only clears up after those that vanish.
-    idleSeconds = unanswered > 0 || arriving != null ? 0 : idleSeconds + 1;
+
     int slowToSend = sending.tick(arriving != null && arriving.isGranted(), receivedBytes());
     int slowToFetch = fetching.tick(!channel.isWritable(), writer.sentBytes());
-    if (idleSeconds > 2 * Outgoing.IDLE_LIMIT_SECONDS) {
+    if (!hasSpoken && arriving == null && ++muteSeconds > MUTE_LIMIT_SECONDS) {
       close("it is idle");
     } else if (slowToSend > SENDING_IN_THE_WAY_SECONDS
         && Objects.requireNonNull(arriving).isInTheWay()) {

@@ -10,8 +10,10 @@ import io.netty.channel.Channel;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calling end of a connection. */
 final class Outgoing extends Connection {
-  static final int IDLE_LIMIT_SECONDS = 60;
+  /** Over an hour, so that an hourly job meets no handshakes. */
+  private static final int KEPT_MINUTES = 90;
+
   private static final int SILENCE_LIMIT_SECONDS = 5;
   private static final long REFUSAL_STANDS_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -43,6 +47,7 @@ final class Outgoing extends Connection {
   private boolean alias;
   private int ageSeconds;
   private volatile boolean retired;
+  private volatile @Nullable Future<?> expiry;
 
   /** The claimer takes a ticket, and completes the future with the reply that it stands for. */
   Outgoing(
@@ -83,6 +88,9 @@ final class Outgoing extends Connection {
   }
 
   private void start(Frame frame) {
+    if (expiry == null && channel.isOpen()) {
+      retireUnlessUsedAgain();
+    }
     idleSeconds = 0;
     unanswered++;
     send(frame);
@@ -189,18 +197,42 @@ final class Outgoing extends Connection {
   @Override
   void everySecond() {
     idleSeconds = calls.isEmpty() ? idleSeconds + 1 : 0;
-    if (idleSeconds > (retired ? 1 : IDLE_LIMIT_SECONDS)) {
+    if (retired && idleSeconds > 1) {
       close("the connection was closing for lack of use");
     } else if (++ageSeconds >= ALIAS_SECONDS && alias && !retired) {
-      retired = true;
-      // A call may have chosen this connection just now.
-      idleSeconds = 0;
+      retire();
     }
+  }
+
+  @Override
+  boolean needsTicks() {
+    return alias || retired;
+  }
+
+  private void retire() {
+    retired = true;
+    // A call may have chosen this connection just now.
+    idleSeconds = 0;
+    wake();
+  }
+
+  private void retireUnlessUsedAgain() {
+    long lastCall = lastCallId.get();
+    Runnable check =
+        () -> {
+          if (lastCallId.get() == lastCall) {
+            retire();
+          } else {
+            retireUnlessUsedAgain();
+          }
+        };
+    expiry = channel.eventLoop().schedule(check, KEPT_MINUTES, TimeUnit.MINUTES);
   }
 
   /** May be called from any thread, and again. The first reason stands. */
   @Override
   void closed(String reason) {
+    Optional.ofNullable(expiry).ifPresent(timer -> timer.cancel(false));
     end(PermacodeException.Kind.UNAVAILABLE, "Cannot reach " + peer + ": " + reason + ".");
   }
 

@@ -1,7 +1,9 @@
 package dev.permacode.pipeline.worker;
 
 import dev.permacode.client.Dictionary;
-import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Edition;
+import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input.Layout;
@@ -40,19 +42,20 @@ record Batch(
     boolean listsInvalid,
     @Nullable Layout layout) {
 
-  /** A {@link Target}, as it travels. */
-  record Subject(String dictionary, String identity, @Nullable String column) {
+  /** A {@link Target}, as it travels, with the placement that the command has of its dictionary. */
+  record Subject(String dictionary, long id, Edition edition, @Nullable String column) {
     static List<Subject> of(List<Target> targets) {
       return targets.stream()
-          .map(it -> new Subject(it.name(), it.dictionary().getUnchecked().identity(), it.column()))
+          .map(it -> of(it.dictionary().getUnchecked().topology(), it.column()))
           .toList();
     }
 
+    static Subject of(Topology topology, @Nullable String column) {
+      DictionarySpec spec = topology.layouts().getFirst().spec();
+      return new Subject(spec.name(), spec.id(), topology.edition(spec.id()), column);
+    }
+
     Target in(Dictionary found) {
-      if (!found.identity().equals(identity)) {
-        throw PermacodeException.invalid(
-            "The name '" + dictionary + "' has passed to another dictionary.");
-      }
       return new Target(dictionary, () -> found, column);
     }
   }

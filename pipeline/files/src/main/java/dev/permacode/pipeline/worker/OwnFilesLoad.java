@@ -54,7 +54,7 @@ public record OwnFilesLoad(
         workers.listed().get().stream().sorted(Comparator.comparing(WorkerStatus::id)).toList();
 
     Map<WorkerStatus, WorkerRequest.ReadOwn> parts = listed.isEmpty() ? Map.of() : partsOf(listed);
-    try (Team team = new Team(listed, workers.options())) {
+    try (Team team = new Team(listed, workers.client())) {
       means.progress().show("Reading");
       try {
         gather(team, parts);
@@ -83,6 +83,7 @@ public record OwnFilesLoad(
   private Map<WorkerStatus, WorkerRequest.ReadOwn> partsOf(List<WorkerStatus> listed)
       throws IOException {
     Selection files = coding.selection();
+    List<Batch.Subject> targets = Batch.Subject.of(coding.targets());
     Set<Location> unread = new LinkedHashSet<>(files.paths());
     Map<WorkerStatus, WorkerRequest.ReadOwn> parts = new HashMap<>();
     for (WorkerStatus worker : listed) {
@@ -107,7 +108,7 @@ public record OwnFilesLoad(
               files.format(),
               files.hidden(),
               files.allowIncomplete(),
-              Batch.Subject.of(coding.targets()),
+              targets,
               coding.reading(),
               coding.framing(),
               coding.asIs(),

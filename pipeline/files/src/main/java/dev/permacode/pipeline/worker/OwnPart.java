@@ -1,6 +1,6 @@
 package dev.permacode.pipeline.worker;
 
-import dev.permacode.client.Permacode;
+import dev.permacode.client.Dictionary;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.SystemScheduler;
@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's part of a load of its own files. It commits only on the command's word. */
@@ -31,12 +32,15 @@ final class OwnPart {
   private volatile boolean isUnsettled;
 
   WorkerReply read(
-      WorkerRequest.ReadOwn request, Permacode client, Pipeline pipeline, Roots.Guard roots)
+      WorkerRequest.ReadOwn request,
+      Function<Batch.Subject, Dictionary> dictionaries,
+      Pipeline pipeline,
+      Roots.Guard roots)
       throws IOException, InterruptedException {
     start(
         () -> {
           try {
-            result.complete(load(request, client, pipeline, roots));
+            result.complete(load(request, dictionaries, pipeline, roots));
           } catch (IOException | InterruptedException | RuntimeException | Error e) {
             result.completeExceptionally(e);
           }
@@ -53,7 +57,10 @@ final class OwnPart {
   }
 
   private LoadTask.Result load(
-      WorkerRequest.ReadOwn request, Permacode client, Pipeline pipeline, Roots.Guard roots)
+      WorkerRequest.ReadOwn request,
+      Function<Batch.Subject, Dictionary> dictionaries,
+      Pipeline pipeline,
+      Roots.Guard roots)
       throws IOException, InterruptedException {
     List<Location> paths = pathsOf(request, roots);
     try (FolderOutlet outlet = beginOutput(request, paths, roots)) {
@@ -62,9 +69,7 @@ final class OwnPart {
       Coding coding =
           new Coding(
               outlet == null ? files : outlet.asReader(files),
-              request.targets().stream()
-                  .map(it -> it.in(client.dictionary(it.dictionary()).fixed()))
-                  .toList(),
+              request.targets().stream().map(it -> it.in(dictionaries.apply(it))).toList(),
               request.reading(),
               request.framing(),
               request.asIs(),

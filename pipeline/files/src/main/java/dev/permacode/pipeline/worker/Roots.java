@@ -98,7 +98,8 @@ public final class Roots {
   /** For real names. Some stores take {@code ..} in a key as a file system would. */
   static boolean contain(List<String> roots, String path) {
     return !(path + "/").contains("/../")
-        && roots.stream().anyMatch(root -> (path + "/").startsWith(root.replaceFirst("/?$", "/")));
+        && roots.stream()
+            .anyMatch(root -> (path + "/").startsWith(root.endsWith("/") ? root : root + "/"));
   }
 
   Guard newGuard() {

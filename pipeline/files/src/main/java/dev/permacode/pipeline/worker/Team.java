@@ -1,13 +1,12 @@
 package dev.permacode.pipeline.worker;
 
-import dev.permacode.client.ClientOptions;
+import dev.permacode.client.routing.ClientContext;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Scheduler;
-import dev.permacode.core.env.SystemScheduler;
+import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
-import dev.permacode.net.NettyTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers of one command, and how each of them stands. */
 final class Team implements AutoCloseable {
-  private static final Duration BETWEEN_JOINS = Duration.ofMillis(400);
+  /** A worker is asked how it is once it has said nothing for this long. */
+  private static final Duration BETWEEN_JOINS = Duration.ofMillis(300);
 
-  /** Taking a worker for lost costs only work, so this can be short. */
+  private static final int TURNS_BETWEEN_JOINS = 3;
+
+  /** Passing a worker over costs only work, so this can be short. */
+  private static final Duration PASSED_OVER_AFTER = Duration.ofMillis(900);
+
   private static final Duration SILENT_AFTER = Duration.ofMillis(1500);
 
   private static final Duration TO_HEAR_OF_THE_END = Duration.ofMillis(300);
@@ -36,24 +40,26 @@ final class Team implements AutoCloseable {
   final List<Member> members;
   final Duration timeout;
 
-  private final Scheduler scheduler = new SystemScheduler();
-  private final long job = scheduler.randomLong();
+  private final Scheduler scheduler;
+  private final long job;
   private final AtomicLong calls = new AtomicLong();
   private final Semaphore news = new Semaphore(0);
-  private final NettyTransport transport;
+  private final Transport transport;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("team").factory());
 
-  Team(List<WorkerStatus> workers, ClientOptions options) {
-    timeout = options.timeout();
-    transport = new NettyTransport(1 + workers.size() / 64, options.credential());
+  Team(List<WorkerStatus> workers, ClientContext client) {
+    timeout = client.options().timeout();
+    scheduler = client.scheduler();
+    transport = client.transport();
+    job = scheduler.randomLong();
     members = workers.stream().map(Member::new).toList();
     var _ =
         timer.scheduleWithFixedDelay(
             () -> members.forEach(Member::join),
             0,
-            BETWEEN_JOINS.toMillis(),
+            BETWEEN_JOINS.toMillis() / TURNS_BETWEEN_JOINS,
             TimeUnit.MILLISECONDS);
   }
 
@@ -85,12 +91,18 @@ final class Team implements AutoCloseable {
     private volatile @Nullable PermacodeException trouble;
     private volatile CompletableFuture<?> joining = CompletableFuture.completedFuture(true);
 
+    private int turns;
+
     private Member(WorkerStatus listed) {
       this.listed = listed;
     }
 
     private void join() {
-      if (joining.isDone()) {
+      boolean isDue =
+          hasPlace && trouble == null
+              ? silence().compareTo(BETWEEN_JOINS) >= 0
+              : turns++ % TURNS_BETWEEN_JOINS == 0;
+      if (isDue && joining.isDone()) {
         CompletableFuture<byte[]> answer =
             send(calls.incrementAndGet(), new WorkerRequest.Join(timeout));
         joining = answer.whenComplete((_, _) -> hear(answer));
@@ -114,7 +126,7 @@ final class Team implements AutoCloseable {
 
     /** Whether it answers, and has a place for this job. */
     boolean isReady() {
-      return answers() && hasPlace;
+      return answers() && hasPlace && silence().compareTo(PASSED_OVER_AFTER) < 0;
     }
 
     boolean answers() {
@@ -157,7 +169,9 @@ final class Team implements AutoCloseable {
         var _ = send(calls.incrementAndGet(), new WorkerRequest.Cancel(number));
         throw e;
       }
-      return (R) replyIn(answer);
+      R reply = (R) replyIn(answer);
+      heardNanos = scheduler.nanoTime();
+      return reply;
     }
 
     private CompletableFuture<byte[]> send(long number, WorkerRequest<?> request) {
@@ -195,7 +209,7 @@ final class Team implements AutoCloseable {
               .joining
               .handle((_, _) -> true)
               .thenCompose(_ -> member.send(calls.incrementAndGet(), new WorkerRequest.End()));
-      if (member.silence().compareTo(SILENT_AFTER) < 0) {
+      if (member.silence().compareTo(PASSED_OVER_AFTER) < 0) {
         awaited.add(ended);
       }
     }
@@ -205,6 +219,5 @@ final class Team implements AutoCloseable {
                 scheduler.await(
                     CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new)),
                     TO_HEAR_OF_THE_END));
-    transport.close();
   }
 }

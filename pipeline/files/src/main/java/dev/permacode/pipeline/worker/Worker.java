@@ -6,12 +6,10 @@ import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
-import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
-import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.security.Caller;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
@@ -29,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -68,6 +65,7 @@ public final class Worker implements AutoCloseable {
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("worker-timer").factory());
   private final Map<Long, WorkerJob> jobs = new HashMap<>();
+  private final Placements placements = new Placements();
   private final IdleHeap heap = new IdleHeap();
   private final Pipeline pipeline;
   private final NettyTransport transport;
@@ -159,16 +157,8 @@ public final class Worker implements AutoCloseable {
   private synchronized boolean join(long id, Duration timeout) {
     if (!jobs.containsKey(id) && jobs.size() < JOBS_AT_ONCE) {
       ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
-      Permacode client =
-          Permacode.over(
-              scheduler,
-              transport,
-              new LocalDisk(options.spillFolder()),
-              Optional.ofNullable(options.stateFolder()).map(LocalDisk::new),
-              settings.cluster,
-              options,
-              Tree.FAN_OUT);
-      jobs.put(id, new WorkerJob(client, pipeline, settings.roots.newGuard()));
+      Permacode client = Permacode.over(scheduler, transport, settings.cluster, options);
+      jobs.put(id, new WorkerJob(client, placements, pipeline, settings.roots.newGuard()));
     }
     WorkerJob job = jobs.get(id);
     if (job != null) {
@@ -183,6 +173,7 @@ public final class Worker implements AutoCloseable {
       throw PermacodeException.unavailable(
           "It has restarted, or has not heard from this command for too long.");
     }
+    job.heardNanos = scheduler.nanoTime();
     return job;
   }
 

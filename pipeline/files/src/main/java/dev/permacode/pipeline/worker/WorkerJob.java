@@ -51,12 +51,14 @@ final class WorkerJob implements AutoCloseable {
   volatile long heardNanos;
 
   private final Permacode client;
+  private final Placements placements;
   private final Pipeline pipeline;
   private final Task.Means means;
   private final Roots.Guard roots;
   private final Spool spool;
   private final Map<String, Dictionary> dictionaries = new ConcurrentHashMap<>();
   private final Map<Long, List<Supplier<byte[]>>> invalidRowsOfCall = new ConcurrentHashMap<>();
+  private final Map<String, Contribution> lastContributions = new ConcurrentHashMap<>();
   private final Map<Long, Thread> calls = new HashMap<>();
 
   /** By their batches' numbers. A call takes its own out, so no two use one at once. */
@@ -65,7 +67,8 @@ final class WorkerJob implements AutoCloseable {
   private final OwnPart ownPart = new OwnPart();
   private boolean isClosed;
 
-  WorkerJob(Permacode client, Pipeline pipeline, Roots.Guard roots) {
+  WorkerJob(Permacode client, Placements placements, Pipeline pipeline, Roots.Guard roots) {
+    this.placements = placements;
     this.client = client;
     this.pipeline = pipeline;
     this.roots = roots;
@@ -89,7 +92,8 @@ final class WorkerJob implements AutoCloseable {
         case WorkerRequest.InvalidRows rows ->
             new WorkerReply.Block(
                 Objects.requireNonNull(invalidRowsOfCall.get(rows.call())).get(rows.block()).get());
-        case WorkerRequest.ReadOwn read -> ownPart.read(read, client, pipeline, roots);
+        case WorkerRequest.ReadOwn read ->
+            ownPart.read(read, it -> placements.open(client, it), pipeline, roots);
         case WorkerRequest.FailOwn fail -> OwnPart.noteFailure(fail.part(), roots);
         case WorkerRequest.FinishOwn _ -> ownPart.finish();
         case WorkerRequest.Cancel cancel -> cancel(cancel.call());
@@ -149,10 +153,7 @@ final class WorkerJob implements AutoCloseable {
     if (share.contributions.isEmpty()) {
       boolean wantsCodes = !share.work.tables().isEmpty();
       tickets.forEach(
-          (name, ticket) ->
-              share.contributions.put(
-                  name,
-                  Objects.requireNonNull(dictionaries.get(name)).contribute(ticket, wantsCodes)));
+          (name, ticket) -> share.contributions.put(name, contribute(name, ticket, wantsCodes)));
       share.coder.read(
           (name, origin) ->
               Objects.requireNonNull(share.contributions.get(name)).newStream(origin));
@@ -162,6 +163,14 @@ final class WorkerJob implements AutoCloseable {
         (name, each) ->
             receipts.put(name, each.deliver(Objects.requireNonNull(tickets.get(name)))));
     return receipts;
+  }
+
+  /** A lost machine's batch is not to wait for that machine's node, as the batch before it did. */
+  private Contribution contribute(String dictionary, Ticket ticket, boolean wantsCodes) {
+    Contribution next =
+        Objects.requireNonNull(dictionaries.get(dictionary)).contribute(ticket, wantsCodes);
+    Optional.ofNullable(lastContributions.put(dictionary, next)).ifPresent(next::learnFrom);
+    return next;
   }
 
   private WorkerReply writeCodes(WorkerRequest.WriteCodes request, long call)
@@ -252,7 +261,7 @@ final class WorkerJob implements AutoCloseable {
                 it ->
                     it.in(
                         dictionaries.computeIfAbsent(
-                            it.dictionary(), name -> client.dictionary(name).sharingMemory(ways))))
+                            it.dictionary(), _ -> placements.open(client, it).sharingMemory(ways))))
             .toList();
     LOG.log(
         Level.INFO, "Reading {0} files for {1}.", batch.files().size(), targets.getFirst().name());

@@ -1,7 +1,7 @@
 package dev.permacode.pipeline.worker;
 
-import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
+import dev.permacode.client.routing.ClientContext;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
 import dev.permacode.pipeline.support.Parallel;
@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listed may still be on its way while the files are opened
  */
-public record Workers(Parallel.Pending<List<WorkerStatus>> listed, ClientOptions options) {
-  public static Workers of(Permacode client, ClientOptions options) {
-    return new Workers(Parallel.start(client::workers), options);
+public record Workers(Parallel.Pending<List<WorkerStatus>> listed, ClientContext client) {
+  public static Workers of(Permacode client) {
+    return new Workers(Parallel.start(client::workers), client.context());
   }
 
   /**
@@ -44,7 +44,7 @@ public record Workers(Parallel.Pending<List<WorkerStatus>> listed, ClientOptions
       }
       // Or small jobs would all go to the same few.
       Collections.shuffle(able);
-      return new WorkersCoder(new Team(able, options), work, means);
+      return new WorkersCoder(new Team(able, client), work, means);
     };
   }
 }

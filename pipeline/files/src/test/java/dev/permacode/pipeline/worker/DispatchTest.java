@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.pipeline.worker.Dispatch.Answer;
@@ -30,8 +32,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Who gets which batch, among three workers that all answer their heartbeats. */
 final class DispatchTest {
   private final NettyTransport ports = new NettyTransport(1);
+  private final Permacode client =
+      Permacode.over(new SystemScheduler(), ports, List.of(), ClientOptions.defaults());
   private final Team team =
-      new Team(Stream.generate(this::newWorker).limit(3).toList(), ClientOptions.defaults());
+      new Team(Stream.generate(this::newWorker).limit(3).toList(), client.context());
   private final Member first = team.members.getFirst();
 
   private WorkerStatus newWorker() {

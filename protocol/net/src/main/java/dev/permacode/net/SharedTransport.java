@@ -1,0 +1,46 @@
+package dev.permacode.net;
+
+import dev.permacode.core.PermacodeException;
+import dev.permacode.core.env.Address;
+import dev.permacode.core.env.Transport;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** One user's share of a transport that outlives it. Closing it ends only that user's calls. */
+public final class SharedTransport implements Transport, AutoCloseable {
+  private final Transport connections;
+  private final Set<CompletableFuture<byte[]>> open = ConcurrentHashMap.newKeySet();
+  private volatile boolean isClosed;
+
+  public SharedTransport(Transport connections) {
+    this.connections = connections;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(Address to, byte[] request) {
+    return call(to, List.of(request));
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The chained step only tidies up.
+  public CompletableFuture<byte[]> call(Address to, List<byte[]> request) {
+    CompletableFuture<byte[]> reply =
+        isClosed ? new CompletableFuture<>() : connections.call(to, request);
+    open.add(reply);
+    reply.whenComplete((answer, failure) -> open.remove(reply));
+    if (isClosed) {
+      close();
+    }
+    return reply;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    for (CompletableFuture<byte[]> reply : open) {
+      reply.completeExceptionally(PermacodeException.unavailable("This client has been closed."));
+    }
+  }
+}

@@ -235,6 +235,25 @@ final class LocalWorkerTest extends Workbench {
   }
 
   @Test
+  void keptConnectionsServeOnlyTheCredentialThatOpenedThem() throws Exception {
+    try (TestCluster secure = TestCluster.of(1, "--tls")) {
+      Path keys = secure.folder().resolve("credentials");
+      Cli caller = secure.cli(folder);
+      caller
+          .run("create", "d", "--replicas", 1, "--credential", keys.resolve("admin.pem"))
+          .succeeded();
+      List<String> load = List.of("load", "d", write("a.txt", "a\n"));
+      caller.run(load, "--credential", keys.resolve("load.pem")).succeeded();
+      caller.run(load, "--credential", keys.resolve("read.pem")).failed(1, "'load'");
+      caller.run(load).failed(1, "needs a credential");
+      caller.run(load, "--credential", keys.resolve("load.pem")).succeeded();
+      assertThat(Files.readAllLines(secure.folder().resolve("worker.log")))
+          .filteredOn(line -> line.contains("Ran load"))
+          .hasSize(4);
+    }
+  }
+
+  @Test
   void anIdleWorkerGivesItsMemoryBackToAMachineThatIsShort() throws Exception {
     Path machine = folder.resolve(write("meminfo", "MemTotal: 800000 kB\nMemAvailable: 1 kB\n"));
     // By another name, so that the commands find only this worker.

@@ -56,7 +56,7 @@ final class Preload {
       tasks.add(Formats::preload);
       tasks.add(Preload::messages);
       // The launcher says so when the input is small.
-      if (args[0].matches("load|encode") && !Boolean.getBoolean("permacode.short")) {
+      if (args[0].matches("load|encode|worker") && !Boolean.getBoolean("permacode.short")) {
         tasks.add(Preload::loops);
       }
     }

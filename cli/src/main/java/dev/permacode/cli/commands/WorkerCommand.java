@@ -9,7 +9,7 @@ import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.StateFolder;
 import dev.permacode.core.env.Address;
 import dev.permacode.pipeline.manifest.Job;
-import dev.permacode.pipeline.support.Parallel;
+import dev.permacode.pipeline.support.IdleHeap;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.worker.Roots;
 import dev.permacode.pipeline.worker.Worker;
@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
@@ -54,12 +55,16 @@ final class WorkerCommand implements Callable<Integer> {
   @Option(names = "--of", hidden = true)
   String clusterFolder = "";
 
+  @Option(names = "--restarted", hidden = true)
+  boolean hasRestarted;
+
   @Mixin final MemoryOptions memory = new MemoryOptions();
   @Mixin final ClusterOptions cluster = new ClusterOptions();
   @Mixin final PortSecurityOptions ports = new PortSecurityOptions();
 
   private final Invocation invocation = Invocation.current();
   private final Exit exit;
+  private final IdleHeap heap = new IdleHeap();
   private boolean restarts;
 
   WorkerCommand(Exit exit) {
@@ -73,6 +78,9 @@ final class WorkerCommand implements Callable<Integer> {
     UsageException.check(listen == null || !roots.isEmpty(), "--listen needs a --root.");
     Logger.getLogger("").setLevel(Level.INFO);
     Preload.inWorker();
+    if (hasRestarted) {
+      heap.noteRestart();
+    }
     // The launcher's, for this user and this cluster.
     String namePrefix = System.getProperty("permacode.socket");
     if (roots.isEmpty()) {
@@ -83,16 +91,20 @@ final class WorkerCommand implements Callable<Integer> {
     if (restarts) {
       // The collector that suits loads best never shrinks the heap.
       Logger.getLogger(WorkerCommand.class.getName()).info("Restarting, to give memory back.");
-      Libc.relaunch(invocation.arguments());
+      List<String> arguments = new ArrayList<>(invocation.arguments());
+      if (!hasRestarted) {
+        arguments.add("--restarted");
+      }
+      Libc.relaunch(arguments);
     }
     return Exit.DONE;
   }
 
   private void serveOwnUser(String namePrefix) throws IOException {
-    try (LocalWorker worker = new LocalWorker(namePrefix, Commands::run)) {
+    try (LocalWorker worker = new LocalWorker(namePrefix, heap, Commands::run)) {
       worker.start();
       Logger.getLogger(WorkerCommand.class.getName()).info(WorkerProcess.READY);
-      awaitSignalOr(worker::holdsWantedMemory);
+      awaitSignalOrRestart(worker::isIdle);
     }
   }
 
@@ -129,14 +141,14 @@ final class WorkerCommand implements Callable<Integer> {
                 .withStateFolder(StateFolder.find(invocation.environment()).orElse(null)),
             allowed,
             Runtime.getRuntime().maxMemory());
-    try (Worker worker = new Worker(settings)) {
-      awaitSignalOr(worker::holdsWantedMemory);
+    try (Worker worker = new Worker(settings, heap)) {
+      awaitSignalOrRestart(worker::isIdle);
     }
   }
 
-  private void awaitSignalOr(Parallel.Pending<Boolean> holdsWantedMemory) {
-    while (!restarts && !exit.awaitSignal(Duration.ofSeconds(1))) {
-      restarts = holdsWantedMemory.getUnchecked();
+  private void awaitSignalOrRestart(BooleanSupplier isIdle) {
+    while (!restarts && !exit.awaitSignal(Duration.ofSeconds(5))) {
+      restarts = heap.shouldBeGivenBack() && isIdle.getAsBoolean();
     }
   }
 

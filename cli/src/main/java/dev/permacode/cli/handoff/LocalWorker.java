@@ -41,18 +41,19 @@ public final class LocalWorker implements Closeable {
   private final Map<String, String> traits = own.traits();
   private final Map<String, String> s3Settings = own.s3Settings();
   private final KeptConnections connections = new KeptConnections();
-  private final IdleHeap heap = new IdleHeap();
+  private final IdleHeap heap;
   private final Semaphore turn = new Semaphore(1);
   private final ToIntBiFunction<Invocation, Exit> commands;
   private final WorkerSocket socket;
   private int umask;
   private volatile @Nullable Call current;
 
-  public LocalWorker(String socketPrefix, ToIntBiFunction<Invocation, Exit> commands)
+  public LocalWorker(String socketPrefix, IdleHeap heap, ToIntBiFunction<Invocation, Exit> commands)
       throws IOException {
     if (!own.isComplete()) {
       throw PermacodeException.invalid("This system's /proc tells too little for a worker.");
     }
+    this.heap = heap;
     this.commands = commands;
     umask = own.umask();
     socket = new WorkerSocket(socketPrefix);
@@ -72,8 +73,8 @@ public final class LocalWorker implements Closeable {
     Thread.ofPlatform().daemon().name("socket").start(this::acceptAll);
   }
 
-  public boolean holdsWantedMemory() throws IOException {
-    return current == null && heap.isWantedElsewhere();
+  public boolean isIdle() {
+    return current == null;
   }
 
   private void acceptAll() {

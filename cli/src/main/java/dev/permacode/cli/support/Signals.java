@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.time.Duration;
@@ -22,6 +23,12 @@ public final class Signals {
   private static final int SIGTERM = 15;
   public static final long STOPS = 1L << (SIGHUP - 1) | 1L << (SIGINT - 1) | 1L << (SIGTERM - 1);
   private static final int SIGNAL_SET_LONGS = 16;
+  private static final int CLOSE_ON_EXEC = 0x80000;
+  private static final int POLL_FOR_INPUT = 1;
+
+  /** A short command would end before it had paid for linking the calls that let a thread sleep. */
+  private static final int LOOKS_BEFORE_SLEEP = 100;
+
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
 
   private Signals() {}
@@ -29,12 +36,14 @@ public final class Signals {
   /** Apart, so that the watching thread pays for the linking and the command's doesn't. */
   @SuppressWarnings("restricted") // The JDK knows nothing of blocked signals.
   private static final class Libc {
-    static final MethodHandle SIGPENDING =
-        Linker.nativeLinker()
-            .downcallHandle(
-                Linker.nativeLinker().defaultLookup().findOrThrow("sigpending"),
-                FunctionDescriptor.of(JAVA_INT, ADDRESS));
+    static final MethodHandle SIGPENDING = function("sigpending", ADDRESS);
     static final MemorySegment PENDING = Arena.global().allocate(JAVA_LONG, SIGNAL_SET_LONGS);
+
+    static MethodHandle function(String name, MemoryLayout... arguments) {
+      Linker linker = Linker.nativeLinker();
+      return linker.downcallHandle(
+          linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
+    }
   }
 
   /** It allocates nothing, since it is also asked when the heap is full. */
@@ -51,11 +60,35 @@ public final class Signals {
   public static void onStop(Runnable action) {
     Runnable watch =
         () -> {
-          while (!askedToStop()) {
-            LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+          for (int looks = 1; !askedToStop(); looks++) {
+            if (looks % LOOKS_BEFORE_SLEEP == 0) {
+              sleepUntilSignal();
+            } else {
+              LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+            }
           }
           action.run();
         };
     Thread.ofPlatform().daemon().name("signals").start(watch);
+  }
+
+  /** It leaves the signal pending, and may return early. */
+  private static void sleepUntilSignal() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment stops = arena.allocate(JAVA_LONG, SIGNAL_SET_LONGS);
+      stops.set(JAVA_LONG, 0, STOPS);
+      int descriptor =
+          (int)
+              Libc.function("signalfd", JAVA_INT, ADDRESS, JAVA_INT)
+                  .invokeExact(-1, stops, CLOSE_ON_EXEC);
+      if (descriptor >= 0) {
+        MemorySegment watched = arena.allocateFrom(JAVA_INT, descriptor, POLL_FOR_INPUT);
+        var _ =
+            (int) Libc.function("poll", ADDRESS, JAVA_LONG, JAVA_INT).invokeExact(watched, 1L, -1);
+        var _ = (int) Libc.function("close", JAVA_INT).invokeExact(descriptor);
+      }
+    } catch (Throwable fullHeap) {
+      // The caller goes on looking, which allocates nothing.
+    }
   }
 }

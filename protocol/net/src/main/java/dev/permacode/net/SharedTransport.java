@@ -4,14 +4,14 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Transport;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** One user's share of a transport that outlives it. Closing it ends only that user's calls. */
 public final class SharedTransport implements Transport, AutoCloseable {
   private final Transport connections;
-  private final Set<CompletableFuture<byte[]>> open = ConcurrentHashMap.newKeySet();
+  private final Map<Object, CompletableFuture<byte[]>> open = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
   public SharedTransport(Transport connections) {
@@ -28,8 +28,9 @@ public final class SharedTransport implements Transport, AutoCloseable {
   public CompletableFuture<byte[]> call(Address to, List<byte[]> request) {
     CompletableFuture<byte[]> reply =
         isClosed ? new CompletableFuture<>() : connections.call(to, request);
-    open.add(reply);
-    reply.whenComplete((answer, failure) -> open.remove(reply));
+    Object call = new Object();
+    open.put(call, reply);
+    reply.whenComplete((answer, failure) -> open.remove(call));
     if (isClosed) {
       close();
     }
@@ -39,7 +40,7 @@ public final class SharedTransport implements Transport, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    for (CompletableFuture<byte[]> reply : open) {
+    for (CompletableFuture<byte[]> reply : open.values()) {
       reply.completeExceptionally(PermacodeException.unavailable("This client has been closed."));
     }
   }

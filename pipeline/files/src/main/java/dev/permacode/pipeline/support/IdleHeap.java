@@ -3,6 +3,7 @@ package dev.permacode.pipeline.support;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,33 +14,54 @@ import java.util.regex.Pattern;
 public final class IdleHeap {
   private static final long WORTH_COLLECTING_BYTES = 256 << 20;
 
+  private static final long ALWAYS_KEPT_KIB = 2 << 20;
+
+  private final TaskSizes tasks = new TaskSizes();
+
   /** 0 until a task has needed much. */
-  private volatile long liveBytes;
+  private long liveBytes;
+
+  private long bytesRead;
+
+  public synchronized void noteRestart() {
+    tasks.noteRestart(Instant.now());
+  }
 
   /** Call it once nobody is waiting for a task. */
   public synchronized void tidy() {
+    // What a task allocates is no measure of it, since it reuses the pages of those before.
+    long before = bytesRead;
+    bytesRead = figure("/proc/self/io", "rchar");
+    tasks.noteTask(bytesRead - before, Instant.now());
     if (usedBytes() > liveBytes + WORTH_COLLECTING_BYTES) {
       System.gc();
       liveBytes = usedBytes();
     }
   }
 
-  /** Whether tasks have left it with a large share of a machine that has little memory left. */
-  public boolean isWantedElsewhere() throws IOException {
+  /** Whether it holds much, and the machine is short of memory or only a rare task needed that. */
+  public synchronized boolean shouldBeGivenBack() {
     if (liveBytes == 0) {
       return false;
     }
     // A test names its own.
-    String machine =
-        Files.readString(Path.of(System.getProperty("permacode.meminfo", "/proc/meminfo")));
-    long little = kibibytes(machine, "MemTotal") / 8;
-    return kibibytes(machine, "MemAvailable") < little
-        && kibibytes(Files.readString(Path.of("/proc/self/status")), "RssAnon") > little;
+    String machine = System.getProperty("permacode.meminfo", "/proc/meminfo");
+    long totalKib = figure(machine, "MemTotal");
+    long heldKib = figure("/proc/self/status", "RssAnon");
+    return (heldKib > totalKib / 8 && figure(machine, "MemAvailable") < totalKib / 8)
+        || (heldKib > Math.max(ALWAYS_KEPT_KIB, totalKib / 16)
+            && tasks.isIdleAfterARareTask(Instant.now()));
   }
 
-  private static long kibibytes(String lines, String name) {
-    Matcher line = Pattern.compile(name + ":\\s*([0-9]+)").matcher(lines);
-    return line.find() ? Long.parseLong(line.group(1)) : 0;
+  /** 0 if this system doesn't tell. */
+  private static long figure(String file, String name) {
+    try {
+      Matcher line =
+          Pattern.compile(name + ":\\s*([0-9]+)").matcher(Files.readString(Path.of(file)));
+      return line.find() ? Long.parseLong(line.group(1)) : 0;
+    } catch (IOException absent) {
+      return 0;
+    }
   }
 
   private static long usedBytes() {

@@ -99,7 +99,7 @@ final class Team implements AutoCloseable {
 
     private void join() {
       boolean isDue =
-          hasPlace && trouble == null
+          (hasPlace && trouble == null)
               ? silence().compareTo(BETWEEN_JOINS) >= 0
               : turns++ % TURNS_BETWEEN_JOINS == 0;
       if (isDue && joining.isDone()) {

@@ -43,6 +43,7 @@ public final class Worker implements AutoCloseable {
   private static final int JOBS_AT_ONCE = 2;
 
   private static final Duration ABANDONED_AFTER = Duration.ofSeconds(15);
+  private static final long ANNOUNCE_AGAIN_MILLIS = 2_000;
 
   /**
    * How a worker is set up.
@@ -65,15 +66,16 @@ public final class Worker implements AutoCloseable {
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("worker-timer").factory());
   private final Map<Long, WorkerJob> jobs = new HashMap<>();
-  private final Placements placements = new Placements();
-  private final IdleHeap heap = new IdleHeap();
+  private final KnownDictionaries known = new KnownDictionaries();
+  private final IdleHeap heap;
   private final Pipeline pipeline;
   private final NettyTransport transport;
   private final NettyServer server;
   private final CatalogClient catalog;
   private String standing = "";
 
-  public Worker(Settings settings) {
+  public Worker(Settings settings, IdleHeap heap) {
+    this.heap = heap;
     this.settings = settings;
     pipeline =
         new Pipeline(
@@ -88,20 +90,23 @@ public final class Worker implements AutoCloseable {
     server =
         transport.listen(
             settings.listen, settings.security, this::handle, settings.memoryBytes / 8);
-    var _ =
-        timers.scheduleWithFixedDelay(
-            this::announce, 0, CatalogRequest.Announce.EVERY.toMillis(), TimeUnit.MILLISECONDS);
-    var _ = timers.scheduleWithFixedDelay(this::endAbandoned, 1, 1, TimeUnit.SECONDS);
+    timers.execute(this::announce);
+    var _ = timers.scheduleWithFixedDelay(this::endAbandoned, 5, 5, TimeUnit.SECONDS);
   }
 
   private void announce() {
     String now =
         "Taking the cluster's work at %s, under %s."
             .formatted(server.address(), settings.roots.names());
+    long nextMillis = ANNOUNCE_AGAIN_MILLIS;
     try {
-      catalog.call(
-          new CatalogRequest.Announce(settings.id, server.address(), settings.roots.names()),
-          ABANDONED_AFTER);
+      nextMillis =
+          catalog
+              .call(
+                  new CatalogRequest.Announce(
+                      settings.id, server.address(), settings.roots.names()),
+                  ABANDONED_AFTER)
+              .nextMillis();
     } catch (PermacodeException e) {
       now = "The cluster has not heard from this worker. " + e.getMessage();
     }
@@ -109,6 +114,7 @@ public final class Worker implements AutoCloseable {
       LOG.log(Level.INFO, now);
     }
     standing = now;
+    var _ = timers.schedule(this::announce, nextMillis, TimeUnit.MILLISECONDS);
   }
 
   private CompletableFuture<byte[]> handle(Caller caller, byte[] message) {
@@ -158,7 +164,7 @@ public final class Worker implements AutoCloseable {
     if (!jobs.containsKey(id) && jobs.size() < JOBS_AT_ONCE) {
       ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
       Permacode client = Permacode.over(scheduler, transport, settings.cluster, options);
-      jobs.put(id, new WorkerJob(client, placements, pipeline, settings.roots.newGuard()));
+      jobs.put(id, new WorkerJob(client, known, pipeline, settings.roots.newGuard()));
     }
     WorkerJob job = jobs.get(id);
     if (job != null) {
@@ -191,11 +197,7 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  public boolean holdsWantedMemory() throws IOException {
-    return isIdle() && heap.isWantedElsewhere();
-  }
-
-  private synchronized boolean isIdle() {
+  public synchronized boolean isIdle() {
     return jobs.isEmpty();
   }
 

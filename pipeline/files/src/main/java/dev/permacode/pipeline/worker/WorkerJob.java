@@ -51,7 +51,7 @@ final class WorkerJob implements AutoCloseable {
   volatile long heardNanos;
 
   private final Permacode client;
-  private final Placements placements;
+  private final KnownDictionaries known;
   private final Pipeline pipeline;
   private final Task.Means means;
   private final Roots.Guard roots;
@@ -67,8 +67,8 @@ final class WorkerJob implements AutoCloseable {
   private final OwnPart ownPart = new OwnPart();
   private boolean isClosed;
 
-  WorkerJob(Permacode client, Placements placements, Pipeline pipeline, Roots.Guard roots) {
-    this.placements = placements;
+  WorkerJob(Permacode client, KnownDictionaries known, Pipeline pipeline, Roots.Guard roots) {
+    this.known = known;
     this.client = client;
     this.pipeline = pipeline;
     this.roots = roots;
@@ -93,7 +93,7 @@ final class WorkerJob implements AutoCloseable {
             new WorkerReply.Block(
                 Objects.requireNonNull(invalidRowsOfCall.get(rows.call())).get(rows.block()).get());
         case WorkerRequest.ReadOwn read ->
-            ownPart.read(read, it -> placements.open(client, it), pipeline, roots);
+            ownPart.read(read, it -> known.open(client, it), pipeline, roots);
         case WorkerRequest.FailOwn fail -> OwnPart.noteFailure(fail.part(), roots);
         case WorkerRequest.FinishOwn _ -> ownPart.finish();
         case WorkerRequest.Cancel cancel -> cancel(cancel.call());
@@ -261,7 +261,7 @@ final class WorkerJob implements AutoCloseable {
                 it ->
                     it.in(
                         dictionaries.computeIfAbsent(
-                            it.dictionary(), _ -> placements.open(client, it).sharingMemory(ways))))
+                            it.dictionary(), _ -> known.open(client, it).sharingMemory(ways))))
             .toList();
     LOG.log(
         Level.INFO, "Reading {0} files for {1}.", batch.files().size(), targets.getFirst().name());

@@ -9,6 +9,7 @@ import dev.permacode.records.Command;
 import dev.permacode.records.StoredAddress;
 import dev.permacode.records.StoredWorker;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,16 +18,23 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The catalog's list of workers, and which of them this leader has heard from. */
 public final class WorkerList {
   private static final int MOST_WORKERS = 4096;
-  private static final Duration DOWN_AFTER = CatalogRequest.Announce.EVERY.multipliedBy(3);
+  private static final Duration LEAST_INTERVAL = Duration.ofSeconds(2);
+
+  /** So a leader hears eight heartbeats a second, however many workers there are. */
+  private static final Duration INTERVAL_PER_WORKER = Duration.ofMillis(125);
+
+  private static final int INTERVALS_UNTIL_DOWN = 3;
 
   private final Office office;
+  private final long electedNanos;
   private final Map<String, Long> heardNanos = new ConcurrentHashMap<>();
 
   WorkerList(Office office) {
     this.office = office;
+    electedNanos = office.scheduler.nanoTime();
   }
 
-  public Reply.Done hear(CatalogRequest.Announce request) {
+  public Reply.Listed hear(CatalogRequest.Announce request) {
     StoredWorker worker =
         new StoredWorker(request.id(), StoredAddress.of(request.address()), request.roots());
     List<StoredWorker> listed = office.catalog.workers();
@@ -38,7 +46,11 @@ public final class WorkerList {
       office.propose(new Command.ListWorker(worker));
     }
     heardNanos.put(worker.id(), office.scheduler.nanoTime());
-    return new Reply.Done();
+    return new Reply.Listed(intervalFor(listed.size()).toMillis());
+  }
+
+  private static Duration intervalFor(int workers) {
+    return Collections.max(List.of(LEAST_INTERVAL, INTERVAL_PER_WORKER.multipliedBy(workers)));
   }
 
   /** Takes the worker at this address off the list, and returns whether there was one. */
@@ -56,19 +68,20 @@ public final class WorkerList {
   }
 
   public List<WorkerStatus> statuses() {
-    return office.catalog.workers().stream()
+    List<StoredWorker> listed = office.catalog.workers();
+    Duration downAfter = intervalFor(listed.size()).multipliedBy(INTERVALS_UNTIL_DOWN);
+    return listed.stream()
         .map(
             worker ->
                 new WorkerStatus(
                     worker.id(),
                     worker.address().toAddress().toString(),
-                    isUp(worker),
+                    silenceOf(worker).compareTo(downAfter) < 0,
                     worker.roots()))
         .toList();
   }
 
-  private boolean isUp(StoredWorker worker) {
-    Long heard = heardNanos.get(worker.id());
-    return heard != null && office.scheduler.since(heard).compareTo(DOWN_AFTER) < 0;
+  private Duration silenceOf(StoredWorker worker) {
+    return office.scheduler.since(heardNanos.getOrDefault(worker.id(), electedNanos));
   }
 }

@@ -8,15 +8,15 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** What a worker remembers of dictionaries, so that hundreds don't ask the catalog for each job. */
-final class Placements {
+final class KnownDictionaries {
   private final Map<String, Topology> byName = new ConcurrentHashMap<>();
 
   Dictionary open(Permacode client, Batch.Subject wanted) {
     Topology known = byName.get(wanted.dictionary());
     if (known != null && Batch.Subject.of(known, wanted.column()).equals(wanted)) {
-      return client.open(known);
+      return client.fixedAt(known);
     }
-    Dictionary found = client.dictionary(wanted.dictionary());
+    Dictionary found = client.dictionary(wanted.dictionary()).fixed();
     if (Batch.Subject.of(found.topology(), null).id() != wanted.id()) {
       throw PermacodeException.invalid(
           "The name '" + wanted.dictionary() + "' has passed to another dictionary.");

@@ -58,6 +58,7 @@ public final class SegmentCopies {
       return Optional.empty();
     }
     Slab slab = pack.addCopy(header, positions.stream().mapToLong(Long::longValue).toArray());
+    slab.keepDraft(extent.draft());
     copied.remove(header.shard());
     return Optional.of(StagedSegment.of(pack.spec(), slab));
   }

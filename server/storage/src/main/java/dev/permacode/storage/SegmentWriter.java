@@ -10,6 +10,13 @@ import dev.permacode.core.strings.Strings;
  * segment as it is, so it is read back and checked first (R4).
  */
 public final class SegmentWriter {
+  /** Smaller segments share their runs. */
+  private static final int LEAST_DRAFTED = 1 << 10;
+
+  // A draft is on the heap, and in one message (R12).
+  private static final int MOST_DRAFTED = 1 << 21;
+  private static final int CACHE_BYTES_PER_DRAFTED = 128;
+
   private final PackWriter pack;
   private final DictionarySpec spec;
   private final KeyedHash hash;
@@ -53,6 +60,11 @@ public final class SegmentWriter {
   }
 
   private void check(Slab built) {
-    SlabCheck.check(spec, Link.numberedFromOne(built));
+    long most = Math.min(MOST_DRAFTED, built.file().cache().capacity() / CACHE_BYTES_PER_DRAFTED);
+    if (built.header().count() >= LEAST_DRAFTED && built.header().count() <= most) {
+      SlabCheck.checkAndDraft(spec, built);
+    } else {
+      SlabCheck.check(spec, Link.numberedFromOne(built));
+    }
   }
 }

@@ -6,9 +6,11 @@ import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.wire.ByteReader;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
+import dev.permacode.storage.index.Draft;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Slab {
   private static final AtomicLong MARKINGS = new AtomicLong();
+  private static final SoftReference<byte[]> NO_DRAFT = new SoftReference<>(null);
 
   /** Divides an extent, and stays in the processor's cache while it is checked. */
   private static final int PAGES_PER_SCAN = Pages.PER_EXTENT / 2;
@@ -41,6 +44,9 @@ final class Slab {
 
   /** Set for a slab that was found on disk, until this process has read all of its pages. */
   private volatile boolean unread;
+
+  /** Soft, since its run can always be built from the strings (R12). */
+  private volatile SoftReference<byte[]> draft = NO_DRAFT;
 
   private final Cache cache = new Cache();
   private final Cache secondCache = new Cache();
@@ -94,6 +100,19 @@ final class Slab {
 
   void markChecked() {
     checked = true;
+  }
+
+  /** A newly staged slab's {@link Draft}, until it is indexed. */
+  Optional<byte[]> draft() {
+    return Optional.ofNullable(draft.get());
+  }
+
+  void keepDraft(byte[] bytes) {
+    draft = bytes.length == 0 ? NO_DRAFT : new SoftReference<>(bytes);
+  }
+
+  void forgetDraft() {
+    draft = NO_DRAFT;
   }
 
   boolean isUnread() {

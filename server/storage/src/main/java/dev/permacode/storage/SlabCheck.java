@@ -1,13 +1,18 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.Digests;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
+import dev.permacode.storage.index.Draft;
 import dev.permacode.storage.index.Outline.Boundary;
+import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunBuilder;
+import dev.permacode.storage.index.RunOutput;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,10 +82,42 @@ final class SlabCheck {
   /** Checks a link from a boundary on, and gives its strings to a builder on the way. */
   static void index(DictionarySpec spec, Ranks.Place place, Boundary start, RunBuilder index) {
     if (start.equals(new Boundary(place.start(), place.link().parentDigest()))) {
-      check(spec, place.link(), index);
+      takeDraft(place.link())
+          .ifPresentOrElse(
+              draft -> index.addSegment(draft, place.link().digest()),
+              () -> check(spec, place.link(), index));
     } else if (!proves(spec, place.link(), place.ordinalOf(start.rank()), start.digest(), index)) {
       throw blame(spec, place.link());
     }
+  }
+
+  /**
+   * Only if it is of just the strings that were committed, and only once, since it may be damaged.
+   */
+  private static Optional<Run> takeDraft(Link link) {
+    Slab slab = link.slab();
+    Optional<byte[]> draft = slab.draft();
+    slab.forgetDraft();
+    boolean whole =
+        draft.isPresent()
+            && slab.isChecked()
+            && slab.header().origin() instanceof SlabHeader.Staged staged
+            && link.digest()
+                == Digests.extendShard(
+                    link.parentDigest(), link.codeAt(0), slab.header().count(), staged.digest());
+    return draft
+        .filter(_ -> whole)
+        .flatMap(Draft::decode)
+        .filter(run -> run.digest() == Link.numberedFromOne(slab).digest());
+  }
+
+  /** Checks a slab that has just been staged, and gives it a {@link Draft} on the way. */
+  static void checkAndDraft(DictionarySpec spec, Slab staged) {
+    RunBuilder builder =
+        new RunBuilder(
+            RunOutput.onHeap(staged.file().scheduler()), staged.header().shard(), Boundary.START);
+    check(spec, Link.numberedFromOne(staged), builder);
+    staged.keepDraft(Draft.encode(builder.finish().getFirst()));
   }
 
   /** Whether a chain's shard had this digest at this rank. Inside a slab, the rest of it tells. */

@@ -94,6 +94,11 @@ public final class StagedSegment {
     return slab().orElseThrow().readExtent(extent);
   }
 
+  /** The draft of its index, if this node has one. */
+  public Optional<byte[]> draft() {
+    return slab().flatMap(Slab::draft);
+  }
+
   /** What {@link SegmentCopies} needs with each extent. */
   public byte[] encodeHeader() {
     return Codec.encode(StoredSlab.class, header.stored());

@@ -8,7 +8,6 @@ import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.OpenBlock;
-import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
@@ -132,7 +131,7 @@ final class ShardBenchmark {
 
   private void search(String what, Batch batch) {
     long[][] found = new long[1][];
-    OpenBlock strings = OpenBlock.of(Packer.pack(batch.strings), new Strings(), new Strings());
+    OpenBlock strings = TestReplica.open(batch.strings);
     time(
         what,
         batch.ids.length,

@@ -85,7 +85,7 @@ final class TestReplica {
   }
 
   /** Packed, as in a request, unless they are too many for a block. */
-  private static OpenBlock open(Strings strings) {
+  static OpenBlock open(Strings strings) {
     return PackedBlock.isFull(strings)
         ? OpenBlock.of(strings)
         : OpenBlock.of(Packer.pack(strings), new Strings(), new Strings());

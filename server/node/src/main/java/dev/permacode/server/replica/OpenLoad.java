@@ -29,6 +29,7 @@ final class OpenLoad implements AutoCloseable {
   private static final Duration QUIET_WHEN_CLOSED = Duration.ofMillis(500);
 
   private static final int COPY_REPLY_BYTES = 2 << 20;
+  private static final byte[] NOTHING = {};
 
   final Offers offers;
   final Candidates candidates;
@@ -177,14 +178,17 @@ final class OpenLoad implements AutoCloseable {
       }
       byte[] header = segment.encodeHeader();
       if (segment.extents() == 0) {
-        extents.add(new Reply.Extent(header, 0, new byte[0]));
+        extents.add(new Reply.Extent(header, 0, NOTHING, NOTHING));
       }
       for (int n = request.extents()[i]; n < segment.extents() && bytes < COPY_REPLY_BYTES; n++) {
         if (bytes + segment.extentBytes(n) > request.maxBytes()) {
           return new Reply.Extents(extents, true);
         }
-        extents.add(new Reply.Extent(header, n, segment.readExtent(n)));
-        bytes += extents.getLast().pages().length;
+        bytes += segment.extentBytes(n);
+        int room = n + 1 == segment.extents() ? request.maxBytes() - bytes : 0;
+        byte[] draft = segment.draft().filter(it -> it.length <= room).orElse(NOTHING);
+        extents.add(new Reply.Extent(header, n, segment.readExtent(n), draft));
+        bytes += draft.length;
       }
     }
     return new Reply.Extents(extents, false);

@@ -1,5 +1,6 @@
 package dev.permacode.storage.index;
 
+import dev.permacode.core.Bytes;
 import dev.permacode.core.Digests;
 import dev.permacode.records.StoredRun;
 import java.nio.ByteBuffer;
@@ -10,8 +11,9 @@ import java.util.stream.LongStream;
 
 /**
  * A run's small tables. A <em>stretch</em> is one segment, or several in a row that have at most
- * {@link #FENCE_GAP} strings together. A <em>fence</em> is the fingerprint of a string whose rank
- * is a multiple of that. A segment is in hash order, so its fences say where a string must be.
+ * {@link #FENCE_GAP} strings together. A <em>fence</em> is the fingerprint of a string that lies a
+ * multiple of that after the first of its stretch. A segment is in hash order, so its fences say
+ * where a string must be.
  */
 public final class Outline {
 
@@ -42,12 +44,19 @@ public final class Outline {
   final long[] digests;
   final int[] fences;
 
+  /** Where each stretch's fences start, and then their count. */
+  private final int[] firstFences;
+
   private Outline(long firstRank, int[] pageStarts, int[] ends, long[] digests, int[] fences) {
     this.firstRank = firstRank;
     this.pageStarts = pageStarts;
     this.ends = ends;
     this.digests = digests;
     this.fences = fences;
+    this.firstFences = new int[ends.length + 1];
+    for (int i = 0; i < ends.length; i++) {
+      firstFences[i + 1] = firstFences[i] + (ends[i] - startOf(i) - 1) / FENCE_GAP;
+    }
   }
 
   static Outline read(Run run) {
@@ -63,9 +72,9 @@ public final class Outline {
       }
     }
     int[] pageStarts = new int[header.pages()];
-    int[] fences = new int[(int) (fencesBefore(run.endRank()) - fencesBefore(run.firstRank()))];
-    int stretches =
-        (length - Integer.BYTES * (pageStarts.length + fences.length)) / BYTES_PER_STRETCH;
+    int stretches = Bytes.getInt(bytes, length - Integer.BYTES);
+    int[] fences =
+        new int[(length - BYTES_PER_STRETCH * stretches) / Integer.BYTES - pageStarts.length - 1];
     int[] ends = new int[stretches];
     long[] digests = new long[stretches];
     ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
@@ -76,16 +85,13 @@ public final class Outline {
 
   byte[] encode(long salt) {
     int length =
-        BYTES_PER_STRETCH * ends.length + Integer.BYTES * (fences.length + pageStarts.length);
+        BYTES_PER_STRETCH * ends.length + Integer.BYTES * (fences.length + pageStarts.length + 1);
     ByteBuffer out = ByteBuffer.allocate(length + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    out.putInt(length - Integer.BYTES, ends.length);
     out.asLongBuffer().put(digests);
     out.position(Long.BYTES * digests.length).asIntBuffer().put(ends).put(fences).put(pageStarts);
     RunPage.seal(out.array(), length, salt, pageStarts.length);
     return out.array();
-  }
-
-  private static long fencesBefore(long rank) {
-    return Math.ceilDiv(rank, FENCE_GAP);
   }
 
   /** The first page that may have the fingerprint. They are evenly spread, so it guesses twice. */
@@ -130,17 +136,16 @@ public final class Outline {
     if (to - from <= FENCE_GAP) {
       return Cell.anywhereIn(from, to);
     }
-    long skipped = fencesBefore(firstRank);
-    int first = (int) (fencesBefore(from) - skipped);
-    int end = (int) (fencesBefore(to) - skipped);
+    int first = firstFences[stretch];
+    int end = firstFences[stretch + 1];
     int below = firstFenceFrom(fingerprint, first, end) - 1;
     int above = below + 1;
     while (above < end && fence(above) == fingerprint) {
       above++;
     }
     return new Cell(
-        below < first ? from : (skipped + below) * FENCE_GAP + 1,
-        above == end ? to : (skipped + above) * FENCE_GAP,
+        below < first ? from : from + (below - first + 1L) * FENCE_GAP + 1,
+        above == end ? to : from + (above - first + 1L) * FENCE_GAP,
         below < first ? 0 : fence(below),
         above == end ? RunPage.MAX_FINGERPRINT : fence(above));
   }
@@ -162,13 +167,18 @@ public final class Outline {
     return Integer.toUnsignedLong(fences[number]);
   }
 
+  /** For a run of one segment: the same, where that takes its shard to this digest. */
+  Outline endingAt(long digest) {
+    return new Outline(firstRank, pageStarts, ends, new long[] {digest}, fences);
+  }
+
   /** Its share of the run's sum. */
   long sum() {
     return IntStream.range(0, ends.length).mapToLong(i -> termOf(ends[i], digests[i])).sum()
         + IntStream.range(0, fences.length).mapToLong(i -> termOf(i, fences[i])).sum();
   }
 
-  private static long termOf(int place, long content) {
+  static long termOf(int place, long content) {
     return Digests.fold(place, content);
   }
 

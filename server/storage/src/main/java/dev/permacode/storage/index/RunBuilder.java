@@ -47,8 +47,8 @@ public final class RunBuilder {
   /** Adds the next strings of the segment, by their hashes. */
   public void add(long[] hashes, int from, int to, int shards) {
     for (int next = from, end; next < to; next = end) {
-      int sinceFence = (int) (start.rank() + count) & (Outline.FENCE_GAP - 1);
-      if (sinceFence == 0) {
+      int sinceFence = (count - segmentStart) % Outline.FENCE_GAP;
+      if (sinceFence == 0 && count > segmentStart) {
         outline.addFence((int) KeyedHash.placeInRange(hashes[next], shards));
       }
       end = Math.min(to, next + Outline.FENCE_GAP - sinceFence);
@@ -74,6 +74,14 @@ public final class RunBuilder {
 
   public void endSegment(long shardDigest) {
     outline.add(count - segmentStart, shardDigest);
+  }
+
+  /** Adds a whole segment, by its {@link Draft}. */
+  public void addSegment(Run draft, long shardDigest) {
+    endRun();
+    Run run = RunScan.adopt(draft, start, shardDigest, output);
+    built.add(run);
+    start = new Boundary(run.endRank(), run.digest());
   }
 
   private void endRun() {

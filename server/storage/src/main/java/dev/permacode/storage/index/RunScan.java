@@ -1,5 +1,6 @@
 package dev.permacode.storage.index;
 
+import dev.permacode.records.StoredRun;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -44,14 +45,40 @@ public final class RunScan {
 
   /** Writes the run as it is. */
   static Run copy(Run run, RunOutput output, LongConsumer pace) {
+    output.writePadded(copyPages(run, output, pace).encode(run.header.salt()));
+    return output.endRun(run.header);
+  }
+
+  /** Writes a {@link Draft} as the run of its segment, now that this has a place in its shard. */
+  static Run adopt(Run draft, Outline.Boundary start, long digest, RunOutput output) {
+    StoredRun its = draft.header;
+    output.writePadded(copyPages(draft, output, _ -> {}).endingAt(digest).encode(its.salt()));
+    long sum =
+        its.sum() - Outline.termOf(its.count(), its.digest()) + Outline.termOf(its.count(), digest);
+    return output.endRun(
+        new StoredRun(
+            its.shard(),
+            start.rank(),
+            its.count(),
+            start.digest(),
+            digest,
+            its.target(),
+            its.lowBits(),
+            its.valueBits(),
+            its.pages(),
+            its.outlineBytes(),
+            its.salt(),
+            sum));
+  }
+
+  private static Outline copyPages(Run run, RunOutput output, LongConsumer pace) {
     RunScan scan = new RunScan(run);
     for (int number = 0; number < run.header.pages(); number++) {
       pace.accept(RunPage.BYTES);
       scan.readPage(number);
       output.write(scan.page.bytes, RunPage.BYTES);
     }
-    output.writePadded(scan.outline.encode(run.header.salt()));
-    return output.endRun(run.header);
+    return scan.outline;
   }
 
   /** Adds the next entries to a list, as far as they are below the limit. Returns their sum. */

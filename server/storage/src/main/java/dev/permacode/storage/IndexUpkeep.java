@@ -41,6 +41,9 @@ public final class IndexUpkeep {
 
   private static final int MOST_SMALL_FILES = 16;
 
+  /** Runs that have been merged away may add one byte to so many that are in use. */
+  private static final int USED_PER_UNUSED = 5;
+
   /** Beside longer strings any index is small, and each guess in a stretch reads much. */
   private static final long SHORT_STRING_BYTES = 128;
 
@@ -185,7 +188,10 @@ public final class IndexUpkeep {
 
   private Stream<Job> merging(ShardHolding shard, Set<IndexFile> wasteful, LongConsumer pace) {
     List<Run> runs = shard.index.claim();
-    List<Run> due = MergeRule.choose(runs);
+    // On the disk each run would cost a stand-in reads.
+    boolean costly = indexes.hasOutgrownCache() || runs.size() > MANY_VERSIONS / 2;
+    List<Run> due =
+        MergeRule.choose(runs, costly ? Long.MAX_VALUE : shard.index.searchedKeys.get());
     Stream<List<Run>> moved =
         runs.stream()
             .filter(run -> !due.contains(run) && run.file().map(wasteful::contains).orElse(true))
@@ -208,14 +214,24 @@ public final class IndexUpkeep {
         <= 0;
   }
 
-  /** Those that are mostly unused, and the smallest if there are many. */
+  /** The least used, until little of the rest is unused; and the smallest if there are many. */
   private Set<IndexFile> wastefulFiles() {
     Map<IndexFile, Long> usage = indexes.usage();
     usage.values().removeIf(used -> used == 0);
     Set<IndexFile> wasteful = new HashSet<>();
-    usage.entrySet().stream()
-        .filter(file -> 3 * file.getValue() < file.getKey().size())
-        .forEach(file -> wasteful.add(file.getKey()));
+    long used = usage.values().stream().mapToLong(Long::longValue).sum();
+    long excess =
+        usage.keySet().stream().mapToLong(IndexFile::size).sum() - used - used / USED_PER_UNUSED;
+    for (var file :
+        usage.entrySet().stream()
+            .sorted(Comparator.comparingDouble(IndexUpkeep::usedShare))
+            .toList()) {
+      // A directory is no run, but a copy would have one too.
+      if (excess > 0 && usedShare(file) < 0.75) {
+        wasteful.add(file.getKey());
+        excess -= file.getKey().size() - file.getValue();
+      }
+    }
     List<IndexFile> small =
         usage.keySet().stream()
             .filter(file -> file.size() < FILE_BYTES / 8)
@@ -225,5 +241,9 @@ public final class IndexUpkeep {
       wasteful.addAll(small.subList(0, small.size() - MOST_SMALL_FILES / 2));
     }
     return wasteful;
+  }
+
+  private static double usedShare(Map.Entry<IndexFile, Long> file) {
+    return (double) file.getValue() / file.getKey().size();
   }
 }

@@ -138,6 +138,14 @@ final class Rivals {
   }
 
   private Run ownRun() {
+    try {
+      return buildOwnRun();
+    } catch (DamagedRun inItsDraftWhichIsNowGone) {
+      return buildOwnRun();
+    }
+  }
+
+  private Run buildOwnRun() {
     Link link = Link.numberedFromOne(staged);
     ShardIndex.View bare =
         new ShardIndex.View(new Ranks(new Chain(List.of(link), link.last())), List.of(), 0);

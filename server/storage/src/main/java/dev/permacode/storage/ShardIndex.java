@@ -37,6 +37,9 @@ final class ShardIndex {
   /** What searches have spent for want of the next run, in strings that could have been indexed. */
   final AtomicLong bareWork = new AtomicLong();
 
+  /** How many keys it has been searched for since its runs were last merged. */
+  final AtomicLong searchedKeys = new AtomicLong();
+
   private volatile List<Run> runs = List.of();
   private volatile @Nullable View lastView;
   private volatile Head indexedThrough;
@@ -136,6 +139,9 @@ final class ShardIndex {
     if (from >= 0 && to >= from) {
       changed.subList(from, to + 1).clear();
       changed.add(from, run);
+      if (to > from) {
+        searchedKeys.set(0);
+      }
     } else if (endOf(runs).equals(new Boundary(run.firstRank(), run.parentDigest()))) {
       changed.add(run);
       bareWork.set(0);
@@ -166,6 +172,7 @@ final class ShardIndex {
         runs.reversed().stream()
             .takeWhile(run -> run.firstRank() >= claimed && run.file().isEmpty())
             .toList()
-            .reversed());
+            .reversed(),
+        Long.MAX_VALUE);
   }
 }

@@ -12,6 +12,7 @@ import dev.permacode.storage.index.Run;
 import dev.permacode.storage.index.RunBuilder;
 import dev.permacode.storage.index.RunOutput;
 import dev.permacode.testkit.InlineScheduler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.logging.Level;
@@ -186,6 +187,69 @@ class IndexTest {
       replica.restart();
     }
     assertThat(refusals).isGreaterThan(8 * CHECKED_BYTES - 64);
+  }
+
+  private Slab newestSlab() {
+    return replica.holdings.shard(0).chain().links().getLast().slab();
+  }
+
+  @Test
+  void aDraftedSegmentIsIndexedWithoutItsStrings() {
+    useCache(true);
+    load(300);
+    replica.index();
+    load(1100);
+    newestSlab().forgetPages();
+    long reads = replica.holdings.cache().usage().reads();
+    replica.index();
+    assertThat(replica.holdings.cache().usage().reads()).isEqualTo(reads);
+    assertThat(runs().getLast().endRank()).isEqualTo(1400);
+    assertFindsAll();
+  }
+
+  @Test
+  void aDraftThatIsWrongOrOfOtherStringsIsNotUsed() {
+    useCache(true);
+    load(1100);
+    byte[] other = newestSlab().draft().orElseThrow();
+    load(1100);
+    byte[] sound = newestSlab().draft().orElseThrow();
+    List<byte[]> drafts = new ArrayList<>(List.of(other, new byte[1]));
+    for (int bit = 0; bit < 8 * sound.length; bit += 61) {
+      byte[] wrong = sound.clone();
+      if (bit < 8 * CHECKED_BYTES) {
+        flipInFirstPage(wrong, bit);
+      } else {
+        wrong[bit / 8] ^= (byte) (1 << (bit % 8));
+      }
+      drafts.add(wrong);
+    }
+    for (byte[] draft : drafts) {
+      replica.holdings.shard(0).index.dropFrom(1100);
+      newestSlab().keepDraft(draft);
+      assertFindsAll();
+      assertThat(newestSlab().draft()).isEmpty();
+    }
+  }
+
+  @Test
+  void aDraftOfStringsThatARivalHasTakenIsNotUsed() {
+    useCache(true);
+    Reference.Load load = reference.begin(ids(0, 2000));
+    replica.stage(load);
+    Slab staged =
+        replica.holdings.shard(0).staged(load.id()).flatMap(StagedSegment::slab).orElseThrow();
+    byte[] draft = staged.draft().orElseThrow().clone();
+    // The rebase must do without it.
+    flipInFirstPage(staged.draft().orElseThrow(), 1000);
+    load(500);
+    replica.rebase(load, 0);
+    reference.commit(load);
+    replica.follow();
+    loaded = 2000;
+    staged.keepDraft(draft);
+    replica.index();
+    assertFindsAll();
   }
 
   @Test

@@ -44,6 +44,13 @@ final class IndexPlants {
               new Edit(
                   "storage.ShardIndex", "SlabCheck.passesThrough(spec, ranks, shared)", "true")),
           new Plant(
+              "R4 a draft is used though a rival has taken some of its strings",
+              "test DraftTest stringsKeepTheirCodesWhenLargeLoadsOverlap",
+              new Edit("storage.SlabCheck", "filter(_ -> whole)", "filter(_ -> true)"),
+              // Or the chain would disown the run.
+              new Edit(
+                  "storage.ShardIndex", "SlabCheck.passesThrough(spec, ranks, shared)", "true")),
+          new Plant(
               "R4 a miss that has changed since its search is staged",
               "test ChangedCandidateTest aSpooledMissThatHasChangedIsNotStaged",
               new Edit("server.replica.CandidateMerge", "digest != slice.digest", "false")),

@@ -23,22 +23,32 @@ public final class MergeRule {
 
   public static final int LARGE = 1 << 22;
 
+  /**
+   * A shard is <em>quiet</em> if a merge has more entries than this for each key searched for. It
+   * is then merged a quarter as often.
+   */
+  private static final int ENTRIES_PER_KEY = 8;
+
   private MergeRule() {}
 
-  /** Two or more neighbours, or none. */
-  public static List<Run> choose(List<Run> runs) {
+  /**
+   * Two or more neighbours, or none.
+   *
+   * @param searchedKeys how many the shard has been searched for since its last merge
+   */
+  public static List<Run> choose(List<Run> runs, long searchedKeys) {
     for (int i = 0; i < runs.size() - 1; i++) {
       List<Run> fitting = fitting(runs.subList(i, runs.size()));
-      if (fitting.size() > 1 && isDue(fitting)) {
+      if (fitting.size() > 1 && isDue(fitting, searchedKeys)) {
         return fitting;
       }
     }
     return List.of();
   }
 
-  private static double ratioOf(Run run) {
+  private static double ratioOf(Run run, boolean quiet) {
     double spread = 1 + (Digests.mix(run.digest()) >>> 54) / 512.0;
-    return spread * (run.count() < SMALL || run.count() >= LARGE ? 0.3 : 2);
+    return spread * (run.count() < SMALL || run.count() >= LARGE ? 0.3 : quiet ? 8 : 2);
   }
 
   private static List<Run> fitting(List<Run> runs) {
@@ -52,8 +62,9 @@ public final class MergeRule {
     return runs.subList(0, end);
   }
 
-  private static boolean isDue(List<Run> runs) {
+  private static boolean isDue(List<Run> runs, long searchedKeys) {
     long later = runs.stream().skip(1).mapToLong(Run::count).sum();
-    return later + FEW_ENTRIES >= ratioOf(runs.getFirst()) * runs.getFirst().count();
+    boolean quiet = later / ENTRIES_PER_KEY > searchedKeys;
+    return later + FEW_ENTRIES >= ratioOf(runs.getFirst(), quiet) * runs.getFirst().count();
   }
 }

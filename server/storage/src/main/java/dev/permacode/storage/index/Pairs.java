@@ -7,7 +7,7 @@ import java.util.Arrays;
 /** A list of pairs of numbers, each in one long that sorts by the first. Not thread-safe. */
 public final class Pairs {
 
-  private static final int SECOND_BITS = 31;
+  static final int SECOND_BITS = 31;
 
   private final UniformSort sorter = new UniformSort();
   private long[] pairs = new long[64];

@@ -31,6 +31,9 @@ final class RunPage {
   /** How many of {@link #bitsAt}'s bits always count. */
   static final int SURE_BITS = Long.SIZE - 7;
 
+  /** {@link #decode} may write so many too many. */
+  static final int SPARE_ENTRIES = 3;
+
   final byte[] bytes = new byte[BYTES + Long.BYTES];
 
   long lowest;
@@ -91,13 +94,65 @@ final class RunPage {
         : (int) (bitsAt(valuesAt + entry * valueBits) & ((1L << valueBits) - 1));
   }
 
-  /** Turns each entry's bucket into its pair of fingerprint and value. */
-  void completeEntries(long[] entries) {
-    long firstBucket = lowest >>> lowBits;
-    long lowMask = (1L << lowBits) - 1;
-    for (int i = 0, at = lowsAt; i < count; i++, at += lowBits) {
-      entries[i] =
-          Pairs.of((firstBucket + entries[i]) << lowBits | (bitsAt(at) & lowMask), valueOf(i));
+  /**
+   * Lists its entries as pairs of fingerprint and value. Returns whether its header counts them
+   * right.
+   */
+  boolean decode(long[] entries) {
+    int found = decodeBuckets(entries);
+    long lastBucket = found == 0 ? 0 : entries[found - 1] - (lowest >>> lowBits) + 1;
+    append(entries, lowsAt, lowBits, lowBits);
+    if (inPlace) {
+      for (int i = 0, first = firstEntry, end = count; i < end; i++) {
+        entries[i] = Pairs.of(entries[i], first + i);
+      }
+    } else {
+      append(entries, valuesAt, valueBits, Pairs.SECOND_BITS);
+    }
+    return found == count && lastBucket == buckets;
+  }
+
+  private int decodeBuckets(long[] entries) {
+    int found = 0;
+    for (int at = BUCKETS_AT, end = lowsAt; at < end; at += Long.SIZE) {
+      long ones = bitsAt(at) & (-1L >>> Math.max(0, at + Long.SIZE - end));
+      found = decodeWord(ones, (lowest >>> lowBits) + at - BUCKETS_AT - 1 - found, entries, found);
+    }
+    return found;
+  }
+
+  private static int decodeWord(long word, long firstBucket, long[] entries, int from) {
+    long ones = word;
+    long before = firstBucket;
+    int to = from + Long.bitCount(ones);
+    // Four at a time, which writes up to three too many.
+    for (int i = from; ones != 0; i += 4, before -= 4) {
+      long second = ones & (ones - 1);
+      long third = second & (second - 1);
+      long fourth = third & (third - 1);
+      entries[i + 3] = before - 3 + Long.numberOfTrailingZeros(fourth);
+      entries[i] = before + Long.numberOfTrailingZeros(ones);
+      entries[i + 1] = before - 1 + Long.numberOfTrailingZeros(second);
+      entries[i + 2] = before - 2 + Long.numberOfTrailingZeros(third);
+      ones = fourth & (fourth - 1);
+    }
+    return to;
+  }
+
+  /** Shifts each entry up, and puts its field below. It takes two from a word where they fit. */
+  private void append(long[] entries, int start, int width, int shift) {
+    long mask = (1L << width) - 1;
+    int end = count;
+    if (2 * width > SURE_BITS) {
+      for (int i = 0; i < end; i++) {
+        entries[i] = entries[i] << shift | (bitsAt(start + i * width) & mask);
+      }
+      return;
+    }
+    for (int i = 0, at = start; i < end; i += 2, at += 2 * width) {
+      long fields = bitsAt(at);
+      entries[i] = entries[i] << shift | (fields & mask);
+      entries[i + 1] = entries[i + 1] << shift | (fields >>> width & mask);
     }
   }
 

@@ -32,7 +32,7 @@ public final class RunScan {
     this.run = run;
     this.outline = Outline.read(run);
     this.ahead = new byte[Math.min(PAGES_PER_READ, run.header.pages()) * RunPage.BYTES];
-    this.entries = new long[RunPage.ROOM_BITS / (1 + run.header.lowBits())];
+    this.entries = new long[RunPage.ROOM_BITS / (1 + run.header.lowBits()) + RunPage.SPARE_ENTRIES];
   }
 
   public static void check(Run run) {
@@ -138,9 +138,8 @@ public final class RunScan {
   }
 
   private void decodePage() {
-    int count = decodeBuckets();
-    sound &= count == page.count && page.buckets == (count == 0 ? 0 : entries[count - 1] + 1);
-    page.completeEntries(entries);
+    int count = page.count;
+    sound &= page.decode(entries);
     long previous = Math.max(last, Pairs.of(page.lowest, 0));
     long falls = 0;
     for (int i = 0; i < count; i++) {
@@ -149,17 +148,6 @@ public final class RunScan {
     }
     sound &= falls >= 0 && Pairs.first(previous) <= page.highest;
     last = previous;
-  }
-
-  private int decodeBuckets() {
-    int count = 0;
-    for (int at = RunPage.BUCKETS_AT; at < page.lowsAt; at += Long.SIZE) {
-      long ones = page.bitsAt(at) & (-1L >>> Math.max(0, at + Long.SIZE - page.lowsAt));
-      for (; ones != 0; ones &= ones - 1, count++) {
-        entries[count] = at - RunPage.BUCKETS_AT + Long.numberOfTrailingZeros(ones) - 1L - count;
-      }
-    }
-    return count;
   }
 
   /** For when every entry has been taken, and the outline has been used. */

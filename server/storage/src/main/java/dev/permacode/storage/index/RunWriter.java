@@ -35,7 +35,7 @@ final class RunWriter {
     this.valueBits =
         target == Target.SAME_PLACE ? 0 : Integer.SIZE - Integer.numberOfLeadingZeros(values - 1);
     this.salt = output.newSalt();
-    this.waiting = new long[RunPage.ROOM_BITS / (1 + lowBits + valueBits)];
+    this.waiting = new long[RunPage.ROOM_BITS / (1 + lowBits + valueBits) + 1];
   }
 
   /** Takes entries, in any order, that all come after the earlier ones. */
@@ -49,21 +49,26 @@ final class RunWriter {
 
   /** Returns the first entry that doesn't fit. */
   private int fillPage(Pairs entries, int from) {
-    int entryBits = 1 + lowBits + valueBits;
-    int count = waitingCount;
-    int next = from;
-    for (int room = RunPage.ROOM_BITS - (count + 1) * entryBits;
-        next < entries.count();
-        room -= entryBits, next++) {
-      long entry = entries.get(next);
-      // Only damaged strings are out of order, and their check is about to fail.
-      if (bucketOf(entry) < 0 || bucketOf(entry) >= room) {
-        break;
+    // Only damaged strings are out of order, and their check is about to fail.
+    int fitting = from;
+    for (int tooMany = Math.min(entries.count(), from + waiting.length - 1 - waitingCount) + 1;
+        tooMany - fitting > 1 && bucketOf(entries.get(from)) >= lastBucket(); ) {
+      int end = (fitting + tooMany) >>> 1;
+      long bits =
+          bucketOf(entries.get(end - 1)) + (waitingCount + end - from) * (1L + lowBits + valueBits);
+      if (bits < RunPage.ROOM_BITS) {
+        fitting = end;
+      } else {
+        tooMany = end;
       }
-      waiting[count++] = entry;
     }
-    waitingCount = count;
-    return next;
+    System.arraycopy(entries.array(), from, waiting, waitingCount, fitting - from);
+    waitingCount += fitting - from;
+    return fitting;
+  }
+
+  private long lastBucket() {
+    return waitingCount == 0 ? 0 : bucketOf(waiting[waitingCount - 1]);
   }
 
   private long bucketOf(long entry) {
@@ -76,14 +81,10 @@ final class RunWriter {
     int lowsAt = RunPage.lowsAt(buckets, count);
     Arrays.fill(words, 0);
     RunPage.putHeader(words, lowest, highest, written, count, buckets);
-    for (int i = 0; i < count; i++) {
-      int bit = RunPage.BUCKETS_AT + (int) bucketOf(waiting[i]) + 1 + i;
-      words[bit >>> 6] |= 1L << bit;
-      put(lowsAt + i * lowBits, Pairs.first(waiting[i]) & ((1L << lowBits) - 1));
-    }
-    for (int i = 0, at = lowsAt + count * lowBits; valueBits > 0 && i < count; i++) {
-      put(at + i * valueBits, Pairs.second(waiting[i]));
-    }
+    putBuckets(count);
+    waiting[count] = 0;
+    putFields(lowsAt, Pairs.SECOND_BITS, lowBits, count);
+    putFields(lowsAt + count * lowBits, 0, valueBits, valueBits == 0 ? 0 : count);
     for (int word = 0; word < words.length - 1; word++) {
       Bytes.setLong(page, word * Long.BYTES, words[word]);
     }
@@ -93,6 +94,26 @@ final class RunWriter {
     lowest = highest;
     written += count;
     waitingCount = 0;
+  }
+
+  private void putBuckets(int count) {
+    long[] entries = waiting;
+    long[] bits = words;
+    int shift = Pairs.SECOND_BITS + lowBits;
+    int first = RunPage.BUCKETS_AT + 1 - (int) (lowest >>> lowBits);
+    for (int i = 0; i < count; i++) {
+      int bit = first + (int) (entries[i] >>> shift) + i;
+      bits[bit >>> 6] |= 1L << bit;
+    }
+  }
+
+  /** Two at a time. */
+  private void putFields(int start, int shift, int width, int count) {
+    long[] entries = waiting;
+    long mask = (1L << width) - 1;
+    for (int i = 0, at = start; i < count; i += 2, at += 2 * width) {
+      put(at, (entries[i] >>> shift & mask) | (entries[i + 1] >>> shift & mask) << width);
+    }
   }
 
   private void put(int bit, long bits) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param depth of the folder below the run's DIR
  * @param serial {@link #FIRST}, {@link #FAILED}, or the number of the survey that it follows
  * @param madeFolders how many, from DIR upwards, were made before it was known who may read them
+ * @param files how many the run had when it went to commit them; or else 0
  * @param label the id, if that is fit for a file's name; or else empty
  */
 public record Note(
@@ -24,6 +25,7 @@ public record Note(
     String run,
     int serial,
     int madeFolders,
+    int files,
     String label) {
   /** Written before the run knows its files, so it speaks for all folders below too. */
   public static final int FIRST = 0;
@@ -35,17 +37,22 @@ public record Note(
   private static final Pattern NAME =
       Pattern.compile(
           "_([a-z]+)_r([0-9]{1,18})_([0-9a-f]{32})_([0-9]{1,9})_([0-9]{1,9})_([0-9a-f]{16})"
-              + ("_(-?[0-9]{1,9})_([0-9]{1,9})_(" + LABEL + ")"));
+              + ("_(-?[0-9]{1,9})_([0-9]{1,9})_([0-9]{1,9})_(" + LABEL + ")"));
 
   public static Note first(String command, Revision of, int part, String run, int madeFolders) {
     String label = of.id().matches(LABEL) ? of.id() : "";
-    return new Note(command, of.number(), of.idDigest(), part, 0, run, FIRST, madeFolders, label);
+    return new Note(
+        command, of.number(), of.idDigest(), part, 0, run, FIRST, madeFolders, 0, label);
   }
 
   /** Another of the same run. */
   public Note at(int newDepth, int newSerial) {
+    return at(newDepth, newSerial, 0);
+  }
+
+  public Note at(int newDepth, int newSerial, int newFiles) {
     return new Note(
-        command, revision, idDigest, part, newDepth, run, newSerial, madeFolders, label);
+        command, revision, idDigest, part, newDepth, run, newSerial, madeFolders, newFiles, label);
   }
 
   /** Null for any other name. */
@@ -61,7 +68,8 @@ public record Note(
             fields.group(6),
             Integer.parseInt(fields.group(7)),
             Integer.parseInt(fields.group(8)),
-            fields.group(9))
+            Integer.parseInt(fields.group(9)),
+            fields.group(10))
         : null;
   }
 
@@ -75,7 +83,7 @@ public record Note(
 
   public String name() {
     return Stream.of(
-            command, "r" + revision, idDigest, part, depth, run, serial, madeFolders, label)
+            command, "r" + revision, idDigest, part, depth, run, serial, madeFolders, files, label)
         .map(field -> "_" + field)
         .collect(Collectors.joining());
   }

@@ -111,6 +111,10 @@ final class Change {
     for (Note note : endedNotes) {
       if (request.sumsUp() && !note.command().equals(request.command())) {
         needOverwrite("%s is kept for %s".formatted(folder, note.describe()));
+      } else if (note.revision() == revision.number() && note.files() > destinations.fileCount()) {
+        throw needsRevision(
+            "%s is kept for %s, which had %,d files and did not finish. Run that again"
+                .formatted(folder, note.describe(), note.files()));
       }
     }
   }

@@ -79,6 +79,10 @@ final class Destinations {
     return Manifest.folderOf(plan.files().get(file).name());
   }
 
+  int fileCount() {
+    return plan.files().size();
+  }
+
   /** Of the folders that the run has files for. */
   Set<String> belows() {
     return byFolder.keySet();

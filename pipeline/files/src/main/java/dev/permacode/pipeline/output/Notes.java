@@ -51,6 +51,11 @@ final class Notes {
     write(folder, first.at(depth, serials.incrementAndGet()), audience);
   }
 
+  /** From here on, a retry that has fewer files can't stand in for this run. */
+  void writeCommitting(int files, Audience audience) throws IOException {
+    write(top, first.at(0, serials.incrementAndGet(), files), audience);
+  }
+
   private void write(OutputFolder folder, Note note, Audience audience) throws IOException {
     folder.make(audience);
     written.add(new Placed(folder, note));

@@ -58,6 +58,20 @@ final class RevisionsTest {
   }
 
   @Test
+  void aRunThatDiedAfterItsCommitIsNotMadeGoodByFewerFiles() throws Exception {
+    LoadLine whole = LoadLine.of("a b c --id h7");
+    try (FolderOutlet outlet =
+            FolderOutlet.begin(lake.at("out"), whole.request(0), List.of(), new SystemScheduler());
+        Output output = outlet.open(whole.plan(0), new SpareCores(lake.actors, 0))) {
+      var _ = output.commit(() -> 1);
+    }
+    assertThat(lake.alone(LoadLine.of("a --id h7"))).contains("had 3 files", "--revision 2");
+    assertUnreadable("out", "load h7 failed");
+    load("a b c --id h7");
+    assertHolds("a b c");
+  }
+
+  @Test
   void aHigherRevisionReplacesItAndALowerOneIsRefused() throws IOException {
     load("a");
     load("b --revision 7");

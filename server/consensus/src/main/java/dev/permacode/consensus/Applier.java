@@ -124,19 +124,21 @@ final class Applier {
       rebuildSoon("A temporary file is damaged.");
     } else if (voter.read(this::isSnapshotDue)) {
       takeSnapshot();
-    } else if (taken != null && voter.folder.hasSaved(taken.snapshot)) {
-      tidyArchive(taken);
     } else {
       applyNext();
+      tidyArchive();
     }
   }
 
-  private void tidyArchive(Taken saved) {
-    taken = null;
+  private void tidyArchive() {
     try {
-      voter.archive.keepOnly(saved.snapshot, saved.sealedFiles);
-    } catch (PermacodeException afterTheNextSnapshot) {
-      LOG.log(Level.DEBUG, afterTheNextSnapshot.getMessage());
+      voter.archive.dropDraft();
+      if (taken != null && voter.folder.hasSaved(taken.snapshot)) {
+        voter.archive.keepOnly(taken.snapshot, taken.sealedFiles);
+        taken = null;
+      }
+    } catch (PermacodeException nextTime) {
+      LOG.log(Level.DEBUG, nextTime.getMessage());
     }
   }
 

@@ -40,6 +40,7 @@ final class ArchiveFiles implements Archive {
   private List<Long> incoming = List.of();
 
   private long incomingIndex;
+  private volatile boolean mayHaveDraft = true;
 
   ArchiveFiles(Voter voter, Disk disk, List<Long> ofSnapshot) {
     this.voter = voter;
@@ -82,6 +83,7 @@ final class ArchiveFiles implements Archive {
   void store(long id, byte[] bytes) {
     changing.run(
         () -> {
+          mayHaveDraft = true;
           disk.delete(DRAFT);
           try (Disk.File file = disk.create(DRAFT)) {
             file.write(0, bytes, 0, bytes.length);
@@ -90,9 +92,23 @@ final class ArchiveFiles implements Archive {
           readWhole(DRAFT, id);
           disk.rename(DRAFT, name(id));
           disk.syncDirectory();
+          mayHaveDraft = false;
           needed.add(id);
           damaged.remove(id);
         });
+  }
+
+  /** Deletes what a crash or a failed write has left. */
+  void dropDraft() {
+    if (mayHaveDraft) {
+      changing.run(
+          () -> {
+            if (disk.size(DRAFT).isPresent()) {
+              disk.delete(DRAFT);
+            }
+            mayHaveDraft = false;
+          });
+    }
   }
 
   @Override

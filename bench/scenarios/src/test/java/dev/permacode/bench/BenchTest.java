@@ -33,9 +33,9 @@ class BenchTest {
     assertThat(hourly.at("/rows/shards/largest_percent").asDouble()).isBetween(100.0, 150.0);
     assertThat(hourly.get("summary").asString()).startsWith("median hour ");
 
-    JsonNode history = passes("history --versions 5 --hours 1");
+    JsonNode history = passes("history --versions 3000 --hours 1 --loads 5");
     assertThat(history.get("rows").has("build")).isFalse();
-    assertThat(history.at("/rows/small loads to 5/calls").asInt()).isEqualTo(5);
+    assertThat(history.at("/rows/aged small loads/calls").asInt()).isEqualTo(5);
 
     assertThat(run("hourly --workload standard")).isEqualTo(1);
     assertThat(err.toString()).contains("was built with --workload mixed");

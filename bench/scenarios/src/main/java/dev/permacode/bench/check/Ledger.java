@@ -33,6 +33,12 @@ public final class Ledger implements Closeable {
     makeRoom(size);
   }
 
+  /** Forgets every code. */
+  public void clear() {
+    codes.fill((byte) 0);
+    size = 0;
+  }
+
   /** How many ids have codes, which is also the highest code. */
   public long size() {
     return size;

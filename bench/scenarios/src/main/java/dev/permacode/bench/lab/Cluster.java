@@ -126,6 +126,18 @@ public record Cluster(
         .orElseThrow(() -> new BenchException("Node " + node + " is not running."));
   }
 
+  /** The bytes of a node's objects, after a full collection. */
+  public long liveHeapBytes(int node) throws IOException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    String histogram =
+        Child.run(List.of(jcmd, Long.toString(node(node).pid()), "GC.class_histogram")).strip();
+    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
+  }
+
+  public long residentBytes(int node) throws IOException {
+    return Proc.memoryBytes(node(node), "RssAnon");
+  }
+
   /** The number of the node that leads the catalog, and so coordinates loads. */
   public int leader() throws IOException {
     return numberOf(awaitHealthy().required("leader").asString());

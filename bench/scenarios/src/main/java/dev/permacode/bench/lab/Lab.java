@@ -12,6 +12,7 @@ import dev.permacode.bench.data.Rows;
 import dev.permacode.bench.data.Share;
 import dev.permacode.bench.data.Traffic;
 import dev.permacode.bench.lab.Meter.Measured;
+import dev.permacode.client.Permacode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -222,6 +224,21 @@ public final class Lab implements Closeable {
     expect("size", ledger.size(), run.result().required("size").asLong());
     save(state.withVersion(cluster.run("resume", DICTIONARY).required("version").asLong()));
     return describe(run);
+  }
+
+  /** Replaces the dictionary by one that got the same strings in so many equal loads. */
+  public void age(int versions) throws IOException {
+    int size = Math.toIntExact(ledger.size());
+    try (Permacode client = cluster.connect()) {
+      ForgedHistory history = new ForgedHistory(client, DICTIONARY, traffic, size, versions);
+      client.drop(DICTIONARY);
+      history.restore();
+      ledger.clear();
+      Ledger.Version all = ledger.nextVersion(size, size);
+      IntStream.rangeClosed(1, size).forEach(code -> all.record(history.idOf(code), code));
+      all.finish();
+      save(state.withVersion(client.resume(DICTIONARY).version()));
+    }
   }
 
   /** For a load that a version with no strings may have come before. */

@@ -1,52 +1,93 @@
 package dev.permacode.bench.scenario;
 
-import static dev.permacode.bench.lab.Figures.WALL;
-import static dev.permacode.bench.lab.Figures.show;
-
 import dev.permacode.bench.lab.Cluster;
 import dev.permacode.bench.lab.Figures;
 import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Meter;
 import dev.permacode.bench.lab.Report;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** What a long history costs. */
 @Command(
     name = "history",
-    description = "Hours before and after many small versions, and a node's restart.")
+    description =
+        "Hours, small loads, and a voter's memory and restart, with few versions and many.")
 public final class History extends Scenario {
-  private static final int VERSIONS_A_ROW = 5000;
+  private static final int RESTARTS = 3;
 
-  @Option(names = "--versions", description = "Default: 20000.")
-  private int versions = 20_000;
+  @Option(names = "--versions", description = "Default: 604800, a week of one a second.")
+  private int versions = 604_800;
 
   @Option(names = "--hours", description = "Before, and again after. Default: 3.")
   private int hours = 3;
 
+  @Option(names = "--loads", description = "Of 1,000 rows, before and after. Default: 200.")
+  private int loads = 200;
+
   @Override
   String run(Lab lab, Report report) throws IOException {
-    double before = Figures.median(lab.timedHours("hour before", hours, report)).get(WALL);
-    try (SmallLoader loader = new SmallLoader(lab)) {
-      for (int done = 0; done < versions; done += VERSIONS_A_ROW) {
-        int loads = Math.min(VERSIONS_A_ROW, versions - done);
-        report.add("small loads to " + (done + loads), loader.loadAndCheck(loads));
-      }
+    Map<String, Double> young = measure("young", lab, report);
+    if (lab.version() >= versions) {
+      return "the kept dictionary has " + lab.version() + " versions already";
     }
-    double after = Figures.median(lab.timedHours("hour after", hours, report)).get(WALL);
-    double restart = report.add("restart", restartOneNode(lab.cluster())).get(WALL);
-    return "after %d versions the hour takes %s times as long, and a restart %s s"
-        .formatted(versions, show(after / before), show(restart));
+    report.add(
+        "ageing",
+        lab.measure(
+                () -> {
+                  lab.age(versions);
+                  return true;
+                })
+            .figures());
+    Map<String, Double> aged = measure("aged", lab, report);
+    return young.keySet().stream()
+        .map(
+            name ->
+                name
+                    + " "
+                    + Figures.show(aged.getOrDefault(name, 0.0) / young.getOrDefault(name, 0.0)))
+        .collect(Collectors.joining(", ", "with " + versions + " versions, against few: ", ""));
+  }
+
+  private Map<String, Double> measure(String age, Lab lab, Report report) throws IOException {
+    Cluster cluster = lab.cluster();
+    Map<String, Double> found = new LinkedHashMap<>();
+    try (SmallLoader loader = new SmallLoader(lab)) {
+      found.put(
+          "small load", report.add(age + " small loads", loader.loadAndCheck(loads)).get("p50_ms"));
+    }
+    found.put(
+        "hour", Figures.median(lab.timedHours(age + " hour", hours, report)).get(Figures.WALL));
+    int voter = (cluster.leader() + 1) % cluster.size();
+    Figures memory =
+        new Figures()
+            .with("heap_mb", cluster.liveHeapBytes(voter) / 1e6)
+            .with("resident_mb", cluster.residentBytes(voter) / 1e6);
+    found.put("heap", report.add(age + " voter", memory).get("heap_mb"));
+    found.put("resident memory", memory.get("resident_mb"));
+    List<Figures> restarts = new ArrayList<>();
+    for (int run = 1; run <= RESTARTS; run++) {
+      restarts.add(report.add(age + " restart " + run, restart(cluster, voter)));
+    }
+    found.put("restart", Figures.median(restarts).get(Figures.WALL));
+    return found;
   }
 
   /** From the start command until the status shows the killed node up, with nothing to catch up. */
-  private static Figures restartOneNode(Cluster cluster) throws IOException {
-    cluster.node((cluster.leader() + 1) % cluster.size()).destroyForcibly();
+  private static Figures restart(Cluster cluster, int node) throws IOException {
+    cluster.node(node).destroyForcibly();
     cluster.awaitNodeSeenDown();
     long start = System.nanoTime();
     cluster.start();
     cluster.awaitHealthy();
-    return new Figures().with(WALL, Meter.secondsSince(start));
+    return new Figures()
+        .with(Figures.WALL, Meter.secondsSince(start))
+        .with("heap_mb", cluster.liveHeapBytes(node) / 1e6);
   }
 }

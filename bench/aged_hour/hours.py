@@ -1,23 +1,27 @@
 """Builds the dictionary, and plays each kind of hour."""
 
 import contextlib
+import itertools
 import json
+import random
 import shutil
 import signal
 import statistics
-import sys
 import time
 from pathlib import Path
 
+from .building import build
 from .cluster import Cluster
 from .loads import Loads, Outcome, tally
 from .machine import MIB
 from .options import Options
-from .processes import CantRun, run
+from .processes import CantRun, Failed, Process, run, wait_for
 from .report import Report
 from .state import State
 
-BUILD_LOADS = 11
+# Before a steady hour, the returning strings of the hours between these are loaded again.
+HOURS_AGO = (720, 480, 300, 168, 72, 24, 0)
+PINNED_CALLS, KEYS_A_NODE = 8, 10
 # Three replicas of 32 bytes, and room for merges.
 IMAGE_BYTES_A_STRING = 4 * 3 * 32
 
@@ -36,36 +40,21 @@ class Hours:
     def measure(self) -> None:
         # A checkout builds itself on first use, which a node's memory would not allow.
         run(self.options.permacode, "--version")
-        if len(self.state.built) < BUILD_LOADS:
-            self.build()
+        if not self.state.built:
+            build(self.options, self.cluster, self.loads, self.state)
         tally("".join(self.state.built))
         if not self.options.hours:
             return
         self.cluster.start()
         self.cluster.settle()
         stored = statistics.median(shutil.disk_usage(m.folder).used for m in self.cluster.machines)
-        self.report.begin(self.loads.strings, self.state.hours, stored)
+        index = statistics.median(machine.index_bytes() for machine in self.cluster.machines)
+        self.report.begin(self.loads.strings, self.state.hours, stored, index)
         for kind in self.options.kinds:
             for turn in range(self.options.hours):
                 self.play(kind, first=turn == 0)
         self.cluster.stop()
-        self.report.end(self.options.kinds)
-
-    def build(self) -> None:
-        o, built, began = self.options, self.state.built, time.monotonic()
-        self.cluster.start(new=not built)
-        if not json.loads(run(o.permacode, "status", "--json"))["dictionaries"]:
-            run(o.permacode, "create", "user_id", "--shards", o.shards * o.nodes, "--as", "bytes")
-        for number in range(len(built), BUILD_LOADS):
-            share = ("--part", f"{number}/{BUILD_LOADS}")
-            self.loads.generate(0, *share)
-            self.loads.load(writers=1, mib=1500, meanwhile=self.cluster.require_running)
-            built.append(self.loads.residue(0, *share))
-            self.state.save()
-            self.cluster.settle()
-            seconds = time.monotonic() - began
-            print(f"Built {number + 1} of {BUILD_LOADS} in {seconds:.0f} s.", file=sys.stderr)
-        self.cluster.stop()
+        self.report.end()
 
     def play(self, kind: str, first: bool) -> None:
         if kind in ("uneven", "killed", "frozen", "slow") or (kind == "usual" and first):
@@ -87,10 +76,48 @@ class Hours:
             case "restarted":
                 self.restart()
                 self.hour(kind)
+            case "worst":
+                self.hour(kind, returning=kind)
             case "steady":
+                if first:
+                    self.replay_month()
+                self.hour(kind, returning=kind)
+            case "recent":
                 for _ in range(24 if first else 0):
-                    self.hour("fast", returning="recent", writers=1)
-                self.hour(kind, returning="recent")
+                    self.hour("fast", returning=kind, writers=1)
+                self.hour(kind, returning=kind)
+            case "busy":
+                self.hour(kind, returning="worst")
+            case "pinned":
+                self.read_pinned()
+
+    def replay_month(self) -> None:
+        """These loads add no string. If one did, the next hour's codes would fail their check."""
+        for hours in itertools.pairwise(HOURS_AGO):
+            earlier = ("--returning", "steady", "--returned-earlier", *map(str, hours))
+            self.loads.generate(self.state.hours + 1, *earlier)
+            self.loads.load_alone(self.loads.inputs())
+
+    def read_pinned(self) -> None:
+        """The keys of a call are too few for their reads to be joined."""
+        chance = random.Random(self.state.hours + len(self.report.outcomes.get("decode", [])))
+        keys = KEYS_A_NODE * self.options.nodes
+        codes = [
+            "".join(f"{chance.randint(1, self.loads.strings)}\n" for _ in range(keys))
+            for _ in range(PINNED_CALLS)
+        ]
+        lines = codes
+        for command in ("decode", "encode"):
+            self.cluster.stop()
+            self.cluster.start()
+            self.cluster.settle()
+            began, before = time.monotonic(), self.cluster.usage()
+            words = (self.options.permacode, command, "user_id", "-", "--out", "-", "--local")
+            lines = [run(*words, stdin=each) for each in lines]
+            outcome = Outcome(time.monotonic() - began)
+            self.report.add(command, outcome, self.cluster.usage(before), PINNED_CALLS * keys)
+        if lines != codes:
+            raise Failed("A code's string was encoded as another code.")
 
     def restart(self) -> None:
         self.cluster.stop()
@@ -123,8 +150,14 @@ class Hours:
                 due = None
 
         meanwhile = fail_once_busy if fault else self.cluster.require_running
-        outcome = self.loads.load(writers or self.options.writers, 256, meanwhile)
-        used = self.cluster.usage(before)
+        with contextlib.ExitStack() as beside:
+            if kind == "busy":
+                log = self.loads.work / "verify"
+                beside.callback(Process([self.options.permacode, "verify", "user_id"], log, log).end)
+                wait_for("verify to read", lambda: self.cluster.usage(before)[0].reads > 8, 60)
+                before = self.cluster.usage()
+            outcome = self.loads.load(writers or self.options.writers, meanwhile)
+            used = self.cluster.usage(before)
         self.cluster.cap_disks(False)
         tally(self.loads.residue(number, *traffic))
         self.state.hours = number

@@ -37,9 +37,9 @@ class Loads:
         real = FIRST_STRINGS + options.days * STRINGS_A_DAY
         self.strings = real // MACHINES * options.nodes // options.shrink
 
-    def bench(self, command: str, hour: int, *more: object) -> str:
+    def bench(self, command: str, hour: int, *more: object, files: int = FILES) -> str:
         scale = self.options.nodes / MACHINES / self.options.shrink
-        data = ("--workload", "mixed", "--dictionary", self.strings, "--files", FILES)
+        data = ("--workload", "mixed", "--dictionary", self.strings, "--files", files)
         return run(BENCH, command, *data, "--scale", scale, "--hour", hour, *more)
 
     def generate(self, hour: int, *more: str) -> str:
@@ -53,7 +53,15 @@ class Loads:
     def clear(self) -> None:
         shutil.rmtree(self.work, ignore_errors=True)
 
-    def load(self, writers: int, mib: int, meanwhile: Callable[[], None]) -> Outcome:
+    def inputs(self) -> list[Path]:
+        return sorted((self.work / "in").iterdir())
+
+    def load_alone(self, files: list[Path], *more: object) -> None:
+        """With one writer, and untimed."""
+        limits = ("--memory", "1500m", "--timeout", self.options.timeout)
+        run(self.options.permacode, "load", "user_id", *files, *limits, *more)
+
+    def load(self, writers: int, meanwhile: Callable[[], None]) -> Outcome:
         """Loads what was generated."""
         o, name = self.options, f"load-{time.time_ns()}"
         logs = [(self.work / f"{part}.json", self.work / f"{part}.err") for part in range(writers)]
@@ -65,7 +73,7 @@ class Loads:
                     *(two_cores(part) if writers > 1 else []),
                     *(o.permacode, "load", "user_id", self.work / "in", "--id", name),
                     *("--part", f"{part}/{writers}", "--split", "--out", self.work / "codes"),
-                    *("--codes-only", "--memory", f"{mib}m", "--timeout", o.timeout, "--json"),
+                    *("--codes-only", "--memory", "256m", "--timeout", o.timeout, "--json"),
                 ]
                 parts.append(Process(words, *logs[part]))
                 running.callback(parts[-1].end)

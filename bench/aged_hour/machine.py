@@ -150,6 +150,9 @@ class Machine:
         run("sync", "-f", self.folder)
         (self.memory / "memory.force_empty").write_text("1")
 
+    def index_bytes(self) -> int:
+        return sum(file.stat().st_size for file in self.folder.glob("node/data/*.index"))
+
     def usage(self) -> Usage:
         disk = list(map(int, Path(f"/sys/dev/block/{self.device}/stat").read_text().split()))
         ticks = 0

@@ -18,10 +18,11 @@ class Report:
         self.shrink = shrink
         self.outcomes: dict[str, list[Outcome]] = {}
 
-    def begin(self, strings: int, hours: int, stored_bytes: float) -> None:
+    def begin(self, strings: int, hours: int, stored_bytes: float, index_bytes: float) -> None:
         print(
             f"{strings:,} strings and {hours} hours. At full size, that is"
-            f" {stored_bytes * self.shrink / 1e9:.1f} GB a node."
+            f" {stored_bytes * self.shrink / 1e9:.1f} GB a node,"
+            f" of which {index_bytes * self.shrink / 1e9:.1f} are index files."
             f" Operations and MB are a node's at full size too: times {self.shrink}.\n{HEADING}"
         )
 
@@ -41,10 +42,10 @@ class Report:
             f"{sum(u.reads for u in used) / strings:7.3f}" if strings else "",
         )
 
-    def end(self, kinds: list[str]) -> None:
+    def end(self) -> None:
         summary = []
-        for kind in dict.fromkeys(kinds):
-            seconds = [outcome.seconds for outcome in self.outcomes[kind]]
-            strikes = max(outcome.strikes for outcome in self.outcomes[kind])
+        for kind, outcomes in self.outcomes.items():
+            seconds = [outcome.seconds for outcome in outcomes]
+            strikes = max(outcome.strikes for outcome in outcomes)
             summary.append(f"{kind} {statistics.median(seconds):.1f}/{max(seconds):.1f}/{strikes}")
         print(f"Median s/worst s/most strikes: {', '.join(summary)}. Every code was right.")

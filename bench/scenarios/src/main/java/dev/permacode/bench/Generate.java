@@ -1,5 +1,7 @@
 package dev.permacode.bench;
 
+import dev.permacode.bench.data.Input;
+import dev.permacode.bench.data.Rows;
 import dev.permacode.bench.data.Traffic;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,16 +22,28 @@ final class Generate implements Callable<Integer> {
   @Option(names = "--count", description = "Print how many distinct ids are new and returning.")
   private boolean count;
 
+  @Option(
+      names = "--returned-earlier",
+      arity = "2",
+      paramLabel = "HOURS",
+      description =
+          "In place of a steady hour: the ids that came back from so many hours before it, until so many.")
+  private int[] hoursAgo = {};
+
   @Spec private CommandSpec spec = CommandSpec.create();
 
   @Mixin private HourOptions options = new HourOptions();
 
   @Override
   public Integer call() throws IOException {
-    options.in(out).write(options.traffic(), options.share);
+    Traffic traffic = options.traffic();
+    Traffic.Arrivals hour = traffic.numberedHour(options.baseSize(), options.hour, options.rival);
+    Rows rows =
+        hoursAgo.length == 0
+            ? hour.rows()
+            : traffic.returnedEarlier(hour.firstId(), hoursAgo[0], hoursAgo[1]);
+    new Input(rows, options.format, out).write(traffic, options.share);
     if (count) {
-      Traffic.Arrivals hour =
-          options.traffic().numberedHour(options.baseSize(), options.hour, options.rival);
       long fresh = hour.rows().idLimit() - hour.firstId();
       long all = LongStream.range(0, hour.rows().count()).map(hour.unshuffled()).distinct().count();
       spec.commandLine().getOut().printf("{\"new\":%d,\"returning\":%d}%n", fresh, all - fresh);

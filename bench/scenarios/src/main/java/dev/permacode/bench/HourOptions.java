@@ -46,7 +46,7 @@ final class HourOptions {
 
   @Option(
       names = "--returning",
-      description = "When the returning ids first appeared: any (the default), recent or none.")
+      description = "Where returning ids come from: ${COMPLETION-CANDIDATES}. Default: any.")
   private Returning returning = Returning.ANY;
 
   Traffic traffic() {

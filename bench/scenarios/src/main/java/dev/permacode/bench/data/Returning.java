@@ -2,12 +2,19 @@ package dev.permacode.bench.data;
 
 import java.util.Locale;
 
-/** When an hour's returning ids first appeared. */
+/** Where an hour's returning ids come from. */
 public enum Returning {
-  /** At any time alike. */
+  /** All of history alike. The larger the dictionary, the more of them are distinct. */
   ANY,
-  /** 60% of the distinct ones in the last day, 25% in the last month, and 15% at any time. */
+  /**
+   * As many, of which 60% first appeared in the last day, 25% in the last month, and 15% at any
+   * time.
+   */
   RECENT,
+  /** The standard hour's 20 million distinct ones, from all of history alike. */
+  WORST,
+  /** As many, of which 60% were seen in the last day, 25% in the month before, and 15% ever. */
+  STEADY,
   /** There are none: their rows repeat the hour's new ids. */
   NONE;
 

@@ -78,7 +78,7 @@ public record Traffic(Workload workload, long seed, double scale, int files, Ret
       return new Arrivals(Rows.even(rows, files, knownIds, idOfRow), knownIds, id -> id, idOfRow);
     }
     Permutation shuffle = new Permutation(rows, Permutation.random(key, 0));
-    LongUnaryOperator returningId = returningIds(knownIds, key);
+    LongUnaryOperator returningId = returningIds(knownIds, key, hotEnd);
     long repeatKey = Permutation.random(key, 2);
     LongUnaryOperator idOfSlot =
         slot -> {
@@ -104,7 +104,45 @@ public record Traffic(Workload workload, long seed, double scale, int files, Ret
         idOfSlot);
   }
 
-  private LongUnaryOperator returningIds(long knownIds, long key) {
+  /** The ids that came back in earlier hours, from so many hours ago until so many. */
+  public Rows returnedEarlier(long knownIds, int fromHoursAgo, int toHoursAgo) {
+    long each = returnersAnHour();
+    return Rows.even(
+        (fromHoursAgo - toHoursAgo) * each,
+        files,
+        knownIds,
+        row ->
+            returner(
+                Math.max(1, knownIds - (fromHoursAgo - row / each) * newIdsAnHour()), row % each));
+  }
+
+  private long returnersAnHour() {
+    return scaled(20e6, scale);
+  }
+
+  /**
+   * One of an hour's distinct returning ids. An id that was seen may itself have been returning.
+   */
+  private long returner(long knownIds, long number) {
+    long random = Permutation.random(Permutation.random(~seed, knownIds), number);
+    int percent = Math.floorMod(random, 100);
+    long when = Permutation.random(random, 0);
+    long hoursAgo = percent < 60 ? 1 + Math.floorMod(when, 24) : 25 + Math.floorMod(when, 29 * 24);
+    long knownThen = knownIds - hoursAgo * newIdsAnHour();
+    if (returning != Returning.STEADY || percent >= 85 || knownThen < 1) {
+      return Math.unsignedMultiplyHigh(random, knownIds);
+    }
+    long seen = Math.unsignedMultiplyHigh(random, newIdsAnHour() + returnersAnHour());
+    return seen < newIdsAnHour() ? knownThen + seen : returner(knownThen, seen - newIdsAnHour());
+  }
+
+  private LongUnaryOperator returningIds(long knownIds, long key, long firstSlot) {
+    if (returning == Returning.WORST || returning == Returning.STEADY) {
+      long distinct = returnersAnHour();
+      Zipf repeats = new Zipf(distinct, Permutation.random(key, 1));
+      return slot ->
+          returner(knownIds, slot - firstSlot < distinct ? slot - firstSlot : repeats.draw(slot));
+    }
     LongUnaryOperator skewed = new Zipf(knownIds, Permutation.random(key, 1))::draw;
     return returning == Returning.RECENT
         ? skewed.andThen(id -> recentId(knownIds, Permutation.random(~key, id)))

@@ -1,12 +1,21 @@
 package dev.permacode.storage;
 
 import dev.permacode.storage.cache.Ranges;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 
 /** The order in which a cache is best filled. */
 public final class WarmingOrder {
+  /** A merged slab may span months, so it is ranked in pieces: up to so many for a shard. */
+  private static final int PIECES = 512;
+
+  private static final int LEAST_PIECE_BYTES = 32 << 10;
+
+  /** Its age is the share of its shard's bytes that are newer. */
+  private record Piece(Slab slab, long offset, long length, double age) {}
+
   private WarmingOrder() {}
 
   /**
@@ -16,18 +25,30 @@ public final class WarmingOrder {
   public static Ranges of(Collection<ShardHolding> shards) {
     Ranges ranges = new Ranges();
     shards.forEach(shard -> shard.index.runs().forEach(run -> run.wantAll(ranges)));
-    List<Slab> slabs =
-        shards.stream()
-            .flatMap(shard -> shard.chain().links().stream())
-            .map(Link::slab)
-            .filter(slab -> !slab.isDamaged())
-            .sorted(Comparator.comparingLong((Slab slab) -> slab.file().modified()).reversed())
-            .toList();
-    for (Slab slab : slabs) {
-      SlabHeader header = slab.header();
-      slab.want(ranges, header.contentsOffset(), header.length() - header.contentsOffset());
+    List<Piece> pieces = new ArrayList<>();
+    for (ShardHolding shard : shards) {
+      List<Slab> slabs =
+          shard.chain().links().stream().map(Link::slab).filter(it -> !it.isDamaged()).toList();
+      for (Slab slab : slabs) {
+        SlabHeader header = slab.header();
+        slab.want(ranges, header.contentsOffset(), header.length() - header.contentsOffset());
+      }
+      cut(slabs, pieces);
     }
-    slabs.forEach(slab -> slab.want(ranges, 0, slab.header().length()));
+    pieces.sort(Comparator.comparingDouble(Piece::age));
+    pieces.forEach(piece -> piece.slab.want(ranges, piece.offset, piece.length));
     return ranges;
+  }
+
+  private static void cut(List<Slab> slabs, List<Piece> into) {
+    long total = slabs.stream().mapToLong(slab -> slab.header().contentsOffset()).sum();
+    long newer = 0;
+    for (Slab slab : slabs.reversed()) {
+      for (long end = slab.header().contentsOffset(), length; end > 0; end -= length) {
+        length = Math.min(end, Math.max(LEAST_PIECE_BYTES, total / PIECES));
+        into.add(new Piece(slab, end - length, length, (double) newer / (double) total));
+        newer += length;
+      }
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.permacode.storage.cache;
 
+import java.util.function.Consumer;
+import java.util.ArrayList;
 import static dev.permacode.core.env.Memory.PAGE_BYTES;
 
 import dev.permacode.core.env.Disk;
@@ -24,7 +26,10 @@ public final class Cache {
 
   private static final int PAGES_PER_FILL = 8192;
 
-  final PageTable pages;
+  /** A step's pages are on the heap for a moment. */
+private static final int MOST_PAGES_IN_A_STEP = 512;
+
+final PageTable pages; private final LaterReads later = new LaterReads();
   private final Disk disk;
   private final DiskQueue queue;
   private final AtomicLong files = new AtomicLong();
@@ -64,7 +69,7 @@ public final class Cache {
 
   /**
    * Brings the ranges into the cache, in as little of the disk's time as it can, and clears the
-   * list. What can't be read is left out, for the reader to find.
+   * list. They should be read in the order given, since of many only the first are brought at once. What can't be read is left out, for the reader to find.
    */
   public void fetch(Ranges ranges, Priority priority) {
     boolean forLookups = priority == Priority.LOAD;
@@ -80,12 +85,46 @@ public final class Cache {
       }
     }
     ranges.clear();
-    if (plan != null) {
-      // More would push each other out before they were used.
-      int most =
-          forLookups ? pages.share(Tier.ASKED) + pages.room(Tier.KEPT) : pages.share(Tier.SPARE);
-      read(plan, most, tier, priority);
+    if (plan == null) { return; }
+    List<PageRead> reads = plan.reads(queue.bytesPerOperation());
+    // More would push each other out before they were used.
+    int room = forLookups ? pages.room(Tier.KEPT) / 4 : pages.share(tier);
+if (!forLookups || plan.count() <= room) { read(inSteps(reads, room).getFirst(), tier, priority); return; }
+    List<List<PageRead>> steps = inSteps(reads, Math.min(pages.share(tier) / 4, MOST_PAGES_IN_A_STEP));
+    if (steps.size() > 1) { later.add(steps.subList(1, steps.size())); }
+    readStep(steps.getFirst());
+  }
+
+  private static List<List<PageRead>> inSteps(List<PageRead> reads, int pagesInEach) {
+    List<List<PageRead>> steps = new ArrayList<>();
+    for (int from = 0, to = 0; from < reads.size(); from = to) {
+      for (int count = 0; to < reads.size() && count <= pagesInEach; to++) {
+        count += reads.get(to).keys.length;
+      }
+      steps.add(List.copyOf(reads.subList(from, to)));
     }
+    return steps;
+  }
+
+  /** Returns whether a fetch had left this page for later. */
+  boolean readPlanned(long key) {
+    List<PageRead> step = later.take(key);
+    readStep(step);
+    return !step.isEmpty();
+  }
+
+  /** The pages enter together at the end, or other searches' would push out the first of them. */
+  private void readStep(List<PageRead> step) {
+    run(step, read -> read.read(pages, Tier.ASKED), Priority.LOAD);
+    step.forEach(read -> read.admit(Tier.ASKED));
+  }
+
+  private void read(List<PageRead> reads, Tier tier, Priority priority) {
+    run(reads, read -> { read.read(pages, tier); read.admit(tier); }, priority);
+  }
+
+  private void run(List<PageRead> reads, Consumer<PageRead> work, Priority priority) {
+    queue.run(reads.stream().map(it -> new Operation(it.bytes(), () -> work.accept(it))).toList(), priority);
   }
 
   /**
@@ -93,40 +132,32 @@ public final class Cache {
    * That stays until the next call, whatever else is read. For one thread at a time.
    */
   public void keep(Ranges ranges, BooleanSupplier mayGoOn) {
-    int kept = pages.share(Tier.KEPT);
+    Ranges fitting = ranges.first(pages.share(Tier.KEPT));
     BitSet frames = new BitSet();
-    ranges.forPages(0, kept, (_, key) -> frames.set(pages.find(key)));
+    fitting.forPages(0, Long.MAX_VALUE, (_, key) -> frames.set(pages.find(key)));
     pages.keepOnly(frames);
-    fill(ranges, 0, kept, Tier.KEPT, mayGoOn);
-    fill(ranges, kept, kept + pages.share(Tier.ASKED), Tier.ASKED, mayGoOn);
+    fill(fitting, Tier.KEPT, mayGoOn);
   }
 
-  /** Reads ranges, in the order given, into memory that nothing else wants. */
+  /** Reads the first of the ranges into memory that nothing else wants. */
   public void fillUnused(Ranges ranges, BooleanSupplier mayGoOn) {
     if (pages.room(Tier.SPARE) > 0) {
-      fill(ranges, 0, pages.capacity(), Tier.SPARE, mayGoOn);
+      fill(ranges.first(pages.room(Tier.ASKED) + pages.share(Tier.SPARE)), Tier.SPARE, mayGoOn);
     }
   }
 
-  private void fill(Ranges ranges, int fromPage, int toPage, Tier tier, BooleanSupplier mayGoOn) {
-    long end = Math.min(toPage, ranges.pages());
-    for (int from = fromPage; from < end && mayGoOn.getAsBoolean(); from += PAGES_PER_FILL) {
+  private void fill(Ranges ranges, Tier tier, BooleanSupplier mayGoOn) {
+    // First, or the reads would push out pages that are wanted further on.
+    ranges.forPages(0, Long.MAX_VALUE, (_, key) -> pages.raise(key, tier));
+    for (long from = 0, end = ranges.pages(); from < end && mayGoOn.getAsBoolean(); from += PAGES_PER_FILL) {
       ReadPlan plan = new ReadPlan();
       int room = pages.room(tier);
-      ranges.forPages(
-          from,
-          Math.min(toPage, from + PAGES_PER_FILL),
+      ranges.forPages(from, from + PAGES_PER_FILL,
           (file, key) -> {
-            if (!pages.raise(key, tier) && plan.count() < room) {
-              plan.add(file, key);
-            }
+            if (!pages.raise(key, tier) && plan.count() < room) { plan.add(file, key); }
           });
-      read(plan, PAGES_PER_FILL, tier, Priority.UPKEEP);
+      read(plan.reads(queue.bytesPerOperation()), tier, Priority.UPKEEP);
     }
-  }
-
-  private void read(ReadPlan plan, int mostPages, Tier tier, Priority priority) {
-    queue.run(plan.reads(queue.bytesPerOperation(), mostPages, tier), priority);
   }
 
   /**

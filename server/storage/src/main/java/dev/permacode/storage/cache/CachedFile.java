@@ -85,7 +85,7 @@ public final class CachedFile implements Disk.File {
   private void read(
       long position, byte[] into, int offset, int length, Priority priority, Tier tier) {
     if (position < 0 || position > size - length) {
-      throw PermacodeException.damaged("A file is cut short.");
+      throw cutShort();
     }
     for (int done = 0, step; done < length; done += step) {
       long at = position + done;
@@ -100,6 +100,8 @@ public final class CachedFile implements Disk.File {
   private int readMissing(
       long position, byte[] into, int offset, int length, Priority priority, Tier tier) {
     long first = keyAt(position);
+    int inFirst = Math.min(length, PAGE_BYTES - inPage(position));
+    if (tier == Tier.ASKED && cache.readPlanned(first) && pages.copy(first, inPage(position), into, offset, inFirst)) { return inFirst; }
     long lastWanted = keyAt(position + length - 1);
     long ahead = tier == Tier.ASKED ? cachedPagesBefore(first) : 0;
     long limit = Math.min(keyAt(size - 1), Math.max(lastWanted, first + ahead));
@@ -128,6 +130,10 @@ public final class CachedFile implements Disk.File {
     return count < SEQUENTIAL_PAGES ? 0 : count;
   }
 
+  private byte[] newArrayFor(long firstPage, long endPage) {
+    return new byte[(int) (Math.min(size, positionOf(endPage)) - positionOf(firstPage))];
+  }
+
   private long endOfMissing(long first, long limit) {
     long end = first + 1;
     while (end < limit && !pages.contains(end)) {
@@ -136,50 +142,23 @@ public final class CachedFile implements Disk.File {
     return end;
   }
 
-  private byte[] newArrayFor(long firstPage, long endPage) {
-    return new byte[(int) (Math.min(size, positionOf(endPage)) - positionOf(firstPage))];
+  boolean isSynced() { return unsyncedName == null; }
+
+  /** From the disk, with no wait for a turn. The file's last page may be short. */
+  byte[] readPages(long firstKey, long endKey) {
+    long end = Math.min(size, positionOf(endKey));
+    if (end <= positionOf(endKey - 1)) { throw cutShort(); }
+    byte[] bytes = new byte[(int) (end - positionOf(firstKey))];
+    stored.read(positionOf(firstKey), bytes, 0, bytes.length);
+    return bytes;
   }
 
-  /**
-   * Reads those of the pages, given in rising order, that are still missing, and the gaps between
-   * them. Whoever next reads a page that fails here learns why.
-   */
-  void load(long[] keys, Tier tier) {
-    long[] missing =
-        Arrays.stream(keys)
-            .filter(key -> positionOf(key) < size && !pages.use(key, tier))
-            .toArray();
-    if (missing.length == 0 || unsyncedName != null) {
-      return;
-    }
-    long first = missing[0];
-    byte[] bytes = newArrayFor(first, missing[missing.length - 1] + 1);
-    try {
-      stored.read(positionOf(first), bytes, 0, bytes.length);
-    } catch (PermacodeException leftForTheReader) {
-      return;
-    }
-    if (missing.length == Math.ceilDiv(bytes.length, PAGE_BYTES)) {
-      pages.put(first, bytes, 0, bytes.length, tier);
-    } else {
-      admitWithGaps(missing, bytes, tier);
-    }
-    if (closed) {
-      forget(positionOf(first), bytes.length);
-    }
-  }
+  private static PermacodeException cutShort() { return PermacodeException.damaged("A file is cut short."); }
 
-  /** The gaps are worth their copying only while they push nothing out. */
-  private void admitWithGaps(long[] wanted, byte[] bytes, Tier tier) {
-    if (pages.room(Tier.ASKED) > ReadPlan.MAX_PAGES) {
-      pages.put(wanted[0], bytes, 0, bytes.length, Tier.SPARE);
-    }
-    for (long key : wanted) {
-      int at = (int) (key - wanted[0]) * PAGE_BYTES;
-      if (!pages.raise(key, tier)) {
-        pages.put(key, bytes, at, Math.min(PAGE_BYTES, bytes.length - at), tier);
-      }
-    }
+  /** Puts consecutive pages in the cache. */
+  void admit(long key, byte[] from, int offset, int length, Tier tier) {
+    pages.put(key, from, offset, length, tier);
+    if (closed) { forget(positionOf(key), length); }
   }
 
   /** For bytes that have failed their checksum, or that a check must take from the disk. */
@@ -214,13 +193,13 @@ public final class CachedFile implements Disk.File {
       System.arraycopy(from, offset, page.bytes, inPage(position), length);
       page.filled += length;
       if (page.filled == PAGE_BYTES) {
-        admit(keyAt(position), page);
+        admitBegun(keyAt(position), page);
         partial.remove(keyAt(position));
       }
     }
   }
 
-  private void admit(long key, PartialPage page) {
+  private void admitBegun(long key, PartialPage page) {
     pages.put(key, page.bytes, 0, page.filled, Tier.SPARE);
   }
 
@@ -230,7 +209,7 @@ public final class CachedFile implements Disk.File {
     use(cache.disk().openBulk(Objects.requireNonNull(unsyncedName)), false)
         .forEach(Disk.File::close);
     synchronized (this) {
-      partial.forEach(this::admit);
+      partial.forEach(this::admitBegun);
       partial.clear();
     }
     unsyncedName = null;

@@ -11,7 +11,10 @@ final class EvictionOrder {
   /** Bounds the wait of other threads, when all of a large cache is in use. */
   private static final int MOST_SECOND_CHANCES = 4096;
 
-  private static final Tier[] TIERS = Tier.values();
+  /** With fewer for lookups, each step of a fetch would be one read. */
+private static final int USEFUL_PAGES = 3 * ReadPlan.MAX_PAGES;
+
+private static final Tier[] TIERS = Tier.values();
 
   private final int capacity;
 
@@ -49,8 +52,8 @@ final class EvictionOrder {
   /** What a tier keeps however much the others want. */
   int share(Tier tier) {
     return switch (tier) {
-      case SPARE -> capacity / 16;
-      case ASKED -> capacity / 8;
+      case SPARE -> Math.clamp(USEFUL_PAGES / 2, capacity / 64, capacity / 16);
+      case ASKED -> Math.clamp(USEFUL_PAGES, capacity / 32, capacity / 8);
       case KEPT -> capacity - share(Tier.SPARE) - share(Tier.ASKED);
     };
   }

@@ -1,5 +1,9 @@
 package dev.permacode.storage.cache;
 
+import static dev.permacode.core.env.Memory.PAGE_BYTES;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.BitSet;
 import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
@@ -54,6 +58,29 @@ public final class Ranges {
   /** How many pages the ranges touch, counting repeats. */
   long pages() {
     return IntStream.range(0, count).mapToLong(i -> lastKey(i) + 1 - firstKey(i)).sum();
+  }
+
+  /** The first so many distinct pages, as ranges in the order of their files and places. */
+  Ranges first(int pages) {
+    Map<CachedFile, BitSet> chosen = new LinkedHashMap<>();
+    for (int i = 0, room = pages; i < count && room > 0; i++) {
+      BitSet inFile = chosen.computeIfAbsent(files[i], _ -> new BitSet());
+      long base = files[i].keyAt(0);
+      for (long key = firstKey(i), last = lastKey(i); key <= last && room > 0; key++) {
+        room -= inFile.get((int) (key - base)) ? 0 : 1;
+        inFile.set((int) (key - base));
+      }
+    }
+    Ranges sorted = new Ranges();
+    chosen.forEach(sorted::addPages);
+    return sorted;
+  }
+
+  private void addPages(CachedFile file, BitSet pages) {
+    for (int from, to = 0; (from = pages.nextSetBit(to)) >= 0; ) {
+      to = Math.min(pages.nextClearBit(from), from + Integer.MAX_VALUE / PAGE_BYTES);
+      add(file, (long) from * PAGE_BYTES, (to - from) * PAGE_BYTES);
+    }
   }
 
   /** Shows the keys of those pages {@code from} to {@code to}. */

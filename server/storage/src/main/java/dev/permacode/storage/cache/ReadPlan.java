@@ -2,13 +2,13 @@ package dev.permacode.storage.cache;
 
 import static dev.permacode.core.env.Memory.PAGE_BYTES;
 
-import dev.permacode.storage.cache.DiskQueue.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Turns missing pages into the reads that the disk ends soonest. Reading across a gap saves an
@@ -40,54 +40,68 @@ final class ReadPlan {
     return count;
   }
 
-  /** Plans for the first {@code mostPages} of the pages. */
-  List<Operation> reads(int bytesPerOperation, int mostPages, Tier tier) {
-    long[] pages = distinctKeys(mostPages);
-    int widestGap = widestGapToClose(pages, bytesPerOperation);
-    List<Operation> reads = new ArrayList<>();
-    for (int from = 0, to = 1; from < pages.length; from = to++) {
-      while (to < pages.length
-          && pages[to] - pages[to - 1] - 1 <= widestGap
-          && pages[to] - pages[from] < MAX_PAGES) {
-        to++;
+  /** In the order in which their pages were first added. */
+  List<PageRead> reads(int bytesPerOperation) {
+    long[] pages = distinctKeys();
+    int[] otherEnds = join(pages, bytesPerOperation);
+    int[] firsts = new int[pages.length];
+    for (int first = 0; first < pages.length; first = otherEnds[first] + 1) {
+      Arrays.fill(firsts, first, otherEnds[first] + 1, first);
+    }
+    List<PageRead> reads = new ArrayList<>();
+    boolean[] listed = new boolean[pages.length];
+    for (int i = 0; i < count; i++) {
+      int first = firsts[Arrays.binarySearch(pages, keys[i])];
+      if (!listed[first]) {
+        listed[first] = true;
+        CachedFile file = Objects.requireNonNull(filesByFirstKey.floorEntry(keys[i])).getValue();
+        reads.add(new PageRead(file, Arrays.copyOfRange(pages, first, otherEnds[first] + 1)));
       }
-      long[] wanted = Arrays.copyOfRange(pages, from, to);
-      CachedFile file = Objects.requireNonNull(filesByFirstKey.floorEntry(pages[from])).getValue();
-      int bytes = (int) (pages[to - 1] + 1 - pages[from]) * PAGE_BYTES;
-      reads.add(new Operation(bytes, () -> file.load(wanted, tier)));
     }
     return reads;
   }
 
-  private long[] distinctKeys(int most) {
-    Arrays.sort(keys, 0, count);
+  private long[] distinctKeys() {
+    long[] sorted = Arrays.copyOf(keys, count);
+    Arrays.sort(sorted);
     int kept = 0;
-    for (int i = 0; i < count && kept < most; i++) {
-      if (kept == 0 || keys[i] != keys[kept - 1]) {
-        keys[kept++] = keys[i];
+    for (long key : sorted) {
+      if (kept == 0 || key != sorted[kept - 1]) {
+        sorted[kept++] = key;
       }
     }
-    count = kept;
-    return Arrays.copyOf(keys, kept);
+    return Arrays.copyOf(sorted, kept);
   }
 
-  /** In pages. The disk's time is that of the operations or of the bytes, whichever is longer. */
-  private static int widestGapToClose(long[] pages, int bytesPerOperation) {
-    long[] gaps = new long[MAX_PAGES];
-    for (int i = 1; i < pages.length; i++) {
-      gaps[(int) Math.min(MAX_PAGES - 1, pages[i] - pages[i - 1] - 1)]++;
+  /**
+   * Gives the index of each read's last page at that of its first, and the reverse. The disk's time
+   * is that of the operations or of the bytes, whichever is longer.
+   */
+  private static int[] join(long[] pages, int bytesPerOperation) {
+    int[] otherEnds = IntStream.range(0, pages.length).toArray();
+    long spareBytes = (long) pages.length * (bytesPerOperation - PAGE_BYTES);
+    for (long gapAndPage : gapsInOrder(pages)) {
+      long gapBytes = (gapAndPage >>> Integer.SIZE) * PAGE_BYTES;
+      if (gapBytes > Math.max(0, spareBytes)) {
+        break;
+      }
+      int first = otherEnds[(int) gapAndPage - 1];
+      int last = otherEnds[(int) gapAndPage];
+      if (pages[last] - pages[first] < MAX_PAGES) {
+        otherEnds[first] = last;
+        otherEnds[last] = first;
+        spareBytes -= gapBytes + bytesPerOperation;
+      }
     }
-    long operations = pages.length;
-    long bytes = operations * PAGE_BYTES;
-    long leastTime = Long.MAX_VALUE;
-    int best = 0;
-    for (int gap = 0; gap < MAX_PAGES - 1; gap++) {
-      operations -= gaps[gap];
-      bytes += gaps[gap] * gap * PAGE_BYTES;
-      long time = Math.max(operations * bytesPerOperation, bytes);
-      best = time < leastTime ? gap : best;
-      leastTime = Math.min(time, leastTime);
-    }
-    return best;
+    return otherEnds;
+  }
+
+  /** Each gap that a read could cross, in pages, above the index of the page after it. */
+  private static long[] gapsInOrder(long[] pages) {
+    return IntStream.range(1, pages.length)
+        .filter(i -> pages[i] - pages[i - 1] < MAX_PAGES)
+        .mapToLong(i -> (pages[i] - pages[i - 1] - 1) << Integer.SIZE | i)
+        .sorted()
+        .toArray();
   }
 }

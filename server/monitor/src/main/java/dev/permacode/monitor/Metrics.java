@@ -87,6 +87,10 @@ final class Metrics {
         one(node.cache().reads()));
     page.counter(
         "permacode_disk_read_bytes", "The size of those reads.", one(node.cache().bytesRead()));
+    page.counter(
+        "permacode_cache_pair_hits",
+        "Strings that loads found among the cached pairs.",
+        one(node.cache().pairHits()));
   }
 
   private void addCluster(ClusterStatus cluster) {

@@ -35,7 +35,7 @@ class MetricsTest {
             new ReplicaService.Stock(
                 75, List.of(), 1 << 30, Optional.of(Instant.ofEpochSecond(7)), ""),
             1L << 40,
-            new Cache.Usage(1 << 30, 1 << 20, 5, 1 << 16),
+            new Cache.Usage(1 << 30, 1 << 20, 5, 1 << 16, 7),
             List.of(
                 new Meter.Reading(
                     "Encode", new long[] {1, 2, 0, 0, 0, 0, 4}, Duration.ofSeconds(12), 3)),

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Every search that a request makes, in one dictionary's shards. Reusable; not thread-safe. */
 public final class Finder {
 
-  private static final int LEAST_BATCH = 64;
+  /** The reads for so many keys are planned together. */
+private static final int BATCH_FROM_DISK = 1 << 16;
 
   /** So many keys stay in the processor's cache from run to run. */
   private static final int BATCH_IN_MEMORY = 8192;
@@ -26,7 +27,7 @@ public final class Finder {
   private final Lookup first;
   private @Nullable Lookup second;
 
-  /** So many keys' pages stay in the cache from their fetching until their use. */
+  
   private final int batch;
 
   /** The strings {@code from} to {@code to}, which are all of this shard. */
@@ -111,8 +112,7 @@ public final class Finder {
     this.indexes = holdings.indexes();
     this.secondHash = secondHash;
     this.first = new Lookup(holdings, hash, Run.Copy.FIRST);
-    int most = indexes.hasOutgrownCache() ? Integer.MAX_VALUE : BATCH_IN_MEMORY;
-    this.batch = Math.clamp(holdings.cache().batchPages(), LEAST_BATCH, most);
+    this.batch = indexes.hasOutgrownCache() ? BATCH_FROM_DISK : BATCH_IN_MEMORY;
   }
 
   /**
@@ -120,14 +120,17 @@ public final class Finder {
    * doesn't find (R4). They may come in any order, but segment order is the fastest.
    */
   public Found findNew(int shard, Chain chain, long size, OpenBlock strings, long[] hashes) {
-    long[] codes = find(List.of(new Part(shard, chain, 0, hashes.length)), size, strings, hashes);
+    // Taken first, so that it is closed if anything casts doubt on the search.
+RecentStrings recent = holdings.recent();
+List<Part> all = List.of(new Part(shard, chain, 0, hashes.length));
+long[] codes = find(all, size, strings, hashes, into -> recent.find(strings, hashes, into));
     SecondSearch search = new SecondSearch(holdings.spec(), holdings.shard(shard), chain, size);
     Found found = new Found(codes, new long[codes.length], new Checked(size, search.count()));
     Misses misses = new Misses(secondHash, strings, hashes, found.misses);
     // Before the search: a key that changes in the list after this has no term, or the wrong one.
     noteTerms(found, misses);
     confirm(search, new Part(shard, chain, 0, found.missCount), size, misses);
-    return found;
+    recent.add(shard, chain, strings, hashes, codes); return found;
   }
 
   private void noteTerms(Found found, Misses misses) {
@@ -141,10 +144,11 @@ public final class Finder {
    * The codes alone, for many shards at once, so that their waits overlap. A hit is its own proof.
    * A miss counts only once {@link #confirmMisses} has looked again.
    */
-  public long[] find(List<Part> parts, long size, OpenBlock strings, long[] hashes) {
-    return indexes.reading(
+  public long[] find(List<Part> parts, long size, OpenBlock strings, long[] hashes) { return find(parts, size, strings, hashes, _ -> false); }
+
+private long[] find(List<Part> parts, long size, OpenBlock strings, long[] hashes, FirstSearch.Known known) { return indexes.reading(
         () -> {
-          FirstSearch search = new FirstSearch(first, size, strings, hashes);
+          FirstSearch search = new FirstSearch(first, size, strings, hashes, known);
           List<FirstSearch.Part> together = new ArrayList<>();
           int room = batch;
           for (Part part : parts) {

@@ -25,20 +25,23 @@ final class FirstSearch {
   /** The strings {@code from} to {@code to}, which are all of this shard. */
   record Part(ShardIndex.View view, int from, int to) {}
 
-  private final Lookup lookup;
+  /** Fills in the codes that need no search, and returns whether there may be any. */
+interface Known { boolean fill(long[] codes); }
+
+private final Lookup lookup;
   private final long size;
   private final OpenBlock strings;
   private final long[] hashes;
   private final long[] codes;
-  private boolean someDiffered;
+  private final boolean someKnown; private boolean someDiffered;
 
   /** Among the codes up to {@code size}. */
-  FirstSearch(Lookup lookup, long size, OpenBlock strings, long[] hashes) {
+  FirstSearch(Lookup lookup, long size, OpenBlock strings, long[] hashes, Known known) {
     this.lookup = lookup;
     this.size = size;
     this.strings = strings;
     this.hashes = hashes;
-    this.codes = new long[hashes.length];
+    this.codes = new long[hashes.length]; this.someKnown = known.fill(codes);
   }
 
   long[] codes() {
@@ -52,7 +55,7 @@ final class FirstSearch {
     for (int i = 0; i < counts.length; i++) {
       Part part = parts.get(i);
       counts[i] = part.view.ranks().countThrough(size);
-      lookup.want(hashes, part.from, part.to);
+      if (someKnown) { wantThoseWith(Codes.NONE, part); } else { lookup.want(hashes, part.from, part.to); }
       starts[i + 1] = lookup.wanted.count();
     }
     someDiffered = false;
@@ -60,8 +63,7 @@ final class FirstSearch {
     if (someDiffered) {
       lookup.clear();
       for (int i = 0; i < counts.length; i++) {
-        int[] keys = stillMatched(parts.get(i));
-        lookup.want(hashes, keys, 0, keys.length);
+        wantThoseWith(MATCHED, parts.get(i));
         starts[i + 1] = lookup.wanted.count();
       }
       searchRuns(parts, counts, starts, false);
@@ -71,14 +73,14 @@ final class FirstSearch {
     }
   }
 
-  private int[] stillMatched(Part part) {
+  private void wantThoseWith(long code, Part part) {
     IntStream.Builder keys = IntStream.builder();
     for (int key = part.from; key < part.to; key++) {
-      if (codes[key] == MATCHED) {
+      if (codes[key] == code) {
         keys.add(key);
       }
     }
-    return keys.build().toArray();
+    int[] chosen = keys.build().toArray(); lookup.want(hashes, chosen, 0, chosen.length);
   }
 
   /** Part i has the wanted from {@code starts[i]} on. */

@@ -120,6 +120,9 @@ public interface Holdings extends AutoCloseable {
    */
   void noteErased(int[] shards, long[] positions);
 
+  /** Clears the cache of what searches have found, when there is reason to doubt them. */
+  void forgetRecent();
+
   Erased erased();
 
   /**

@@ -68,6 +68,8 @@ final class PackHoldings implements Holdings {
   private volatile Map<Integer, ShardHolding> shards = Map.of();
 
   private volatile Erased erased = Erased.NONE;
+  private volatile RecentStrings recent;
+  private boolean closed;
 
   private record Retired(PackFile file, long number, Deadline linger) {}
 
@@ -90,6 +92,7 @@ final class PackHoldings implements Holdings {
     this.spec = spec;
     this.hash = spec.hash();
     this.secondHash = spec.hash();
+    this.recent = new RecentStrings(cache.pairs(), erased);
     this.indexes = new Indexes(scheduler, this);
     this.indexUpkeep = new IndexUpkeep(scheduler, this);
     place(placed);
@@ -485,6 +488,19 @@ final class PackHoldings implements Holdings {
   @Override
   public synchronized void noteErased(int[] inShards, long[] positions) {
     erased = erased.plus(inShards, positions);
+    if (positions.length > 0) {
+      forgetRecent();
+    }
+  }
+
+  RecentStrings recent() {
+    return recent;
+  }
+
+  @Override
+  public synchronized void forgetRecent() {
+    recent.close();
+    recent = closed ? recent : new RecentStrings(cache.pairs(), erased);
   }
 
   @Override
@@ -552,6 +568,8 @@ final class PackHoldings implements Holdings {
 
   @Override
   public synchronized void close() {
+    closed = true;
+    recent.close();
     indexes.close();
     files.forEach(PackFile::close);
     retired.forEach(file -> file.file().close());

@@ -113,6 +113,7 @@ final class Repair {
       e.rethrowUnless(Kind.DAMAGED);
     }
     shard.forgetRebases();
+    shards.holdings.forgetRecent();
   }
 
   private boolean pass(Predicate<ShardHolding> chosen) {

@@ -1,16 +1,17 @@
 package dev.permacode.storage.cache;
 
-import java.util.function.Consumer;
-import java.util.ArrayList;
 import static dev.permacode.core.env.Memory.PAGE_BYTES;
 
 import dev.permacode.core.env.Disk;
+import dev.permacode.core.env.Memory;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.storage.cache.DiskQueue.Operation;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * The one way to a node's strings and indexes. It has memory of its own, which other work on the
@@ -27,25 +28,37 @@ public final class Cache {
   private static final int PAGES_PER_FILL = 8192;
 
   /** A step's pages are on the heap for a moment. */
-private static final int MOST_PAGES_IN_A_STEP = 512;
+  private static final int MOST_PAGES_IN_A_STEP = 512;
 
-final PageTable pages; private final LaterReads later = new LaterReads();
+  /** Of 3 GB, that holds two days' returning strings. More gains nothing: journal/cache.md. */
+  private static final int PAGES_PER_PAGE_OF_PAIRS = 20;
+
+  final PageTable pages;
+  private final PairTable pairs;
+  private final LaterReads later = new LaterReads();
   private final Disk disk;
   private final DiskQueue queue;
   private final AtomicLong files = new AtomicLong();
 
-  /** The reads are those of the disk, since the node started. */
-  public record Usage(long capacityBytes, long heldBytes, long reads, long bytesRead) {}
+  /** The reads are those of the disk. They and the hits count from when the node started. */
+  public record Usage(
+      long capacityBytes, long heldBytes, long reads, long bytesRead, long pairHits) {}
 
   public Cache(Scheduler scheduler, Disk disk, long bytes) {
     this.disk = disk;
-    this.pages = new PageTable(disk.newCacheMemory(bytes));
+    Memory memory = disk.newCacheMemory(bytes);
+    this.pages = new PageTable(memory);
+    this.pairs = new PairTable(memory);
     int depth = Math.clamp(pages.capacity() / PAGES_PER_READER, LEAST_DEPTH, MOST_DEPTH);
     this.queue = new DiskQueue(scheduler, depth);
   }
 
   public long capacity() {
     return (long) pages.capacity() * PAGE_BYTES;
+  }
+
+  public PairTable pairs() {
+    return pairs;
   }
 
   public Disk disk() {
@@ -69,7 +82,8 @@ final PageTable pages; private final LaterReads later = new LaterReads();
 
   /**
    * Brings the ranges into the cache, in as little of the disk's time as it can, and clears the
-   * list. They should be read in the order given, since of many only the first are brought at once. What can't be read is left out, for the reader to find.
+   * list. They should be read in the order given, since of many only the first are brought at once.
+   * What can't be read is left out, for the reader to find.
    */
   public void fetch(Ranges ranges, Priority priority) {
     boolean forLookups = priority == Priority.LOAD;
@@ -85,13 +99,21 @@ final PageTable pages; private final LaterReads later = new LaterReads();
       }
     }
     ranges.clear();
-    if (plan == null) { return; }
+    if (plan == null) {
+      return;
+    }
     List<PageRead> reads = plan.reads(queue.bytesPerOperation());
     // More would push each other out before they were used.
     int room = forLookups ? pages.room(Tier.KEPT) / 4 : pages.share(tier);
-if (!forLookups || plan.count() <= room) { read(inSteps(reads, room).getFirst(), tier, priority); return; }
-    List<List<PageRead>> steps = inSteps(reads, Math.min(pages.share(tier) / 4, MOST_PAGES_IN_A_STEP));
-    if (steps.size() > 1) { later.add(steps.subList(1, steps.size())); }
+    if (!forLookups || plan.count() <= room) {
+      read(inSteps(reads, room).getFirst(), tier, priority);
+      return;
+    }
+    List<List<PageRead>> steps =
+        inSteps(reads, Math.min(pages.share(tier) / 4, MOST_PAGES_IN_A_STEP));
+    if (steps.size() > 1) {
+      later.add(steps.subList(1, steps.size()));
+    }
     readStep(steps.getFirst());
   }
 
@@ -120,11 +142,19 @@ if (!forLookups || plan.count() <= room) { read(inSteps(reads, room).getFirst(),
   }
 
   private void read(List<PageRead> reads, Tier tier, Priority priority) {
-    run(reads, read -> { read.read(pages, tier); read.admit(tier); }, priority);
+    run(
+        reads,
+        read -> {
+          read.read(pages, tier);
+          read.admit(tier);
+        },
+        priority);
   }
 
   private void run(List<PageRead> reads, Consumer<PageRead> work, Priority priority) {
-    queue.run(reads.stream().map(it -> new Operation(it.bytes(), () -> work.accept(it))).toList(), priority);
+    queue.run(
+        reads.stream().map(it -> new Operation(it.bytes(), () -> work.accept(it))).toList(),
+        priority);
   }
 
   /**
@@ -132,10 +162,20 @@ if (!forLookups || plan.count() <= room) { read(inSteps(reads, room).getFirst(),
    * That stays until the next call, whatever else is read. For one thread at a time.
    */
   public void keep(Ranges ranges, BooleanSupplier mayGoOn) {
+    // While half of the strings fit, the rest are scanned, and pairs would save no read.
+    boolean lending = !pairs.hasMemory() && ranges.pages() > 2L * pages.capacity();
+    if (lending) {
+      pages.setAside(Math.ceilDiv(pages.capacity(), PAGES_PER_PAGE_OF_PAIRS));
+    } else if (pairs.hasMemory() && ranges.pages() < pages.capacity()) {
+      pages.takeBack(pairs.moveTo(new long[0]));
+    }
     Ranges fitting = ranges.first(pages.share(Tier.KEPT));
     BitSet frames = new BitSet();
     fitting.forPages(0, Long.MAX_VALUE, (_, key) -> frames.set(pages.find(key)));
     pages.keepOnly(frames);
+    if (lending) {
+      pairs.moveTo(pages.lend());
+    }
     fill(fitting, Tier.KEPT, mayGoOn);
   }
 
@@ -149,12 +189,18 @@ if (!forLookups || plan.count() <= room) { read(inSteps(reads, room).getFirst(),
   private void fill(Ranges ranges, Tier tier, BooleanSupplier mayGoOn) {
     // First, or the reads would push out pages that are wanted further on.
     ranges.forPages(0, Long.MAX_VALUE, (_, key) -> pages.raise(key, tier));
-    for (long from = 0, end = ranges.pages(); from < end && mayGoOn.getAsBoolean(); from += PAGES_PER_FILL) {
+    for (long from = 0, end = ranges.pages();
+        from < end && mayGoOn.getAsBoolean();
+        from += PAGES_PER_FILL) {
       ReadPlan plan = new ReadPlan();
       int room = pages.room(tier);
-      ranges.forPages(from, from + PAGES_PER_FILL,
+      ranges.forPages(
+          from,
+          from + PAGES_PER_FILL,
           (file, key) -> {
-            if (!pages.raise(key, tier) && plan.count() < room) { plan.add(file, key); }
+            if (!pages.raise(key, tier) && plan.count() < room) {
+              plan.add(file, key);
+            }
           });
       read(plan.reads(queue.bytesPerOperation()), tier, Priority.UPKEEP);
     }
@@ -185,6 +231,6 @@ if (!forLookups || plan.count() <= room) { read(inSteps(reads, room).getFirst(),
   public Usage usage() {
     long capacity = (long) pages.capacity() * PAGE_BYTES;
     long unused = (long) pages.room(Tier.SPARE) * PAGE_BYTES;
-    return new Usage(capacity, capacity - unused, queue.reads(), queue.bytesRead());
+    return new Usage(capacity, capacity - unused, queue.reads(), queue.bytesRead(), pairs.hits());
   }
 }

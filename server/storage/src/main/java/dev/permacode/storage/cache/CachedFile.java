@@ -5,7 +5,6 @@ import static dev.permacode.core.env.Memory.PAGE_BYTES;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +100,11 @@ public final class CachedFile implements Disk.File {
       long position, byte[] into, int offset, int length, Priority priority, Tier tier) {
     long first = keyAt(position);
     int inFirst = Math.min(length, PAGE_BYTES - inPage(position));
-    if (tier == Tier.ASKED && cache.readPlanned(first) && pages.copy(first, inPage(position), into, offset, inFirst)) { return inFirst; }
+    if (tier == Tier.ASKED
+        && cache.readPlanned(first)
+        && pages.copy(first, inPage(position), into, offset, inFirst)) {
+      return inFirst;
+    }
     long lastWanted = keyAt(position + length - 1);
     long ahead = tier == Tier.ASKED ? cachedPagesBefore(first) : 0;
     long limit = Math.min(keyAt(size - 1), Math.max(lastWanted, first + ahead));
@@ -142,23 +145,31 @@ public final class CachedFile implements Disk.File {
     return end;
   }
 
-  boolean isSynced() { return unsyncedName == null; }
+  boolean isSynced() {
+    return unsyncedName == null;
+  }
 
   /** From the disk, with no wait for a turn. The file's last page may be short. */
   byte[] readPages(long firstKey, long endKey) {
     long end = Math.min(size, positionOf(endKey));
-    if (end <= positionOf(endKey - 1)) { throw cutShort(); }
+    if (end <= positionOf(endKey - 1)) {
+      throw cutShort();
+    }
     byte[] bytes = new byte[(int) (end - positionOf(firstKey))];
     stored.read(positionOf(firstKey), bytes, 0, bytes.length);
     return bytes;
   }
 
-  private static PermacodeException cutShort() { return PermacodeException.damaged("A file is cut short."); }
+  private static PermacodeException cutShort() {
+    return PermacodeException.damaged("A file is cut short.");
+  }
 
   /** Puts consecutive pages in the cache. */
   void admit(long key, byte[] from, int offset, int length, Tier tier) {
     pages.put(key, from, offset, length, tier);
-    if (closed) { forget(positionOf(key), length); }
+    if (closed) {
+      forget(positionOf(key), length);
+    }
   }
 
   /** For bytes that have failed their checksum, or that a check must take from the disk. */

@@ -12,9 +12,9 @@ final class EvictionOrder {
   private static final int MOST_SECOND_CHANCES = 4096;
 
   /** With fewer for lookups, each step of a fetch would be one read. */
-private static final int USEFUL_PAGES = 3 * ReadPlan.MAX_PAGES;
+  private static final int USEFUL_PAGES = 3 * ReadPlan.MAX_PAGES;
 
-private static final Tier[] TIERS = Tier.values();
+  private static final Tier[] TIERS = Tier.values();
 
   private final int capacity;
 
@@ -27,6 +27,9 @@ private static final Tier[] TIERS = Tier.values();
   private final int[] sizes = new int[TIERS.length];
   private int freed = NONE;
   private int everTaken;
+
+  /** How many frames hold pairs, and are in no queue. */
+  volatile int lent;
 
   EvictionOrder(int capacity) {
     this.capacity = capacity;
@@ -54,7 +57,7 @@ private static final Tier[] TIERS = Tier.values();
     return switch (tier) {
       case SPARE -> Math.clamp(USEFUL_PAGES / 2, capacity / 64, capacity / 16);
       case ASKED -> Math.clamp(USEFUL_PAGES, capacity / 32, capacity / 8);
-      case KEPT -> capacity - share(Tier.SPARE) - share(Tier.ASKED);
+      case KEPT -> capacity - lent - share(Tier.SPARE) - share(Tier.ASKED);
     };
   }
 
@@ -69,7 +72,7 @@ private static final Tier[] TIERS = Tier.values();
 
   /** How many more pages a tier can take without pushing out any that are worth as much. */
   int room(Tier tier) {
-    int rest = capacity - size(Tier.KEPT) - size(Tier.ASKED);
+    int rest = capacity - lent - size(Tier.KEPT) - size(Tier.ASKED);
     return switch (tier) {
       case SPARE -> rest - size(Tier.SPARE);
       case ASKED -> rest - share(Tier.SPARE);

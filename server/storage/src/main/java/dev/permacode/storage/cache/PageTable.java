@@ -6,6 +6,7 @@ import static dev.permacode.storage.cache.EvictionOrder.NONE;
 import dev.permacode.core.Digests;
 import dev.permacode.core.env.Memory;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -55,6 +56,26 @@ final class PageTable {
 
   synchronized int room(Tier tier) {
     return order.room(tier);
+  }
+
+  /** Takes so many frames out of the kept share, for {@link #lend}. */
+  void setAside(int count) {
+    order.lent = count;
+  }
+
+  /** Gives where the frames that were set aside start. No more may be kept than the share. */
+  long[] lend() {
+    int[] frames = new int[order.lent];
+    take(frames, frames.length);
+    long[] starts =
+        Arrays.stream(frames).filter(it -> it != NONE).mapToLong(PageTable::startOf).toArray();
+    order.lent = starts.length;
+    return starts;
+  }
+
+  synchronized void takeBack(long[] starts) {
+    Arrays.stream(starts).forEach(start -> order.free((int) (start / PAGE_BYTES) + 1));
+    order.lent = 0;
   }
 
   /** See {@link Cache#prepareToGrow}. */

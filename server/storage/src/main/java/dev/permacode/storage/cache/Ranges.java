@@ -1,10 +1,11 @@
 package dev.permacode.storage.cache;
 
 import static dev.permacode.core.env.Memory.PAGE_BYTES;
+
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.BitSet;
-import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 

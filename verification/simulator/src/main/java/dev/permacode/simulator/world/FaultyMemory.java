@@ -31,7 +31,9 @@ final class FaultyMemory implements Memory {
   @Override
   public void write(long position, byte[] from, int offset, int length) {
     bytes.write(position, from, offset, length);
-    filled[(int) (position / PAGE_BYTES)] = length;
+    int page = (int) (position / PAGE_BYTES);
+    int end = (int) (position % PAGE_BYTES) + length;
+    filled[page] = end == length ? end : Math.max(end, filled[page]);
   }
 
   void wipe() {

@@ -88,3 +88,15 @@ In simulated time, which doesn't depend on the machine, `FailedNodesTest` requir
 - A leader whose own disk hangs is the log's concern, not this one's.
 - A rescue copies to the two to four nodes beside the dead ones, from as few. Copying from many to many would be quicker for large shards.
 - Only `data/` is watched. A dead `catalog/` on another device shows in `status`, and moves nothing.
+
+## The rules for room, in full
+
+Strings never take the last of a disk, so that the catalog can still admit nodes and move shards. They leave twice the size of `catalog/`, plus a thousandth of the disk (1 to 64 MiB). That does not count as free.
+A node that is down, or whose disk is full or fails, is given no new replicas while enough others can take them. *Full* means less free than 1 MiB, or than a sixteenth of what the node stores.
+Once a load has not fitted on a full node, `status` names it and counts its replicas out, until it has room or another load fits.
+Replicas that move to a node leave that much free for loads, and otherwise wait. A disk that had under twice as much gives them half of it, but keeps a quarter of that limit.
+A node keeps a shard that has left it until a holder has read that shard from its own disk. It then rewrites the files without it: a full node, as soon as that frees 1% of a file. If it has no room for that, or for a repair beside a ruined file, it deletes the file first and fetches the strings again.
+It does so only once a majority of each shard's replicas (of two, the other one) have been verified on other nodes. A sound file goes this way only if that frees over 256 KiB, and with 3 replicas or more.
+With fewer, its shards move to other nodes and back, if those have room for all of them.
+A full node counts as out only while the others have room for all of its replicas, since it would otherwise fill them too. One that was full, or is empty, gets its share back
+once its disk could take a quarter more than the average node stores, or is nearly as large as the others'.

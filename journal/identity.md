@@ -56,3 +56,11 @@ revision the `Place` names. Having `Drain` call the moves off in the catalog was
 - An empty folder at a member's address becomes that member. If the member's real folder starts elsewhere afterwards, it is the one
   that is refused. It keeps its files, and the message says how to give it its place back.
 - A folder that had lost its `identity` went by its address too, and could delete its replicas. [voters.md](voters.md) has the cure.
+
+## The rules in full
+
+A node's identity is its folder's, and never changes. An empty folder gets that of the node that last had its address, or else a new one.
+Of two folders with one identity, the one that is running keeps its place. The other names the first, keeps its files, and exits with status 2.
+But a node that was started empty gives way to a folder with the only copy of some shards, if it has no only copy of its own and the other nodes are up and whole.
+Have your supervisor leave it at that, as the systemd unit does, or it takes the first one's place at its next restart.
+A folder that has strings but has lost both [records of its identity](../docs/storage-format.md#a-nodes-folder) also gets that of the node that last had its address, unless its shards suit another node better. Then, or at a new address, it is refused, and keeps its files.

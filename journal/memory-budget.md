@@ -69,3 +69,18 @@ The 5 million UUIDs with `512m`, three times each in turn:
 |---|---|---|
 | `load` | 4.3, 4.3 and 4.1 s; 6.4, 7.1 and 7.0 core-seconds | 3.9, 4.3 and 3.5 s; 7.5, 7.3 and 6.9 |
 | `decode` | 4.3, 3.5 and 4.2 s; 6.5, 6.4 and 6.2 | 4.1, 3.1 and 3.9 s; 6.8, 6.3 and 6.6 |
+
+## What still grows on a node
+
+| What | Heap | Limit |
+|---|---|---|
+| A load's pieces: one for each writer, shard and wave, in slices of 1/2,048 of the heap (2 MiB at most) | 240 bytes a slice | Refused past 40% of the heap (122,000 slices at `256m`), or less beside other large loads. Writers with more memory make fewer waves. |
+| A load from many hundreds of writers or waves | One shard's new strings, unpacked | They must fit. |
+| A load that shares many new strings with a rival | Up to 0.4 bytes for each staged string, until a merge | They must fit. |
+| Large loads that wait for a slow disk | Threads and buffers, beyond `--memory` | 96 loads at once took 120 MiB more. |
+| Shards | 250 bytes a replica, and 800 for each file that it is in | `create` counts 32 KiB for each replica past a dictionary's first 256 on a node. It refuses over about 4,400 at `256m`, 45,000 at `5g`, or 25 million in the cluster. Nodes that join later are not checked, so give all the same memory. |
+
+A refused load of several parts holds its memory for `--abandon-after`. Run it again when `status` no longer lists it.
+
+A request may have an eighth of the heap (16 to 64 MiB). Unfetched answers may take an eighth too, and one connection's half of that. Past that decodes wait, other calls
+fail with `UNAVAILABLE`, and clients try again. A caller that moves under 8 KiB a second is dropped if others need its memory.

@@ -41,9 +41,11 @@ class CacheTest {
     return ranges;
   }
 
-  private long readsToFetch(Ranges ranges) {
+  private long readsToUse(CachedFile file, int count, int stride) {
     long before = cache.usage().reads();
-    cache.fetch(ranges, Priority.LOAD);
+    cache.fetch(pages(file, count, stride), Priority.LOAD);
+    IntStream.range(0, count)
+        .forEach(i -> file.read((long) i * stride * PAGE_BYTES, new byte[1], 0, 1));
     return cache.usage().reads() - before;
   }
 
@@ -93,12 +95,28 @@ class CacheTest {
 
   @Test
   void aDenseBatchBecomesAScanAndASparseOneReadsOnlyItsPages() {
-    assertThat(readsToFetch(pages(open("sparse", 2000), 20, 100))).isEqualTo(20);
+    assertThat(readsToUse(open("sparse", 2000), 20, 100)).isEqualTo(20);
     assertThat(cache.usage().bytesRead()).isEqualTo(20 * PAGE_BYTES);
 
     CachedFile dense = open("dense", 512);
-    assertThat(readsToFetch(pages(dense, 128, 4))).isEqualTo(8);
-    assertThat(readsToFetch(pages(dense, 128, 4))).isZero();
+    assertThat(readsToUse(dense, 128, 4)).isEqualTo(8);
+    assertThat(readsToUse(dense, 128, 4)).isZero();
+  }
+
+  @Test
+  void aBatchLargerThanTheCacheIsReadInStepsAndNothingTwice() {
+    CachedFile served = open("served", CAPACITY);
+    cache.keep(pages(served, CAPACITY, 1), () -> true);
+    CachedFile file = open("a", 8 * CAPACITY);
+    byte[] expected = disk.bytesOf("a");
+    long before = cache.usage().reads();
+    cache.fetch(pages(file, 2 * CAPACITY, 4), Priority.LOAD);
+    byte[] one = new byte[1];
+    for (int at = 7; at < expected.length; at += 4 * PAGE_BYTES) {
+      file.read(at, one, 0, 1);
+      assertThat(one[0]).isEqualTo(expected[at]);
+    }
+    assertThat(cache.usage().reads() - before).isEqualTo(8 * CAPACITY / 64);
   }
 
   @Test
@@ -131,15 +149,15 @@ class CacheTest {
     CachedFile served = open("served", 500);
     CachedFile other = open("other", 4 * CAPACITY);
     cache.keep(pages(served, 500, 1), () -> true);
-    readsToFetch(pages(other, 400, 1));
+    readsToUse(other, 400, 1);
 
     byte[] all = new byte[4 * CAPACITY * PAGE_BYTES];
     open("merged", 4 * CAPACITY).scan(0, all, 0, all.length, Priority.UPKEEP);
-    assertThat(readsToFetch(pages(other, 400, 1))).isZero();
+    assertThat(readsToUse(other, 400, 1)).isZero();
     other.read(0, all, 0, all.length);
     other.read(0, all, 0, all.length);
-    assertThat(readsToFetch(pages(served, 500, 1))).isZero();
-    assertThat(readsToFetch(pages(other, 400, 1))).isPositive();
+    assertThat(readsToUse(served, 500, 1)).isZero();
+    assertThat(readsToUse(other, 400, 1)).isPositive();
   }
 
   @Test
@@ -148,13 +166,13 @@ class CacheTest {
     CachedFile fresh = open("new", 800);
     cache.keep(pages(old, CAPACITY, 1), () -> true);
     cache.keep(pages(fresh, 800, 1), () -> true);
-    assertThat(readsToFetch(pages(fresh, 800, 1))).isZero();
+    assertThat(readsToUse(fresh, 800, 1)).isZero();
   }
 
   @Test
   void fillingKeepsWhatLookupsUseAndReadsNothingTwice() {
     CachedFile used = open("used", 100);
-    readsToFetch(pages(used, 100, 1));
+    readsToUse(used, 100, 1);
     CachedFile large = open("large", 4 * CAPACITY);
 
     for (int pass = 0; pass < 3; pass++) {
@@ -162,9 +180,11 @@ class CacheTest {
       cache.fillUnused(pages(large, 4 * CAPACITY, 1), () -> true);
     }
 
-    assertThat(cache.usage().bytesRead()).isEqualTo(cache.usage().capacityBytes());
-    assertThat(readsToFetch(pages(used, 100, 1))).isZero();
-    assertThat(readsToFetch(pages(large, 700, 1))).isZero();
+    assertThat(cache.usage().bytesRead())
+        .as("the used pages, and the kept share less the pairs'")
+        .isEqualTo((100L + 832 - 52) * PAGE_BYTES);
+    assertThat(readsToUse(used, 100, 1)).isZero();
+    assertThat(readsToUse(large, 700, 1)).isZero();
   }
 
   @Test

@@ -24,6 +24,25 @@ final class CachePlants {
                   "file.bytes().forget(positionOf(page), Pages.STORED_BYTES);",
                   "")),
           new Plant(
+              "R4 cached pairs are read unchecked",
+              "test CachedPairsTest flippedBitsChangeNoCode",
+              new Edit(
+                  "storage.cache.PairBucket",
+                  "sizeAt(at) > 0 && isSound(at) ?",
+                  "sizeAt(at) > 0 ?")),
+          new Plant(
+              "dictionaries share their cached pairs",
+              "test CachedPairsTest anotherDictionarySeesNone",
+              new Edit("storage.cache.PairBucket", "&& ownerAt(at) == owner", "")),
+          new Plant(
+              "cached pairs outlive their history",
+              "test CachedPairsTest aDropOverwritesThem",
+              new Edit("storage.cache.PairTable", "bucket.removeAll(owner);", "")),
+          new Plant(
+              "an erased string is cached again",
+              "test CachedPairsTest anErasedStringLeavesThemAndNeverReturns",
+              new Edit("storage.RecentStrings", "hashes, allowed);", "hashes, codes);")),
+          new Plant(
               "verify reads the cache",
               BYTES,
               new Edit(

@@ -1,6 +1,5 @@
 package dev.permacode.server.replica;
 
-import dev.permacode.core.env.Budget;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Permits;
 import dev.permacode.core.env.Scheduler;
@@ -11,8 +10,6 @@ import dev.permacode.storage.cache.Cache;
 /**
  * What every dictionary on a node shares.
  *
- * @param candidateMemory for loads' candidates, past which they go to disk (R12)
- * @param pieceMemory for loads' {@link Allowance}s
  * @param searches the threads that search for offered pieces, whichever load they belong to
  * @param merges a permit for each merge that may run, whichever load it belongs to
  * @param largeMerges a permit for each MiB that merges too large for one worker may take together
@@ -25,8 +22,7 @@ record Machine(
     SeenVersions seenVersions,
     Throttle throttle,
     long memoryBytes,
-    Budget candidateMemory,
-    Budget pieceMemory,
+    HeapBudget heap,
     WorkQueue searches,
     Permits merges,
     Permits largeMerges,
@@ -38,9 +34,6 @@ record Machine(
 
   /** What one thread needs to look up a piece. */
   private static final long BYTES_PER_LOOKUP = 6 << 20;
-
-  /** Even the least heap has this much to spare. */
-  private static final long LEAST_PIECE_MEMORY = 16 << 20;
 
   static Machine of(
       Scheduler scheduler,
@@ -59,8 +52,7 @@ record Machine(
         seenVersions,
         new Throttle(scheduler, membership::isFailing),
         memoryBytes,
-        new Budget(memoryBytes / 5),
-        new Budget(Math.max(LEAST_PIECE_MEMORY, memoryBytes / 2)),
+        new HeapBudget(scheduler, memoryBytes, cacheBytes),
         new WorkQueue(scheduler, 2 * lookupThreads(scheduler, memoryBytes) + 1),
         new Permits(scheduler, turns),
         new Permits(scheduler, Math.clamp((memoryBytes / 4) >> 20, 1, Integer.MAX_VALUE)),
@@ -69,15 +61,16 @@ record Machine(
   }
 
   Spool newSpool() {
-    return new Spool(scheduler, disk, candidateMemory);
+    return new Spool(scheduler, disk, heap.candidates);
   }
 
   /** A merge waits for a turn and, if it needs more than a worker's memory, for room (R12). */
   void merge(long bytes, Runnable work) {
+    Runnable inRoom = () -> heap.merges.run(bytes, work);
     if (bytes <= BYTES_PER_WORKER) {
-      merges.run(work);
+      merges.run(inRoom);
     } else {
-      largeMerges.run(bytes >> 20, () -> merges.run(work));
+      largeMerges.run(bytes >> 20, () -> merges.run(inRoom));
     }
   }
 

@@ -57,6 +57,11 @@ final class Offers {
       return new Name(run, target(), piece.number(), piece.last(), piece.places());
     }
 
+    /** Its search has two copies of its strings, and about eight numbers for each. */
+    long searchBytes() {
+      return 2L * size.plainBytes() + 8L * Long.BYTES * size.count();
+    }
+
     /** Even an empty piece is work. */
     private long weight() {
       return 1L + size.count();

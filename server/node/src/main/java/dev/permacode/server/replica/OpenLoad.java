@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,18 @@ final class OpenLoad implements AutoCloseable {
             shards.machine.searches(),
             shards.machine.lookupThreads() + 1,
             new WorkCount(shards.machine.scheduler()),
-            () -> newSearch.apply(this)::answer);
+            () -> inRoom(newSearch.apply(this)));
+  }
+
+  private Consumer<List<Offers.Waiting>> inRoom(GroupSearch search) {
+    return group ->
+        shards
+            .machine
+            .heap()
+            .searches
+            .run(
+                group.stream().mapToLong(Offers.Waiting::searchBytes).sum(),
+                () -> search.answer(group));
   }
 
   /** Fails as soon as one piece does. */

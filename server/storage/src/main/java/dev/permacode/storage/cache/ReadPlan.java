@@ -82,7 +82,8 @@ final class ReadPlan {
     long spareBytes = (long) pages.length * (bytesPerOperation - PAGE_BYTES);
     for (long gapAndPage : gapsInOrder(pages)) {
       long gapBytes = (gapAndPage >>> Integer.SIZE) * PAGE_BYTES;
-      if (gapBytes > Math.max(0, spareBytes)) {
+      // Other searches can use the operations that this one leaves, so small gaps always close.
+      if (gapBytes > Math.max(bytesPerOperation / 2, spareBytes)) {
         break;
       }
       int first = otherEnds[(int) gapAndPage - 1];

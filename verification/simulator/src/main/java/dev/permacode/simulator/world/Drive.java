@@ -107,6 +107,11 @@ public final class Drive {
     return caches.stream().mapToInt(cache -> cache.flipBits(world.chance(), percent)).sum();
   }
 
+  /** Whether the memory of the process's caches has these bytes, in use or not. */
+  public boolean hasCached(byte[] bytes) {
+    return caches.stream().anyMatch(cache -> cache.has(bytes));
+  }
+
   public void slowBy(int factor) {
     if (device != null) {
       device.slowness = factor;

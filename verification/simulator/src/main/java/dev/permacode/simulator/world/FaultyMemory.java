@@ -1,5 +1,7 @@
 package dev.permacode.simulator.world;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.permacode.core.env.HeapMemory;
 import dev.permacode.core.env.Memory;
 
@@ -40,6 +42,17 @@ final class FaultyMemory implements Memory {
     for (int page = 0; page < filled.length && filled[page] > 0; page++) {
       bytes.write((long) page * PAGE_BYTES, new byte[PAGE_BYTES], 0, PAGE_BYTES);
     }
+  }
+
+  boolean has(byte[] sought) {
+    byte[] page = new byte[PAGE_BYTES];
+    for (long start = 0; start < size(); start += PAGE_BYTES) {
+      bytes.read(start, page, 0, PAGE_BYTES);
+      if (new String(page, ISO_8859_1).contains(new String(sought, ISO_8859_1))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** See {@link Drive#flipCachedBits}. */

@@ -20,7 +20,7 @@ from .report import Report
 from .state import State
 
 # Before a steady hour, the returning strings of the hours between these are loaded again.
-HOURS_AGO = (720, 480, 300, 168, 72, 24, 0)
+HOURS_AGO = (96, 72, 48, 24, 12, 0)
 PINNED_CALLS, KEYS_A_NODE = 8, 10
 # Three replicas of 32 bytes, and room for merges.
 IMAGE_BYTES_A_STRING = 4 * 3 * 32
@@ -80,7 +80,7 @@ class Hours:
                 self.hour(kind, returning=kind)
             case "steady":
                 if first:
-                    self.replay_month()
+                    self.replay_last_days()
                 self.hour(kind, returning=kind)
             case "recent":
                 for _ in range(24 if first else 0):
@@ -91,7 +91,7 @@ class Hours:
             case "pinned":
                 self.read_pinned()
 
-    def replay_month(self) -> None:
+    def replay_last_days(self) -> None:
         """These loads add no string. If one did, the next hour's codes would fail their check."""
         for hours in itertools.pairwise(HOURS_AGO):
             earlier = ("--returning", "steady", "--returned-earlier", *map(str, hours))

@@ -18,7 +18,7 @@ KINDS = {
     "slow": "as the first usual hour, but the last node's disk is ten times slower",
     "restarted": "the first hour once all nodes have restarted and are ready",
     "worst": "20 million distinct returning strings for 250 nodes, where a usual hour has about 30",
-    "steady": "as many; 60% were seen in the last day, 25% in the month, which is replayed first",
+    "steady": "as many; 60% were seen in the last day, 25% in the month; four days are replayed",
     "recent": "after a day of hours, 60% of a usual hour's are from that day, 25% from a month",
     "busy": "as worst, while a check of all files keeps every disk busy",
     "pinned": "no hour: scattered codes are decoded from disk, and their strings encoded",

@@ -5,6 +5,7 @@ import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.index.HeldPages;
 import dev.permacode.storage.index.Run;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Finder {
 
   /** The reads for so many keys are planned together. */
-private static final int BATCH_FROM_DISK = 1 << 16;
+  private static final int BATCH_FROM_DISK = 1 << 16;
 
   /** So many keys stay in the processor's cache from run to run. */
   private static final int BATCH_IN_MEMORY = 8192;
@@ -24,10 +25,10 @@ private static final int BATCH_FROM_DISK = 1 << 16;
   private final PackHoldings holdings;
   private final Indexes indexes;
   private final KeyedHash secondHash;
+  private final HeldPages held;
   private final Lookup first;
   private @Nullable Lookup second;
 
-  
   private final int batch;
 
   /** The strings {@code from} to {@code to}, which are all of this shard. */
@@ -111,7 +112,8 @@ private static final int BATCH_FROM_DISK = 1 << 16;
     this.holdings = holdings;
     this.indexes = holdings.indexes();
     this.secondHash = secondHash;
-    this.first = new Lookup(holdings, hash, Run.Copy.FIRST);
+    this.held = new HeldPages(indexes.hasOutgrownCache() ? holdings.cache().bytesForASearch() : 0);
+    this.first = new Lookup(holdings, hash, Run.Copy.FIRST, held);
     this.batch = indexes.hasOutgrownCache() ? BATCH_FROM_DISK : BATCH_IN_MEMORY;
   }
 
@@ -121,16 +123,17 @@ private static final int BATCH_FROM_DISK = 1 << 16;
    */
   public Found findNew(int shard, Chain chain, long size, OpenBlock strings, long[] hashes) {
     // Taken first, so that it is closed if anything casts doubt on the search.
-RecentStrings recent = holdings.recent();
-List<Part> all = List.of(new Part(shard, chain, 0, hashes.length));
-long[] codes = find(all, size, strings, hashes, into -> recent.find(strings, hashes, into));
+    RecentStrings recent = holdings.recent();
+    List<Part> all = List.of(new Part(shard, chain, 0, hashes.length));
+    long[] codes = find(all, size, strings, hashes, into -> recent.find(strings, hashes, into));
     SecondSearch search = new SecondSearch(holdings.spec(), holdings.shard(shard), chain, size);
     Found found = new Found(codes, new long[codes.length], new Checked(size, search.count()));
     Misses misses = new Misses(secondHash, strings, hashes, found.misses);
     // Before the search: a key that changes in the list after this has no term, or the wrong one.
     noteTerms(found, misses);
     confirm(search, new Part(shard, chain, 0, found.missCount), size, misses);
-    recent.add(shard, chain, strings, hashes, codes); return found;
+    recent.add(shard, chain, strings, hashes, codes);
+    return found;
   }
 
   private void noteTerms(Found found, Misses misses) {
@@ -144,9 +147,14 @@ long[] codes = find(all, size, strings, hashes, into -> recent.find(strings, has
    * The codes alone, for many shards at once, so that their waits overlap. A hit is its own proof.
    * A miss counts only once {@link #confirmMisses} has looked again.
    */
-  public long[] find(List<Part> parts, long size, OpenBlock strings, long[] hashes) { return find(parts, size, strings, hashes, _ -> false); }
+  public long[] find(List<Part> parts, long size, OpenBlock strings, long[] hashes) {
+    return find(parts, size, strings, hashes, _ -> false);
+  }
 
-private long[] find(List<Part> parts, long size, OpenBlock strings, long[] hashes, FirstSearch.Known known) { return indexes.reading(
+  private long[] find(
+      List<Part> parts, long size, OpenBlock strings, long[] hashes, FirstSearch.Known known) {
+    held.clear();
+    return indexes.reading(
         () -> {
           FirstSearch search = new FirstSearch(first, size, strings, hashes, known);
           List<FirstSearch.Part> together = new ArrayList<>();
@@ -182,7 +190,7 @@ private long[] find(List<Part> parts, long size, OpenBlock strings, long[] hashe
   /** The part is of the misses' keys. */
   private void confirm(SecondSearch search, Part part, long size, Misses misses) {
     if (second == null) {
-      second = new Lookup(holdings, secondHash, Run.Copy.SECOND);
+      second = new Lookup(holdings, secondHash, Run.Copy.SECOND, held);
     }
     Lookup lookup = second;
     indexes.reading(

@@ -26,14 +26,17 @@ final class FirstSearch {
   record Part(ShardIndex.View view, int from, int to) {}
 
   /** Fills in the codes that need no search, and returns whether there may be any. */
-interface Known { boolean fill(long[] codes); }
+  interface Known {
+    boolean fill(long[] codes);
+  }
 
-private final Lookup lookup;
+  private final Lookup lookup;
   private final long size;
   private final OpenBlock strings;
   private final long[] hashes;
   private final long[] codes;
-  private final boolean someKnown; private boolean someDiffered;
+  private final boolean someKnown;
+  private boolean someDiffered;
 
   /** Among the codes up to {@code size}. */
   FirstSearch(Lookup lookup, long size, OpenBlock strings, long[] hashes, Known known) {
@@ -41,7 +44,8 @@ private final Lookup lookup;
     this.size = size;
     this.strings = strings;
     this.hashes = hashes;
-    this.codes = new long[hashes.length]; this.someKnown = known.fill(codes);
+    this.codes = new long[hashes.length];
+    this.someKnown = known.fill(codes);
   }
 
   long[] codes() {
@@ -55,7 +59,11 @@ private final Lookup lookup;
     for (int i = 0; i < counts.length; i++) {
       Part part = parts.get(i);
       counts[i] = part.view.ranks().countThrough(size);
-      if (someKnown) { wantThoseWith(Codes.NONE, part); } else { lookup.want(hashes, part.from, part.to); }
+      if (someKnown) {
+        wantThoseWith(Codes.NONE, part);
+      } else {
+        lookup.want(hashes, part.from, part.to);
+      }
       starts[i + 1] = lookup.wanted.count();
     }
     someDiffered = false;
@@ -80,7 +88,8 @@ private final Lookup lookup;
         keys.add(key);
       }
     }
-    int[] chosen = keys.build().toArray(); lookup.want(hashes, chosen, 0, chosen.length);
+    int[] chosen = keys.build().toArray();
+    lookup.want(hashes, chosen, 0, chosen.length);
   }
 
   /** Part i has the wanted from {@code starts[i]} on. */

@@ -6,6 +6,7 @@ import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
+import dev.permacode.storage.index.HeldPages;
 import dev.permacode.storage.index.Outline.Cell;
 import dev.permacode.storage.index.Pairs;
 import dev.permacode.storage.index.Run;
@@ -48,12 +49,12 @@ final class Lookup {
   private final Pairs matches = new Pairs();
   private final List<Group> groups = new ArrayList<>();
 
-  Lookup(PackHoldings holdings, KeyedHash hash, Run.Copy copy) {
+  Lookup(PackHoldings holdings, KeyedHash hash, Run.Copy copy, HeldPages held) {
     this.shards = holdings.spec().shards();
     this.cache = holdings.cache();
 
     this.copy = copy;
-    this.index = new RunReader(copy);
+    this.index = new RunReader(copy, held);
     this.stored =
         new StringSearch(
             holdings.spec(),

@@ -1,7 +1,7 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.PairTable;
 import java.util.Arrays;
@@ -29,14 +29,27 @@ final class RecentStrings implements AutoCloseable {
   }
 
   /** Fills in the codes that it has, of whichever version. Returns whether it has looked. */
-boolean find(OpenBlock strings, long[] hashes, long[] codes) { boolean looks = isFor(strings); if (looks) { pairs.find(unpacked(strings), hashes, codes); } return looks; }
+  boolean find(OpenBlock strings, long[] hashes, long[] codes) {
+    boolean looks = isFor(strings);
+    if (looks) {
+      pairs.find(unpacked(strings), hashes, codes);
+    }
+    return looks;
+  }
 
-private boolean isFor(OpenBlock strings) { return table.hasMemory() && !strings.hasLabels(); }
+  private boolean isFor(OpenBlock strings) {
+    return table.hasMemory() && !strings.hasLabels();
+  }
 
-private static Strings unpacked(OpenBlock strings) { Strings plain = new Strings(strings.count(), 0); strings.unpack(plain); return plain; }
+  private static Strings unpacked(OpenBlock strings) {
+    Strings plain = new Strings(strings.count(), 0);
+    strings.unpack(plain);
+    return plain;
+  }
 
   /** Takes in what a search of the chain has found. */
-  void add(int shard, Chain chain, OpenBlock strings, long[] hashes, long[] codes) { if (isFor(strings)) {
+  void add(int shard, Chain chain, OpenBlock strings, long[] hashes, long[] codes) {
+    if (isFor(strings)) {
       long[] barred = erasedCodes(shard, chain);
       long[] allowed =
           Arrays.stream(codes)

@@ -1,6 +1,7 @@
 package dev.permacode.storage;
 
 import dev.permacode.storage.cache.Ranges;
+import dev.permacode.storage.index.Run;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,7 +25,11 @@ public final class WarmingOrder {
    */
   public static Ranges of(Collection<ShardHolding> shards) {
     Ranges ranges = new Ranges();
-    shards.forEach(shard -> shard.index.runs().forEach(run -> run.wantAll(ranges)));
+    // Each key asks every run, so the largest have the fewest questions for each page.
+    shards.stream()
+        .flatMap(shard -> shard.index.runs().stream())
+        .sorted(Comparator.comparingLong(Run::bytes))
+        .forEach(run -> run.wantAll(ranges));
     List<Piece> pieces = new ArrayList<>();
     for (ShardHolding shard : shards) {
       List<Slab> slabs =

@@ -37,6 +37,7 @@ public final class Cache {
   private final PairTable pairs;
   private final LaterReads later = new LaterReads();
   private final Disk disk;
+  private final int searches;
   private final DiskQueue queue;
   private final AtomicLong files = new AtomicLong();
 
@@ -46,6 +47,7 @@ public final class Cache {
 
   public Cache(Scheduler scheduler, Disk disk, long bytes) {
     this.disk = disk;
+    this.searches = scheduler.parallelism() + 1;
     Memory memory = disk.newCacheMemory(bytes);
     this.pages = new PageTable(memory);
     this.pairs = new PairTable(memory);
@@ -75,7 +77,14 @@ public final class Cache {
     return new CachedFile(this, files.incrementAndGet(), stored, name);
   }
 
-  /** How many pages one {@link #fetch} can count on keeping until it has read them. */
+  /**
+   * What one search may hold on the heap, so that all of a load's take as much as a 32nd of this.
+   */
+  public long bytesForASearch() {
+    return capacity() / 32 / searches;
+  }
+
+  /** How many pages a reader can count on keeping from one {@link #fetch} to the next. */
   public int batchPages() {
     return Math.max(1, pages.share(Tier.ASKED));
   }

@@ -145,6 +145,11 @@ public final class CachedFile implements Disk.File {
     return end;
   }
 
+  /** See {@link Cache#keep}. */
+  public boolean isKept(long position) {
+    return pages.isKept(keyAt(position));
+  }
+
   boolean isSynced() {
     return unsyncedName == null;
   }

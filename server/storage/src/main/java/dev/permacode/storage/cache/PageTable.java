@@ -110,6 +110,10 @@ final class PageTable {
     return find(key) != NONE;
   }
 
+  boolean isKept(long key) {
+    return order.isAtLeast(find(key), Tier.KEPT);
+  }
+
   /** Copies part of a page, and returns whether it is cached. If not, the bytes may be anything. */
   boolean copy(long key, int at, byte[] into, int offset, int length) {
     int frame = find(key);

@@ -133,6 +133,10 @@ public final class Run {
     }
   }
 
+  boolean staysInMemory(int page) {
+    return file == null || file.bytes.isKept(position + (long) page * RunPage.BYTES);
+  }
+
   public void wantAll(Ranges ranges) {
     want(ranges, 0, (int) (bytes() / RunPage.BYTES));
   }

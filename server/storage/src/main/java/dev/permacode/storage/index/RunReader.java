@@ -20,6 +20,7 @@ public final class RunReader {
   private static final int PLACE_BITS = 12;
 
   private final Run.Copy copy;
+  private final HeldPages held;
   private final RunPage page = new RunPage();
   private final PageFilter filter = new PageFilter();
 
@@ -33,6 +34,11 @@ public final class RunReader {
   private final int[] suspects = new int[KEYS_AT_ONCE + 1];
 
   public RunReader(Run.Copy copy) {
+    this(copy, new HeldPages(0));
+  }
+
+  public RunReader(Run.Copy copy, HeldPages held) {
+    this.held = held;
     this.copy = copy;
   }
 
@@ -41,14 +47,18 @@ public final class RunReader {
     long lowest = Pairs.first(wanted.get(from));
     long highest = Pairs.first(wanted.get(to - 1));
     Outline outline = run.outline(copy);
-    if (((highest - lowest) * run.header.pages()) >> Integer.SIZE
-        < (long) DENSE_PAGES * (to - from - 1)) {
+    if (!held.hasRoomForAny()
+        && ((highest - lowest) * run.header.pages()) >> Integer.SIZE
+            < (long) DENSE_PAGES * (to - from - 1)) {
       int first = outline.pageOf(lowest);
       run.want(ranges, first, outline.pageOf(highest) + 1 - first);
       return false;
     }
     for (int i = from; i < to; i++) {
-      run.want(ranges, outline.pageOf(Pairs.first(wanted.get(i))), 1);
+      int number = outline.pageOf(Pairs.first(wanted.get(i)));
+      if (!held.has(run, number)) {
+        run.want(ranges, number, 1);
+      }
     }
     return true;
   }
@@ -62,7 +72,7 @@ public final class RunReader {
       for (int next = from; next < to; ) {
         long fingerprint = Pairs.first(keys[next]);
         int number = outline.pageOf(fingerprint);
-        page.read(run, number);
+        held.read(run, number, page);
         if (fingerprint > page.highest || (number > 0 && fingerprint <= page.lowest)) {
           throw run.damaged("has changed in memory");
         }
@@ -70,7 +80,7 @@ public final class RunReader {
         // Equal fingerprints may run on into the next pages.
         while (Pairs.first(keys[end - 1]) == page.highest && number + 1 < run.header.pages()) {
           next = endThrough(page.highest - 1, keys, next, end);
-          page.read(run, ++number);
+          held.read(run, ++number, page);
           end = probePage(keys, next, to, matches);
         }
         next = end;

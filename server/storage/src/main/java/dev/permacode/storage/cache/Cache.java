@@ -111,7 +111,7 @@ public final class Cache {
     if (plan == null) {
       return;
     }
-    List<PageRead> reads = plan.reads(queue.bytesPerOperation());
+    List<PageRead> reads = plan.reads(queue.bytesPerOperation(), batchPages());
     // More would push each other out before they were used.
     int room = forLookups ? pages.room(Tier.KEPT) / 4 : pages.share(tier);
     if (!forLookups || plan.count() <= room) {
@@ -211,7 +211,7 @@ public final class Cache {
               plan.add(file, key);
             }
           });
-      read(plan.reads(queue.bytesPerOperation()), tier, Priority.UPKEEP);
+      read(plan.reads(queue.bytesPerOperation(), PAGES_PER_FILL), tier, Priority.UPKEEP);
     }
   }
 

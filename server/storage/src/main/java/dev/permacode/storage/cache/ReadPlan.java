@@ -40,10 +40,10 @@ final class ReadPlan {
     return count;
   }
 
-  /** In the order in which their pages were first added. */
-  List<PageRead> reads(int bytesPerOperation) {
+  /** Each of up to so many pages, in the order in which their pages were first added. */
+  List<PageRead> reads(int bytesPerOperation, int mostPages) {
     long[] pages = distinctKeys();
-    int[] otherEnds = join(pages, bytesPerOperation);
+    int[] otherEnds = join(pages, bytesPerOperation, Math.min(MAX_PAGES, mostPages));
     int[] firsts = new int[pages.length];
     for (int first = 0; first < pages.length; first = otherEnds[first] + 1) {
       Arrays.fill(firsts, first, otherEnds[first] + 1, first);
@@ -77,7 +77,7 @@ final class ReadPlan {
    * Gives the index of each read's last page at that of its first, and the reverse. The disk's time
    * is that of the operations or of the bytes, whichever is longer.
    */
-  private static int[] join(long[] pages, int bytesPerOperation) {
+  private static int[] join(long[] pages, int bytesPerOperation, int mostPages) {
     int[] otherEnds = IntStream.range(0, pages.length).toArray();
     long spareBytes = (long) pages.length * (bytesPerOperation - PAGE_BYTES);
     for (long gapAndPage : gapsInOrder(pages)) {
@@ -88,7 +88,7 @@ final class ReadPlan {
       }
       int first = otherEnds[(int) gapAndPage - 1];
       int last = otherEnds[(int) gapAndPage];
-      if (pages[last] - pages[first] < MAX_PAGES) {
+      if (pages[last] - pages[first] < mostPages) {
         otherEnds[first] = last;
         otherEnds[last] = first;
         spareBytes -= gapBytes + bytesPerOperation;

@@ -15,6 +15,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -77,6 +79,7 @@ final class Offers {
   private final Map<Name, Waiting> unanswered = new LinkedHashMap<>();
   private final Set<Long> runsTurnedAway = new HashSet<>();
   private final Set<Long> runs = new HashSet<>();
+  private final List<Target> searching = new ArrayList<>();
   private int turns;
   private boolean gathering;
   private long arrivals;
@@ -133,8 +136,17 @@ final class Offers {
     return count.read().waiting() < (long) STRINGS_WORTH_A_SEARCH * queues.size();
   }
 
-  private synchronized boolean hasReadyQueue() {
-    return !queues.isEmpty() && (!gathering || gathered > 0);
+  /** Small pieces wait for their shard's search to end, or each would read the same pages again. */
+  private synchronized Optional<Target> oldestReady() {
+    return queues.entrySet().stream()
+        .limit(gathering ? gathered : queues.size())
+        .filter(queue -> !searching.contains(queue.getKey()) || isWorthASearch(queue.getValue()))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private static boolean isWorthASearch(Queue<Waiting> queue) {
+    return queue.stream().mapToLong(Waiting::weight).sum() >= STRINGS_WORTH_A_SEARCH;
   }
 
   private synchronized long arrivals() {
@@ -178,7 +190,7 @@ final class Offers {
   private synchronized boolean claimTurn() {
     Work now = count.read();
     long wanted = 2 + (now.waiting() + now.running()) / STRINGS_PER_THREAD;
-    boolean needed = hasReadyQueue() && turns < Math.min(mostThreads, wanted);
+    boolean needed = turns < Math.min(mostThreads, wanted) && oldestReady().isPresent();
     turns += needed ? 1 : 0;
     return needed;
   }
@@ -209,6 +221,7 @@ final class Offers {
     }
     synchronized (this) {
       group.forEach(piece -> unanswered.remove(piece.name(), piece));
+      searching.remove(group.getFirst().target());
     }
     return weight;
   }
@@ -216,12 +229,13 @@ final class Offers {
   /** As much as one block holds, which bounds a search's memory (R12). */
   private synchronized List<Waiting> nextGroup() {
     List<Waiting> group = new ArrayList<>();
-    Map.Entry<Target, Queue<Waiting>> oldest = hasReadyQueue() ? queues.pollFirstEntry() : null;
+    Target oldest = oldestReady().orElse(null);
     if (oldest == null) {
       return group;
     }
     gathered = Math.max(0, gathered - 1);
-    Queue<Waiting> queue = oldest.getValue();
+    Queue<Waiting> queue = Objects.requireNonNull(queues.remove(oldest));
+    searching.add(oldest);
     long strings = 0;
     long bytes = 0;
     while (!queue.isEmpty()) {
@@ -229,7 +243,7 @@ final class Offers {
       bytes += queue.element().size.plainBytes();
       if (!group.isEmpty()
           && (strings > PackedBlock.MAX_COUNT || bytes > PackedBlock.TARGET_BYTES)) {
-        queues.putLast(oldest.getKey(), queue);
+        queues.putLast(oldest, queue);
         break;
       }
       group.add(queue.remove());

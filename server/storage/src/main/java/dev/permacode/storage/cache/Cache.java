@@ -7,6 +7,7 @@ import dev.permacode.core.env.Memory;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.storage.cache.DiskQueue.Operation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -111,7 +112,7 @@ public final class Cache {
     if (plan == null) {
       return;
     }
-    List<PageRead> reads = plan.reads(queue.bytesPerOperation(), batchPages());
+    List<PageRead> reads = plan.reads(queue.bytesPerOperation(), batchPages() / 2);
     // More would push each other out before they were used.
     int room = forLookups ? pages.room(Tier.KEPT) / 4 : pages.share(tier);
     if (!forLookups || plan.count() <= room) {
@@ -147,7 +148,10 @@ public final class Cache {
   /** The pages enter together at the end, or other searches' would push out the first of them. */
   private void readStep(List<PageRead> step) {
     run(step, read -> read.read(pages, Tier.ASKED), Priority.LOAD);
-    step.forEach(read -> read.admit(Tier.ASKED));
+    for (PageRead read : step) {
+      read.admit(Tier.ASKED);
+      Arrays.stream(read.keys).forEach(key -> pages.use(key, Tier.ASKED));
+    }
   }
 
   private void read(List<PageRead> reads, Tier tier, Priority priority) {

@@ -165,8 +165,8 @@ class CacheTest {
     CachedFile old = open("old", CAPACITY);
     CachedFile fresh = open("new", 800);
     cache.keep(pages(old, CAPACITY, 1), () -> true);
-    cache.keep(pages(fresh, 800, 1), () -> true);
-    assertThat(readsToUse(fresh, 800, 1)).isZero();
+    cache.keep(pages(fresh, 750, 1), () -> true);
+    assertThat(readsToUse(fresh, 750, 1)).isZero();
   }
 
   @Test
@@ -182,7 +182,7 @@ class CacheTest {
 
     assertThat(cache.usage().bytesRead())
         .as("the used pages, and the kept share less the pairs'")
-        .isEqualTo((100L + 832 - 52) * PAGE_BYTES);
+        .isEqualTo((100L + 768 - 52) * PAGE_BYTES);
     assertThat(readsToUse(used, 100, 1)).isZero();
     assertThat(readsToUse(large, 700, 1)).isZero();
   }

@@ -20,7 +20,10 @@ final class Stragglers {
   /** A stand-in has none of these shards in memory, so they cost it this many times its own. */
   private static final int COLD_FACTOR = 4;
 
-  /** A count that has stood still for so long has stopped, even with nothing to compare it with. */
+  /** Both times are estimates. Without this, noise would strike a node that is twice as slow. */
+private static final double MARGIN = 1.5;
+
+/** A count that has stood still for so long has stopped, even with nothing to compare it with. */
   private static final long STOPPED_NANOS = Duration.ofSeconds(20).toNanos();
 
   /** One node's counts for a load: of strings to search for, and of segments to build. */
@@ -107,7 +110,7 @@ final class Stragglers {
             && !routing.isAvoided(node)
             && moved.keySet().stream().allMatch(it -> of(it).searches.done() > 0);
     double own = Math.max((double) of(node).stillNanos(), comparable ? nanosLeft(node) : 0);
-    return own - theirs > (double) (comparable ? pauseNanos : STOPPED_NANOS)
+    return own - MARGIN * theirs > (double) (comparable ? pauseNanos : STOPPED_NANOS)
         ? Optional.of(new Verdict(node, own / 1e9, theirs / 1e9))
         : Optional.empty();
   }

@@ -56,7 +56,7 @@ final class EvictionOrder {
   int share(Tier tier) {
     return switch (tier) {
       case SPARE -> Math.clamp(USEFUL_PAGES / 2, capacity / 64, capacity / 16);
-      case ASKED -> Math.clamp(USEFUL_PAGES, capacity / 32, capacity / 8);
+      case ASKED -> Math.clamp(USEFUL_PAGES, capacity / 32, capacity / 3);
       case KEPT -> capacity - lent - share(Tier.SPARE) - share(Tier.ASKED);
     };
   }

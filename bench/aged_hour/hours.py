@@ -153,7 +153,8 @@ class Hours:
         with contextlib.ExitStack() as beside:
             if kind == "busy":
                 log = self.loads.work / "verify"
-                beside.callback(Process([self.options.permacode, "verify", "user_id"], log, log).end)
+                verify = [self.options.permacode, "verify", "user_id"]
+                beside.callback(Process(verify, log, log).end)
                 wait_for("verify to read", lambda: self.cluster.usage(before)[0].reads > 8, 60)
                 before = self.cluster.usage()
             outcome = self.loads.load(writers or self.options.writers, meanwhile)

@@ -21,9 +21,9 @@ final class Stragglers {
   private static final int COLD_FACTOR = 4;
 
   /** Both times are estimates. Without this, noise would strike a node that is twice as slow. */
-private static final double MARGIN = 1.5;
+  private static final double MARGIN = 1.5;
 
-/** A count that has stood still for so long has stopped, even with nothing to compare it with. */
+  /** A count that has stood still for so long has stopped, even with nothing to compare it with. */
   private static final long STOPPED_NANOS = Duration.ofSeconds(20).toNanos();
 
   /** One node's counts for a load: of strings to search for, and of segments to build. */

@@ -11,7 +11,7 @@ final class EvictionOrder {
   /** Bounds the wait of other threads, when all of a large cache is in use. */
   private static final int MOST_SECOND_CHANCES = 4096;
 
-  /** With fewer for lookups, each step of a fetch would be one read. */
+  /** With fewer for lookups, searches would push out the pages that others are about to use. */
   private static final int USEFUL_PAGES = 3 * ReadPlan.MAX_PAGES;
 
   private static final Tier[] TIERS = Tier.values();
@@ -56,7 +56,7 @@ final class EvictionOrder {
   int share(Tier tier) {
     return switch (tier) {
       case SPARE -> Math.clamp(USEFUL_PAGES / 2, capacity / 64, capacity / 16);
-      case ASKED -> Math.clamp(USEFUL_PAGES, capacity / 32, capacity / 3);
+      case ASKED -> Math.clamp(USEFUL_PAGES, capacity / 32, capacity / 2);
       case KEPT -> capacity - lent - share(Tier.SPARE) - share(Tier.ASKED);
     };
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
@@ -12,8 +13,10 @@ import dev.permacode.simulator.world.DiskSpeed;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,12 +28,9 @@ class CachedPairsTest {
   private final Scene scene = new Scene(1, 3, 1, 64 << 20);
   private final Scene.Client client = scene.new Client();
   private final Random random = new Random(1);
-  private final List<String> all =
-      Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()).toString())
-          .limit(20_000)
-          .toList();
-  private final List<String> returning = all.subList(0, 60);
-  private final long[] codes;
+
+  private final List<String> returning;
+  private final long[] codes = LongStream.rangeClosed(1, 60).toArray();
 
   CachedPairsTest() {
     for (Host host : scene.cluster.hosts()) {
@@ -39,11 +39,21 @@ class CachedPairsTest {
       host.startIfDown();
     }
     scene.world.runFor(Duration.ofSeconds(10));
-    load(IDS, all);
+    load(IDS, fresh(20_000));
     scene.world.runFor(Duration.ofSeconds(10));
-    codes = client.call(it -> it.dictionary(IDS).latest().encode(Strings.of(returning)).array());
+    Strings first = client.call(it -> it.dictionary(IDS).latest().decode(new Codes(codes)));
+    returning =
+        IntStream.range(0, codes.length)
+            .mapToObj(i -> Objects.requireNonNull(first.text(i)))
+            .toList();
     assertThat(load(IDS, returning)).isEqualTo(codes);
     assertThat(returning).allMatch(this::isCached);
+  }
+
+  private List<String> fresh(int count) {
+    return Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()).toString())
+        .limit(count)
+        .toList();
   }
 
   private long[] load(String dictionary, List<String> values) {
@@ -58,24 +68,25 @@ class CachedPairsTest {
 
   private void assertANewDictionaryGivesItsOwnCodes(String name) {
     client.call(it -> it.create(name, DictionaryOptions.defaults().withShards(3)));
-    assertThat(load(name, all.subList(100, 20_000))).hasSize(19_900);
+    List<String> own = fresh(100);
+    // The second load finds them, so that this dictionary has pairs too.
+    assertThat(load(name, own)).startsWith(load(name, own.subList(0, 15)));
     assertThat(Arrays.stream(load(name, returning)).sorted())
-        .containsExactlyElementsOf(LongStream.rangeClosed(19_901, 19_960).boxed().toList());
+        .containsExactlyElementsOf(LongStream.rangeClosed(101, 160).boxed().toList());
   }
 
   @Test
   void flippedBitsChangeNoCode() {
-    for (int round = 0; round < 20; round++) {
-      for (int flip = 0; flip < 10; flip++) {
-        scene.cluster.hosts().forEach(host -> host.drive().flipCachedBits(100));
-      }
+    for (int round = 0; round < 300; round++) {
+      scene.cluster.hosts().forEach(host -> host.drive().flipCachedBits(100));
       assertThat(load(IDS, returning)).isEqualTo(codes);
     }
   }
 
   @Test
   void anotherDictionarySeesNone() {
-    assertANewDictionaryGivesItsOwnCodes("other");
+    // Each has its own hash, so only some strings fall in the same bucket.
+    Stream.of("a", "b", "c", "d", "e").forEach(this::assertANewDictionaryGivesItsOwnCodes);
   }
 
   @Test

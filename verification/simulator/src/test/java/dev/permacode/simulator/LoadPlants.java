@@ -11,7 +11,7 @@ final class LoadPlants {
           new Plant(
               "a node that is only late loses its work",
               "test SlowDisksTest nodesThatAreOnlyLateKeepTheirWork",
-              new Edit("server.leader.Stragglers", "own - theirs >", "own >")),
+              new Edit("server.leader.Stragglers", "own - MARGIN * theirs >", "own >")),
           new Plant(
               "pieces that are searched together get each other's codes",
               "test SlowDisksTest nodesThatAreOnlyLateKeepTheirWork",

@@ -267,6 +267,8 @@ final class OnWorkersTest extends Workbench {
                 "load",
                 "--dictionary",
                 "e",
+                "--root",
+                folder.toRealPath(),
                 "--dir",
                 keys)
             .succeeded();
@@ -279,6 +281,28 @@ final class OnWorkersTest extends Workbench {
         admin.run(decode, keys.resolve("other.pem")).failed(1, "only for these");
         admin.run(decode, keys.resolve("blind.pem")).failed(1, "--no-decode");
         assertWroteNothing("lake/values");
+
+        List<Object> forD = List.of("--role", "load", "--dictionary", "d", "--dir", keys);
+        admin.run("credential", "issue", "rootless", forD).succeeded();
+        admin.run("credential", "issue", "team", forD, "--root", "lake").failed(2, "in full");
+        admin
+            .run(
+                "credential",
+                "issue",
+                "team",
+                forD,
+                "--root",
+                folder.toRealPath().resolve("lake/team=a,b"))
+            .succeeded();
+        Cli team = admin.with("PERMACODE_CREDENTIAL", keys.resolve("team.pem"));
+        List<String> load = List.of("load", "d", "--on-workers");
+        String own = write("lake/team=a,b/b.txt", "b\n");
+        admin
+            .run(load, own, "--credential", keys.resolve("rootless.pem"))
+            .failed(1, "issued with a --root");
+        team.run(load, "lake/a.txt").failed(1, "the credential's --root");
+        team.run(load, own, "--out", "lake/others").failed(3, "the credential's --root");
+        team.run(load, own, "--out", "lake/team=a,b/out").succeeded();
       }
     }
   }

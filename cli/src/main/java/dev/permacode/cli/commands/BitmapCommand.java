@@ -4,6 +4,7 @@ import static dev.permacode.cli.support.Words.counted;
 
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.ProgressLine;
+import dev.permacode.client.Permacode;
 import dev.permacode.formats.Columns;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.bitmap.BitmapFormat;
@@ -15,6 +16,8 @@ import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Outlet;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.pipeline.tasks.BitmapTask;
+import dev.permacode.pipeline.worker.Workers;
+import dev.permacode.pipeline.worker.WorkersBitmaps;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,7 +31,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     description =
-        "Write a bitmap of codes for each group of rows, or roll tables of bitmaps up. It needs no cluster.")
+        "Write a bitmap of codes for each group of rows, or roll tables of bitmaps up. Only --on-workers needs a cluster.")
 final class BitmapCommand extends CountingCommand {
   @Option(
       names = "--column",
@@ -59,11 +62,14 @@ final class BitmapCommand extends CountingCommand {
 
   @Mixin final FramingOptions framing = new FramingOptions();
   @Mixin final OutputOptions output = new OutputOptions();
+  @Mixin final WorkersOption onWorkers = new WorkersOption();
+  @Mixin final ConnectionOptions cluster = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     PathOptions.check(paths, column, "--input-format", inputFormat);
     output.require();
+    onWorkers.checkUsage(paths.contains(PathOptions.STANDARD_STREAM));
     UsageException.check(
         (by.isEmpty() && !table) || !output.isStandardOutput(),
         "With --by or --table, --out must be a folder.");
@@ -80,6 +86,7 @@ final class BitmapCommand extends CountingCommand {
     ReadOptions options = framing.toReadCodes(exact);
     BitmapTask.Result report;
     try (Closeable _ = output.begin(null, Part.WHOLE, paths);
+        Permacode permacode = onWorkers.isGiven ? cluster.connect(cluster.clientOptions()) : null;
         var opened = input.open(paths, "stdin", inputFormat, memory.spillFolder());
         ProgressLine progress = new ProgressLine()) {
       Outlet outlet = output.outlet(printer, progress);
@@ -94,7 +101,10 @@ final class BitmapCommand extends CountingCommand {
                       options,
                       merging,
                       table ? null : format,
-                      outlet),
+                      outlet,
+                      permacode == null
+                          ? null
+                          : new WorkersBitmaps(Workers.of(permacode), opened.selection().paths())),
                   progress);
     }
     printer.print(

@@ -2,31 +2,20 @@ package dev.permacode.cli.commands;
 
 import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
-import dev.permacode.cli.support.StateFolder;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
-import dev.permacode.core.security.Credential;
 import dev.permacode.pipeline.support.UsageException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** A command that talks to a cluster. */
 abstract class ClientCommand implements Callable<Integer> {
-  static final String CREDENTIAL_VARIABLE = "PERMACODE_CREDENTIAL";
 
   final Invocation invocation = Invocation.current();
 
-  @Mixin final ClusterOptions cluster = new ClusterOptions();
-
-  @Option(
-      names = "--credential",
-      paramLabel = "FILE",
-      description = "For a cluster with TLS. Default: $PERMACODE_CREDENTIAL.")
-  String credential = invocation.variable(CREDENTIAL_VARIABLE);
+  @Mixin final ConnectionOptions cluster = new ConnectionOptions();
 
   @Mixin final Printer printer = new Printer();
 
@@ -56,22 +45,9 @@ abstract class ClientCommand implements Callable<Integer> {
       return Exit.DONE;
     }
     try (Closeable _ = beginOutput();
-        Permacode permacode = connect()) {
+        Permacode permacode = cluster.connect(clientOptions())) {
       run(permacode);
     }
     return Exit.DONE;
-  }
-
-  private Permacode connect() throws IOException {
-    Preload.awaitNetwork();
-    ClientOptions options =
-        clientOptions()
-            .withCredential(credential())
-            .withStateFolder(StateFolder.find(invocation.environment()).orElse(null));
-    return invocation.caller().connect(cluster.addresses(), options);
-  }
-
-  private @Nullable Credential credential() {
-    return credential.isEmpty() ? null : Credential.read(invocation.localPath(credential));
   }
 }

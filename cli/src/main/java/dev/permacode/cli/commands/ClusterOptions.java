@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which cluster a command talks to, and how patiently. */
-final class ClusterOptions {
+class ClusterOptions {
   private static final int SILENT_SECONDS = 5;
 
-  private final Invocation invocation = Invocation.current();
+  final Invocation invocation = Invocation.current();
 
   @Option(
       names = "--cluster",

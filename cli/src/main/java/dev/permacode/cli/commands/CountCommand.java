@@ -27,6 +27,12 @@ import picocli.CommandLine.Option;
     description =
         "Print the exact number of distinct codes in bitmap files or tables. It needs no cluster.")
 final class CountCommand extends CountingCommand {
+  /** So that a script can give the same options to every command. */
+  @Option(
+      names = {"--cluster", "--timeout", "--credential"},
+      hidden = true)
+  List<String> unused = new ArrayList<>();
+
   @Option(names = "--by-name", description = "Count files of the same name together.")
   boolean byName;
 

@@ -12,12 +12,6 @@ abstract class CountingCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "PATH", description = PathOptions.PATH_HELP)
   List<String> paths = new ArrayList<>();
 
-  /** So that a script can give the same options to every command. */
-  @Option(
-      names = {"--cluster", "--timeout", "--credential"},
-      hidden = true)
-  List<String> unused = new ArrayList<>();
-
   @Option(
       names = "--assume-same",
       description =

@@ -52,7 +52,8 @@ final class CredentialCommand {
         String state,
         String file,
         List<String> dictionaries,
-        boolean noDecode) {}
+        boolean noDecode,
+        List<String> roots) {}
 
     CredentialFolder folder() {
       UsageException.check(!folder.isEmpty(), "--dir is empty.");
@@ -68,7 +69,8 @@ final class CredentialCommand {
           withdrawn ? "withdrawn" : expired ? "expired" : "valid",
           folder().file(identity.name()).toString(),
           identity.limits().dictionaries(),
-          identity.limits().noDecode());
+          identity.limits().noDecode(),
+          identity.limits().roots());
     }
 
     int print(List<Row> rows) {
@@ -81,7 +83,7 @@ final class CredentialCommand {
                   row.expires,
                   row.state,
                   row.file,
-                  String.join(" ", new Limits(row.dictionaries, row.noDecode).units())));
+                  String.join(" ", new Limits(row.dictionaries, row.noDecode, row.roots).units())));
       printer.print(rows, table.toString());
       return Exit.DONE;
     }
@@ -133,10 +135,22 @@ final class CredentialCommand {
     @Option(names = "--no-decode", description = "Let it neither decode nor export.")
     boolean noDecode;
 
+    @Option(
+        names = "--root",
+        paramLabel = "DIR",
+        description =
+            "Let workers use only this folder or s3:// prefix for it. It may be repeated. With --dictionary, the default is none.")
+    List<String> roots = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
       dictionaries.forEach(DictionarySpec::checkName);
-      Limits limits = new Limits(dictionaries, noDecode);
+      for (String root : roots) {
+        UsageException.check(
+            root.matches("(s3:/)?(/(?!\\.\\.?(/|$))[^/\\p{Cntrl}]+)++/?"),
+            "Give each --root in full and with no links, as workers spell it: /data/ads or s3://lake/ads.");
+      }
+      Limits limits = new Limits(dictionaries, noDecode, roots);
       return print(List.of(row(folder().issue(name, role, limits, hosts, life()), false)));
     }
   }

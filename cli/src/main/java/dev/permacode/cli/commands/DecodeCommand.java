@@ -21,9 +21,8 @@ import picocli.CommandLine.Option;
 @Command(
     description =
         "Write the strings that a column of codes, a bitmap or a set in tables stands for.")
-final class DecodeCommand extends FileCommand {
-  @Mixin final WorkersOption onWorkers = new WorkersOption();
-  @Mixin final AlsoOption also = new AlsoOption();
+final class DecodeCommand extends CodingCommand {
+
   @Mixin final VersionOption version = new VersionOption();
 
   @Mixin final QuestionOptions asked = new QuestionOptions();
@@ -59,19 +58,9 @@ final class DecodeCommand extends FileCommand {
   record Also(String dictionary, String column, long version) {}
 
   @Override
-  boolean isOnWorkers() {
-    return onWorkers.isGiven;
-  }
-
-  @Override
-  List<AlsoOption.Also> also() {
-    return also.columns;
-  }
-
-  @Override
   void checkUsage() {
     super.checkUsage();
-    also.checkUsage(column);
+
     also.checkVersion(name, version);
     output.require();
   }

@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(description = "Write a column's codes, and add nothing to the dictionary.")
-final class EncodeCommand extends FileCommand {
+final class EncodeCommand extends CodingCommand {
   enum Missing {
     ERROR,
     NULL
@@ -22,8 +22,6 @@ final class EncodeCommand extends FileCommand {
   @Mixin final VersionOption version = new VersionOption();
   @Mixin final ReadingOptions values = new ReadingOptions();
 
-  @Mixin final WorkersOption onWorkers = new WorkersOption();
-  @Mixin final AlsoOption also = new AlsoOption();
   @Mixin final KeptColumns kept = new KeptColumns();
 
   @Option(
@@ -43,19 +41,9 @@ final class EncodeCommand extends FileCommand {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EncodeTask.Counts> also) {}
 
   @Override
-  boolean isOnWorkers() {
-    return onWorkers.isGiven;
-  }
-
-  @Override
-  List<AlsoOption.Also> also() {
-    return also.columns;
-  }
-
-  @Override
   void checkUsage() {
     super.checkUsage();
-    also.checkUsage(column);
+
     also.checkVersion(name, version);
     output.require();
   }

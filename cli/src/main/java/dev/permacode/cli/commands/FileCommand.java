@@ -2,13 +2,9 @@ package dev.permacode.cli.commands;
 
 import static dev.permacode.cli.support.Words.counted;
 
-import dev.permacode.client.Permacode;
 import dev.permacode.formats.Columns;
 import dev.permacode.pipeline.input.Selection;
 import dev.permacode.pipeline.manifest.Part;
-import dev.permacode.pipeline.support.UsageException;
-import dev.permacode.pipeline.tasks.Coder;
-import dev.permacode.pipeline.worker.Workers;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -25,26 +21,6 @@ abstract class FileCommand extends ColumnCommand {
   @Nullable String givenId;
 
   @Mixin final OutputOptions output = new OutputOptions();
-
-  boolean isOnWorkers() {
-    return false;
-  }
-
-  @Override
-  void checkUsage() {
-    super.checkUsage();
-    UsageException.check(
-        !isOnWorkers()
-            || !(paths.contains(PathOptions.STANDARD_STREAM) || output.isStandardOutput()),
-        "Workers can't use standard input or output. Give files, or leave out --on-workers.");
-  }
-
-  @Override
-  Coder.Maker codersFor(Permacode permacode, Selection files) {
-    return isOnWorkers()
-        ? Workers.of(permacode).sharing(files.paths(), output.folder())
-        : super.codersFor(permacode, files);
-  }
 
   @Override
   Closeable beginOutput() throws IOException {

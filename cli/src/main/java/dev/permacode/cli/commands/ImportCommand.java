@@ -9,7 +9,10 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Formats;
 import dev.permacode.formats.Input.Layout;
+import dev.permacode.pipeline.tasks.Coding;
 import dev.permacode.pipeline.tasks.ImportTask;
+import dev.permacode.pipeline.worker.Workers;
+import dev.permacode.pipeline.worker.WorkersImport;
 import java.io.IOException;
 import java.util.Objects;
 import picocli.CommandLine.Command;
@@ -26,6 +29,7 @@ final class ImportCommand extends ColumnCommand {
   private static final String RETRY = "Run the same import again";
 
   @Mixin final ReadingOptions values = new ReadingOptions();
+  @Mixin final WorkersOption onWorkers = new WorkersOption();
 
   @Option(names = "--code-column", paramLabel = "NAME", description = "Default: code.")
   String codeColumn = Formats.EXPORTED_CODES;
@@ -51,18 +55,26 @@ final class ImportCommand extends ColumnCommand {
   }
 
   @Override
+  void checkUsage() {
+    super.checkUsage();
+    onWorkers.checkUsage(paths.contains(PathOptions.STANDARD_STREAM));
+  }
+
+  @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
     column = Objects.requireNonNullElse(column, Formats.EXPORTED_VALUES);
     Import.Result result =
         runTask(
             permacode,
             "stdin",
-            (selection, targets, _) ->
-                new ImportTask(
-                    coding(selection, targets, values, Layout.WHOLE_TABLE),
-                    codeColumn,
-                    allowGaps,
-                    this::commit));
+            (selection, targets, _) -> {
+              Coding coding = coding(selection, targets, values, Layout.WHOLE_TABLE);
+              ImportTask.Reader reader =
+                  onWorkers.isGiven
+                      ? new WorkersImport(Workers.of(permacode), coding, codeColumn)
+                      : ImportTask.Reader.LOCAL;
+              return new ImportTask(coding, codeColumn, allowGaps, reader, this::commit);
+            });
     printer.print(
         new Report(
             name,

@@ -33,7 +33,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(description = "Give codes to a column's new strings, as one new version.")
-final class LoadCommand extends FileCommand {
+final class LoadCommand extends CodingCommand {
   @Option(names = "--part", paramLabel = "I/N", description = "Be writer I, from 0, of N.")
   @Nullable Part givenPart;
 
@@ -64,8 +64,6 @@ final class LoadCommand extends FileCommand {
       description = "With --own-files: how many workers must take part.")
   int expectedWorkers;
 
-  @Mixin final WorkersOption onWorkers = new WorkersOption();
-  @Mixin final AlsoOption also = new AlsoOption();
   @Mixin final KeptColumns kept = new KeptColumns();
 
   @Mixin final ReadingOptions values = new ReadingOptions();
@@ -95,19 +93,9 @@ final class LoadCommand extends FileCommand {
   }
 
   @Override
-  boolean isOnWorkers() {
-    return onWorkers.isGiven;
-  }
-
-  @Override
-  List<AlsoOption.Also> also() {
-    return also.columns;
-  }
-
-  @Override
   void checkUsage() {
     super.checkUsage();
-    also.checkUsage(column);
+
     UsageException.check(
         ownFiles ? onWorkers.isGiven && expectedWorkers > 0 : expectedWorkers == 0,
         "--on-workers, --own-files and --expect-workers N go together, with N from 1.");

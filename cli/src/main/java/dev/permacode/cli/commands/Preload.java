@@ -46,7 +46,7 @@ final class Preload {
     if (isWorker) {
       return;
     }
-    if (!Invocation.current().variable(ClientCommand.CREDENTIAL_VARIABLE).isEmpty()
+    if (!Invocation.current().variable(ConnectionOptions.CREDENTIAL_VARIABLE).isEmpty()
         || Stream.of(args).anyMatch(word -> word.startsWith("--credential"))) {
       tls = NETWORK.thenCompose(_ -> inBackground(NettyTransport::preloadTls));
     }

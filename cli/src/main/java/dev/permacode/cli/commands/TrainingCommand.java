@@ -69,7 +69,7 @@ final class TrainingCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (ScratchCluster cluster = new ScratchCluster();
         TrainingStore _ = bucket == null ? null : TrainingStore.start()) {
-      String credential = Invocation.current().variable(ClientCommand.CREDENTIAL_VARIABLE);
+      String credential = Invocation.current().variable(ConnectionOptions.CREDENTIAL_VARIABLE);
       if (!credential.isEmpty()) {
         cluster.useCredentials(Folders.parentOf(Path.of(credential)));
       }

@@ -2,6 +2,7 @@ package dev.permacode.client;
 
 import dev.permacode.client.imports.ByValue;
 import dev.permacode.client.imports.Faults;
+import dev.permacode.client.imports.HandOver;
 import dev.permacode.client.imports.Sorted;
 import dev.permacode.client.imports.Workspace;
 import dev.permacode.client.read.Lookups;
@@ -18,12 +19,18 @@ import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
+import dev.permacode.core.values.RowTally;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.Ruling;
 import dev.permacode.core.values.Spellings;
+import dev.permacode.core.wire.Codec;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +57,7 @@ public final class Import implements AutoCloseable {
   private final Faults faults = new Faults();
   private final ByValue byValue;
   private final AtomicInteger openStreams = new AtomicInteger();
+  private final Queue<RowTally> takenOver = new ConcurrentLinkedQueue<>();
   private volatile boolean sealed;
   private volatile @Nullable Sorted sorted;
 
@@ -135,17 +143,56 @@ public final class Import implements AutoCloseable {
   }
 
   /**
+   * In place of {@link #check}: gives all that was read as blocks, for {@link #takeOver} in another
+   * process's import of this dictionary. Fails with {@code INVALID} if a row is wrong by itself.
+   */
+  public void handOver(Consumer<byte[]> blocks) {
+    seal();
+    byValue.handOver(
+        base.values().rule().id(),
+        tally(),
+        part -> blocks.accept(Codec.encode(HandOver.class, part)));
+  }
+
+  /**
+   * Before the check, it must be given each block of a hand-over once, in any order and from any
+   * threads.
+   */
+  public void takeOver(byte[] block) {
+    HandOver part = Codec.decode(HandOver.class, block);
+    if (part.rule() != base.values().rule().id()) {
+      throw PermacodeException.invalid(
+          "The dictionary's rule for values was altered while the pairs were being read.");
+    }
+    byValue.takeOver(part);
+    part.tally().ifPresent(takenOver::add);
+  }
+
+  /** How many have been read, here or elsewhere, once every stream has ended. */
+  public long rows() {
+    return tally().rows();
+  }
+
+  private RowTally tally() {
+    return RowTally.sum(Stream.concat(Stream.of(intake.tally()), takenOver.stream()).toList());
+  }
+
+  private void seal() {
+    if (sealed || openStreams.get() > 0) {
+      throw new IllegalStateException("An import is checked once, when every stream has ended.");
+    }
+    sealed = true;
+    faults.refuseIfAny();
+  }
+
+  /**
    * Checks the pairs against each other and the dictionary, and returns how many are new. Fails
    * with {@code INVALID}, and examples, if any is wrong. It changes nothing.
    *
    * @param allowGaps whether codes that no value has are to be retired, and not refused
    */
   public long check(boolean allowGaps) {
-    if (sealed || openStreams.get() > 0) {
-      throw new IllegalStateException("An import is checked once, when every stream has ended.");
-    }
-    sealed = true;
-    faults.refuseIfAny();
+    seal();
     Sorted pairs = byValue.sort(allowGaps);
     if (pairs.plan.count() > 0) {
       // The leader judges too, but only once loads are held.
@@ -154,12 +201,7 @@ public final class Import implements AutoCloseable {
               .map(CatalogRequest.Survey::spellings)
               .orElse(base.values().spellings());
       Optional<String> refusal =
-          new Ruling(
-                  shardMap.spec.name(),
-                  base.values().rule(),
-                  held,
-                  intake.tally(),
-                  pairs.plan.count())
+          new Ruling(shardMap.spec.name(), base.values().rule(), held, tally(), pairs.plan.count())
               .onLoad();
       if (refusal.isPresent()) {
         throw PermacodeException.invalid(refusal.get());
@@ -194,7 +236,7 @@ public final class Import implements AutoCloseable {
     long version = plan.count() == 0 ? plan.parent().version() : commit(pairs);
     return new Result(
         version,
-        intake.tally().rows(),
+        tally().rows(),
         byValue.known(),
         plan.count(),
         plan.size() - plan.parent().size() - plan.count(),
@@ -232,7 +274,7 @@ public final class Import implements AutoCloseable {
                   Strikes.NONE,
                   0,
                   base.values().rule().id(),
-                  Optional.of(intake.tally())));
+                  Optional.of(tally())));
     }
 
     @Override

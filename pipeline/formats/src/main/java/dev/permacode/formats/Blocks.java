@@ -9,6 +9,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,25 @@ final class Blocks {
       }
     }
     return fingerprint;
+  }
+
+  int[] seen() {
+    return IntStream.range(0, checksums.length()).map(checksums::get).toArray();
+  }
+
+  void addSeen(int[] elsewhere) {
+    for (int block = 0; block < elsewhere.length; block++) {
+      if (elsewhere[block] != UNREAD) {
+        see(block, elsewhere[block]);
+      }
+    }
+  }
+
+  private void see(int block, int checksum) {
+    int first = checksums.compareAndExchange(block, UNREAD, checksum);
+    if (first != UNREAD && first != checksum) {
+      throw source.changed();
+    }
   }
 
   /** Reads only whole blocks: straight into the caller's buffer, or else by way of its own. */
@@ -128,11 +148,7 @@ final class Blocks {
       for (int at = 0; at < into.limit(); at += blockBytes, block++) {
         checksum.reset();
         checksum.update(into.slice(at, Math.min(blockBytes, into.limit() - at)));
-        int found = checksum.getValue() == UNREAD ? 1 : (int) checksum.getValue();
-        int first = checksums.compareAndExchange(block, UNREAD, found);
-        if (first != UNREAD && first != found) {
-          throw source.changed();
-        }
+        see(block, checksum.getValue() == UNREAD ? 1 : (int) checksum.getValue());
       }
     }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -97,6 +98,11 @@ public final class Partition implements Input {
   @Override
   public int sections() {
     return rows.sections();
+  }
+
+  @Override
+  public OptionalLong rowsBefore(int section) {
+    return rows.rowsBefore(section);
   }
 
   @Override

@@ -119,6 +119,18 @@ public final class Source {
     }
   }
 
+  /** The checksums of what has been read, for another process's {@link #addSeen}. */
+  public int[] seen() {
+    return blocks.seen();
+  }
+
+  /**
+   * Counts another process's reads of this file as its own, and so fails if they saw other bytes.
+   */
+  public void addSeen(int[] checksums) {
+    blocks.addSeen(checksums);
+  }
+
   /** Fails if the file was written to or replaced, even where it was read only once. */
   public void checkUnchanged() {
     try {

@@ -3,6 +3,7 @@ package dev.permacode.formats;
 import dev.permacode.core.strings.Strings;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,14 @@ public interface TableFile {
 
   /** How many sections there are, numbered from 0 in row order. There may be none. */
   int sections();
+
+  /**
+   * How many of the file's rows come before a section. It is known only if another process can read
+   * and check that section alone.
+   */
+  default OptionalLong rowsBefore(int section) {
+    return OptionalLong.empty();
+  }
 
   /** Gives one value, or null, for each row of the section. An empty line gets a null. */
   Batches<Strings> repeat(int section, byte @Nullable [] value);

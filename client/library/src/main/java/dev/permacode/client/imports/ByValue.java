@@ -13,13 +13,16 @@ import dev.permacode.core.strings.Label;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Cells;
+import dev.permacode.core.values.RowTally;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -27,6 +30,8 @@ import java.util.function.Supplier;
  * which gives each new one its position. That shows the values with two codes.
  */
 public final class ByValue {
+  private static final int BYTES_HANDED_AT_ONCE = 1 << 20;
+
   /** New strings of one shard, packed without labels, and their codes. */
   record Block(
       int shard,
@@ -43,7 +48,7 @@ public final class ByValue {
   private final Faults faults;
   private final Piles piles;
   private final Spool spool;
-  private final LongAccumulator highestCode;
+  private final LongAccumulator highestRead = new LongAccumulator(Math::max, 0);
   private final LongAdder rowsSorted = new LongAdder();
   private final LongAdder known = new LongAdder();
   private final LongAdder digest = new LongAdder();
@@ -56,7 +61,6 @@ public final class ByValue {
     this.faults = faults;
     this.piles = new Piles(workspace, workspace.newSpool(), 0, -1);
     this.spool = workspace.newSpool();
-    this.highestCode = new LongAccumulator(Math::max, base.head().size());
   }
 
   /** Takes one thread's pairs. */
@@ -79,8 +83,27 @@ public final class ByValue {
     public void end() {
       piles.deal(hand);
       hand = new Rows(0, 0);
-      highestCode.accumulate(highest);
+      highestRead.accumulate(highest);
     }
+  }
+
+  /** In place of sorting, once every feed has ended. The last part has the tally. */
+  public void handOver(long rule, RowTally tally, Consumer<HandOver> taker) {
+    List<HandOver.Page> pages = new ArrayList<>();
+    piles.handOver(
+        page -> {
+          pages.add(page);
+          if (pages.stream().mapToLong(it -> it.bytes().length).sum() >= BYTES_HANDED_AT_ONCE) {
+            taker.accept(new HandOver(rule, List.copyOf(pages), 0, Optional.empty()));
+            pages.clear();
+          }
+        });
+    taker.accept(new HandOver(rule, pages, highestRead.get(), Optional.of(tally)));
+  }
+
+  public void takeOver(HandOver part) {
+    part.pages().forEach(piles::takeOver);
+    highestRead.accumulate(part.highestCode());
   }
 
   public long rowsSorted() {
@@ -94,7 +117,8 @@ public final class ByValue {
 
   /** Runs both sorts, once every feed has ended. Throws if there is any fault. */
   public Sorted sort(boolean allowGaps) {
-    ByCode byCode = new ByCode(workspace, base.head().size(), highestCode.get(), faults, allowGaps);
+    long size = Math.max(base.head().size(), highestRead.get());
+    ByCode byCode = new ByCode(workspace, base.head().size(), size, faults, allowGaps);
     Blocks blocks =
         piles.sort(
             all -> {
@@ -106,7 +130,7 @@ public final class ByValue {
     Listing listing = byCode.sort(blocks);
     faults.refuseIfAny();
     return new Sorted(
-        workspace, base.head(), highestCode.get(), blocks, listing, digest.sum() + byCode.digest());
+        workspace, base.head(), size, blocks, listing, digest.sum() + byCode.digest());
   }
 
   private List<Block> sort(Piles.Pile pile, int number, ByCode byCode) {

@@ -8,6 +8,7 @@ import dev.permacode.core.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -74,9 +75,7 @@ final class Piles {
       byte[] fragment = rows.pack(packed, chosen, from, to);
       synchronized (this) {
         for (int i = from; i < to; i++) {
-          long key = rows.keys[chosen[i]];
-          leastKey = Long.compareUnsigned(key, leastKey) < 0 ? key : leastKey;
-          mostKey = Long.compareUnsigned(key, mostKey) > 0 ? key : mostKey;
+          cover(rows.keys[chosen[i]]);
           valueBytes += packed == null ? 0 : rows.values.length(chosen[i]);
         }
         count += to - from;
@@ -84,6 +83,11 @@ final class Piles {
         unspilledBytes += fragment.length;
       }
       spillIfOver(workspace.pageBytes);
+    }
+
+    private void cover(long key) {
+      leastKey = Long.compareUnsigned(key, leastKey) < 0 ? key : leastKey;
+      mostKey = Long.compareUnsigned(key, mostKey) > 0 ? key : mostKey;
     }
 
     private void spillIfOver(int bytes) {
@@ -129,6 +133,34 @@ final class Piles {
       }
     }
     hand.clear();
+  }
+
+  /** In place of sorting. */
+  void handOver(Consumer<HandOver.Page> taker) {
+    for (Pile pile : finish()) {
+      for (int page = 0; page < pile.pages(); page++) {
+        taker.accept(
+            new HandOver.Page(
+                pileOf(pile.leastKey),
+                page == 0 ? pile.count : 0,
+                page == 0 ? pile.valueBytes : 0,
+                pile.leastKey,
+                pile.mostKey,
+                pile.pages.get(page).get()));
+      }
+    }
+  }
+
+  void takeOver(HandOver.Page page) {
+    Supplier<byte[]> kept = spool.keep(page.bytes());
+    Pile pile = piles.get(page.pile());
+    synchronized (pile) {
+      pile.cover(page.leastKey());
+      pile.cover(page.mostKey());
+      pile.count += page.count();
+      pile.valueBytes += page.valueBytes();
+      pile.pages.add(kept);
+    }
   }
 
   private int pileOf(long key) {

@@ -1,7 +1,9 @@
 package dev.permacode.pipeline.columns;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.values.ValueKind;
 import dev.permacode.formats.Formats;
+import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.formats.Source;
@@ -95,6 +97,13 @@ public record Column(InputFile file, Input input) {
       }
     }
     return columns;
+  }
+
+  /** Opens {@code --code-column}, in the same order as the files' values. */
+  public static List<Column> openCodes(List<InputFile> files, String name, Framing framing)
+      throws IOException, InterruptedException {
+    return openAnother(
+        files, name, "--code-column", new ReadOptions(framing, () -> ValueKind.BYTES, true));
   }
 
   /** Opens {@code --column} and each of {@code --also}. All have the files in one order. */

@@ -142,7 +142,7 @@ public final class Encoding {
     return rowsWithoutCode.sum() - nulls() - invalid();
   }
 
-  Batches<Codes> codesOf(int file, int section) {
+  public Batches<Codes> codesOf(int file, int section) {
     return codesOf(sectionsByFile.get(file).get(section).stream);
   }
 

@@ -27,8 +27,8 @@ public final class PairSection implements Origin {
     this.stream = into.newStream(this);
   }
 
-  /** Reads two columns of the same files, and returns how many rows they have. */
-  public static long readAll(List<Column> values, List<Column> codes, Import into)
+  /** Reads two columns of the same files. */
+  public static void readAll(List<Column> values, List<Column> codes, Import into)
       throws IOException, InterruptedException {
     List<PairSection> all = new ArrayList<>();
     for (int file = 0; file < values.size(); file++) {
@@ -39,7 +39,6 @@ public final class PairSection implements Origin {
       all.addAll(ofFile);
     }
     Parallel.forEach(all, PairSection::read);
-    return all.stream().mapToLong(section -> section.stream.rows()).sum();
   }
 
   private void read() throws InterruptedException {

@@ -71,9 +71,10 @@ public record Pass(List<Encoding> columns, Progress progress) {
       throws IOException, InterruptedException {
     Encoding first = columns.getFirst();
     progress.show("Writing", first::rowsWritten, first.rows());
-    boolean hasInvalid = columns.stream().anyMatch(column -> column.invalid() > 0);
     String list =
-        hasInvalid ? output.listInvalid(out -> listInvalid(tables.getFirst().layout(), out)) : null;
+        hasInvalid()
+            ? output.listInvalid(out -> listInvalid(tables.getFirst().layout(), out))
+            : null;
     output.write(
         origins.getFirst().mark(),
         origins.subList(1, origins.size()),
@@ -87,7 +88,11 @@ public record Pass(List<Encoding> columns, Progress progress) {
     return list;
   }
 
-  private void listInvalid(Layout layout, OutputStream out) throws IOException {
+  public boolean hasInvalid() {
+    return columns.stream().anyMatch(column -> column.invalid() > 0);
+  }
+
+  public void listInvalid(Layout layout, OutputStream out) throws IOException {
     for (Encoding column : columns) {
       for (Section section : column.sections()) {
         section.listInvalid(layout, columns.size() > 1, out);

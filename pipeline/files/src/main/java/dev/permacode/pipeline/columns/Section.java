@@ -113,7 +113,8 @@ final class Section implements Origin {
 
   /** In the file, from 1. */
   private long numberOf(long row) {
-    return ofFile.stream().limit(index).mapToLong(earlier -> earlier.stream.rows()).sum() + row + 1;
+    long before = ofFile.stream().limit(index).mapToLong(earlier -> earlier.stream.rows()).sum();
+    return column.input().rowsBefore(index).orElse(before) + row + 1;
   }
 
   @Override

@@ -37,6 +37,7 @@ public final class BitmapTables {
   final RowFilter filter;
   final List<Section> sections;
   private final Origins origins;
+  private final List<Column> columns;
 
   /** Whether the files are such tables, and not tables of codes. With null, ours are. */
   public static boolean areAmong(List<InputFile> files, @Nullable String column) {
@@ -61,7 +62,7 @@ public final class BitmapTables {
             .invalid("it is not a table of bitmaps, as 'permacode bitmap --table' makes them.");
       }
     }
-    List<Column> columns = Column.open(inputs.files(), nameOf(column), ReadOptions.DEFAULT);
+    columns = Column.open(inputs.files(), nameOf(column), ReadOptions.DEFAULT);
     origins = Provenance.ofTablesOfBitmaps(columns);
     filter = new RowFilter(inputs.files(), question, merging);
     sections = Parallel.map(columns, this::neededOf).stream().flatMap(List::stream).toList();
@@ -98,6 +99,11 @@ public final class BitmapTables {
     Map<Source, InputFile> files = new LinkedHashMap<>();
     sections.forEach(section -> files.put(section.column.source(), section.column.file()));
     return List.copyOf(files.values());
+  }
+
+  /** Of all of the files. */
+  public List<Column> columns() {
+    return columns;
   }
 
   public Origins origins() {

@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.counts;
 
+import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Numbering;
 import dev.permacode.formats.ReadOptions;
 import dev.permacode.pipeline.columns.Column;
@@ -81,6 +82,18 @@ public final class GroupKeys {
     public void close() {
       names.close();
     }
+  }
+
+  /** Of a group that another process has met. */
+  int numberOf(List<PartialSets.Name> names) {
+    int group = 0;
+    for (int i = 0; i < columns.length; i++) {
+      Strings name = new Strings();
+      names.get(i).bytes().ifPresent(bytes -> name.add(bytes, 0, bytes.length));
+      int own = name.count() == 0 ? columns[i].numberOfNull() : columns[i].numberOf(name, 0);
+      group = i == 0 ? own : joins[i - 1].numberOf(group, own);
+    }
+    return group;
   }
 
   void checkSpellings() {

@@ -1,7 +1,9 @@
 package dev.permacode.pipeline.counts;
 
 import dev.permacode.core.env.Spool;
+import dev.permacode.core.wire.Codec;
 import dev.permacode.formats.Columns;
+import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.formats.bitmap.LargeBitmap;
@@ -15,8 +17,10 @@ import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -27,35 +31,60 @@ public final class TableGrouping extends GroupedSets {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final byte[] NO_CODES = BitmapFormat.ROARING.write(Bitmap.of());
 
-  private final BitmapTables tables;
+  private final Question question;
   private final List<String> setNames;
   private final Spool spool;
   private final long memoryBytes;
   private final List<CellPartition> partitions =
       Stream.generate(CellPartition::new).limit(Dealer.PARTITIONS).toList();
 
-  private TableGrouping(BitmapTables tables, Spool spool, long memoryBytes) {
-    this.tables = tables;
+  private TableGrouping(Question question, Spool spool, long memoryBytes) {
+    this.question = question;
     this.spool = spool;
     this.memoryBytes = memoryBytes;
-    setNames = List.copyOf(tables.question.sets().keySet());
+    setNames = List.copyOf(question.sets().keySet());
   }
 
   public static TableGrouping read(
       BitmapTables tables, GroupKeys keys, Spool spool, long memoryBytes)
       throws IOException, InterruptedException {
-    TableGrouping grouping = new TableGrouping(tables, spool, memoryBytes);
-    Parallel.forEach(tables.sections, section -> grouping.read(section, keys));
+    TableGrouping grouping = new TableGrouping(tables.question, spool, memoryBytes);
+    Parallel.forEach(tables.sections, section -> grouping.read(section, tables.filter, keys));
     keys.checkSpellings();
     return grouping;
   }
 
-  private void read(BitmapTables.Section section, GroupKeys keys) throws InterruptedException {
+  /** Joins blocks of {@link PartialSets}. An error names the source. */
+  public static TableGrouping merge(
+      List<Supplier<byte[]>> blocks, GroupKeys keys, Spool spool, long memoryBytes, Source source)
+      throws IOException, InterruptedException {
+    TableGrouping grouping = new TableGrouping(Question.EVERY_ROW, spool, memoryBytes);
+    Function<ByteBuffer, Bitmap> reader =
+        cell -> Objects.requireNonNull(BitmapFormat.readCell(cell, source));
+    Parallel.forEach(
+        blocks,
+        block -> {
+          PartialSets sets = Codec.decode(PartialSets.class, block.get());
+          CellDealer dealer = new CellDealer(grouping.partitions, spool, reader);
+          for (PartialSets.Cell cell : sets.cells()) {
+            int group = keys.numberOf(cell.group());
+            dealer.add(group, group, ByteBuffer.wrap(cell.bitmap()));
+          }
+          dealer.dealAll();
+          grouping.rows.add(sets.rows());
+          grouping.nulls.add(sets.nulls());
+        });
+    keys.checkSpellings();
+    return grouping;
+  }
+
+  private void read(BitmapTables.Section section, RowFilter filter, GroupKeys keys)
+      throws InterruptedException {
     Column column = section.column();
     Vouching vouching = keys.vouching(column);
     CellDealer dealer = new CellDealer(partitions, spool, cell -> parse(cell, column, vouching));
     try (BitmapColumn.Cells cells = section.cells().read(section.index());
-        RowFilter.Reader sets = tables.filter.new Reader(column.file(), section.index());
+        RowFilter.Reader sets = filter.new Reader(column.file(), section.index());
         GroupKeys.Reader groups = keys.new Reader(column.file(), section.index())) {
       for (int batch : section.batches()) {
         if (Thread.interrupted()) {
@@ -119,8 +148,7 @@ public final class TableGrouping extends GroupedSets {
   }
 
   private LargeBitmap answer(int group, Map<Integer, RunningUnion> unions) {
-    return tables
-        .question
+    return question
         .of()
         .evaluate(
             name -> {

@@ -263,6 +263,15 @@ public record Inputs(Selection selection, List<InputFile> files, Set<Location> f
     return files;
   }
 
+  /** For files that their readers, in other processes, hold against their checksums. */
+  public Inputs checkedElsewhere() {
+    return new Inputs(
+        new Selection(
+            selection.paths(), selection.piped(), selection.format(), selection.hidden(), true),
+        files,
+        folders);
+  }
+
   private static void check(InputFile file) {
     Listed listed = Objects.requireNonNull(file.listed());
     if (!listed.matches(file.source())) {

@@ -13,8 +13,25 @@ import java.util.List;
  *
  * @param coding names the column of values
  */
-public record ImportTask(Coding coding, String codeColumn, boolean allowGaps, Committer committer)
+public record ImportTask(
+    Coding coding, String codeColumn, boolean allowGaps, Reader reader, Committer committer)
     implements Task<Import.Result> {
+
+  /** Reads two columns of the same files, in this process or on workers. */
+  @FunctionalInterface
+  public interface Reader {
+    Reader LOCAL =
+        (values, codes, into, means) -> {
+          means
+              .progress()
+              .show("Reading", () -> Column.bytesRead(values), Column.totalBytes(values));
+          PairSection.readAll(values, codes, into);
+        };
+
+    void read(List<Column> values, List<Column> codes, Import into, Means means)
+        throws IOException, InterruptedException;
+  }
+
   /**
    * A caller that must know whether a failure came after the commit was asked for wraps the call.
    */
@@ -29,9 +46,8 @@ public record ImportTask(Coding coding, String codeColumn, boolean allowGaps, Co
     try (Import pairs = coding.target().dictionary().get().beginImport(coding.reading())) {
       List<Column> values = coding.open(inputs, _ -> pairs.rule().kind()).getFirst();
       List<Column> codes = coding.openCodes(inputs, codeColumn);
-      means.progress().show("Reading", () -> Column.bytesRead(values), Column.totalBytes(values));
-      long rows = PairSection.readAll(values, codes, pairs);
-      means.progress().show("Checking", pairs::rowsChecked, rows);
+      reader.read(values, codes, pairs, means);
+      means.progress().show("Checking", pairs::rowsChecked, pairs.rows());
       long added = pairs.check(allowGaps);
       means.progress().show("Importing", pairs::pairsSent, added);
       return committer.commit(pairs);

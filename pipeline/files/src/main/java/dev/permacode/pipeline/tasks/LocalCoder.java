@@ -15,12 +15,14 @@ import dev.permacode.pipeline.columns.Table;
 import dev.permacode.pipeline.columns.ValueTable;
 import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.output.Output;
+import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +57,11 @@ public final class LocalCoder implements Coder {
       encodings.add(
           new Encoding(files, origin -> streams.open(target.name(), origin), invalidRows));
     }
-    new Pass(encodings, means.progress()).read();
+    pass().read();
+  }
+
+  public Pass pass() {
+    return new Pass(encodings, means.progress());
   }
 
   @Override
@@ -66,12 +72,22 @@ public final class LocalCoder implements Coder {
   @Override
   public @Nullable String writeCodes(Output out, List<Origin> origins)
       throws IOException, InterruptedException {
-    return new Pass(encodings, means.progress()).write(out, work.tables(), origins);
+    return pass().write(out, work.tables(), origins);
   }
 
   @Override
   public @Nullable String encode(
       Output out, List<Snapshot> snapshots, Reading reading, boolean missesAreNull)
+      throws IOException, InterruptedException {
+    return lookUp(
+            snapshots,
+            missesAreNull,
+            () -> Optional.ofNullable(writeCodes(out, work.originsOf(snapshots))))
+        .orElse(null);
+  }
+
+  /** Reads, and looks up in each target's snapshot. The codes last until {@code use} ends. */
+  public <R> R lookUp(List<Snapshot> snapshots, boolean missesAreNull, Parallel.Pending<R> use)
       throws IOException, InterruptedException {
     Map<String, BulkEncoder> encoders = new LinkedHashMap<>();
     try {
@@ -87,7 +103,7 @@ public final class LocalCoder implements Coder {
       for (int i = 0; i < snapshots.size() && !missesAreNull; i++) {
         encodings.get(i).requireCodes(snapshots.get(i));
       }
-      return writeCodes(out, work.originsOf(snapshots));
+      return use.get();
     } finally {
       encoders.values().forEach(BulkEncoder::close);
     }

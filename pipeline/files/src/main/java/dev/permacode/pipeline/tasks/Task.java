@@ -22,7 +22,7 @@ public interface Task<R> {
     }
 
     /** Where codes and bitmaps wait, with a quarter of the memory. */
-    Spool newSpool() {
+    public Spool newSpool() {
       return spoolOf(memoryBytes / 4);
     }
 

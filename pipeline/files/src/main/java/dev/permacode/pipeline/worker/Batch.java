@@ -9,6 +9,7 @@ import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input.Layout;
 import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.ReadOptions;
+import dev.permacode.formats.SomeSections;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.TableFolders;
 import dev.permacode.pipeline.columns.Column;
@@ -29,18 +30,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Some of a job's files, with all that a worker needs to open them as the command did.
  *
+ * @param sections null if the files are whole
  * @param kinds of each target's values
  * @param layout null if nothing is to be written
  */
 record Batch(
     int number,
     List<File> files,
+    @Nullable Sections sections,
     List<Subject> targets,
     List<ValueKind> kinds,
     Framing framing,
     boolean exact,
     boolean listsInvalid,
     @Nullable Layout layout) {
+
+  /** From {@code first} until just before {@code end}. */
+  record Sections(int first, int end) {}
 
   /** A {@link Target}, as it travels, with the placement that the command has of its dictionary. */
   record Subject(String dictionary, long id, Edition edition, @Nullable String column) {
@@ -89,7 +95,13 @@ record Batch(
       return whole.with(whole.place(), whole.files().subMap(file.name(), file.name() + "\0"));
     }
 
-    InputFile under(Roots.Guard roots, TableFolders tables) throws IOException {
+    static List<InputFile> locate(List<File> files, Roots.Guard roots)
+        throws IOException, InterruptedException {
+      TableFolders tables = new TableFolders();
+      return Parallel.map(files, file -> file.under(roots, tables));
+    }
+
+    private InputFile under(Roots.Guard roots, TableFolders tables) throws IOException {
       Location location = roots.locate(path);
       Source source = new Source(location, label, seen, tables);
       source.checkUnchanged();
@@ -105,10 +117,9 @@ record Batch(
   /** The files stay in their order, which is already that of their sizes. */
   Coder.Work open(Roots.Guard roots, List<Target> opened, NewColumn kind)
       throws IOException, InterruptedException {
-    TableFolders tables = new TableFolders();
     List<List<Column>> columns =
         Column.openEach(
-            Parallel.map(files, file -> file.under(roots, tables)),
+            File.locate(files, roots),
             Target.columnsOf(opened),
             target -> new ReadOptions(framing, () -> kinds.get(target), exact));
     if (!columns.getFirst().stream()
@@ -119,10 +130,16 @@ record Batch(
     }
     return new Coder.Work(
         opened,
-        columns,
+        columns.stream().map(each -> each.stream().map(this::narrow).toList()).toList(),
         layout == null ? List.of() : Table.of(columns, kind, layout),
         framing,
         exact,
         listsInvalid);
+  }
+
+  private Column narrow(Column whole) {
+    return sections == null
+        ? whole
+        : new Column(whole.file(), new SomeSections(whole.input(), sections.first, sections.end));
   }
 }

@@ -3,6 +3,8 @@ package dev.permacode.pipeline.worker;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.manifest.Manifest;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
@@ -13,6 +15,9 @@ import tools.jackson.databind.json.JsonMapper;
  * own records as they are, so they are JSON, and both ends must be of one release.
  */
 final class Messages {
+  /** Starts a block of bytes, which are many and go as they are. No JSON starts so. */
+  private static final byte BLOCK = 0;
+
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
@@ -31,7 +36,22 @@ final class Messages {
   private Messages() {}
 
   static byte[] encode(Object message) {
+    if (message instanceof WorkerReply.Block(byte[] bytes)) {
+      return ByteBuffer.allocate(1 + bytes.length).put(BLOCK).put(bytes).array();
+    }
     return MAPPER.writeValueAsBytes(message);
+  }
+
+  /** It throws a failure. */
+  static WorkerReply replyIn(byte[] bytes) {
+    if (bytes.length > 0 && bytes[0] == BLOCK) {
+      return new WorkerReply.Block(Arrays.copyOfRange(bytes, 1, bytes.length));
+    }
+    WorkerReply reply = decode(WorkerReply.class, bytes);
+    if (reply instanceof WorkerReply.Failure failure) {
+      throw new PermacodeException(failure.kind(), failure.message());
+    }
+    return reply;
   }
 
   static <T> T decode(Class<T> type, byte[] bytes) {

@@ -2,6 +2,7 @@ package dev.permacode.pipeline.worker;
 
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.security.Limits;
 import dev.permacode.pipeline.support.UsageException;
 import dev.permacode.store.LocalFile;
 import dev.permacode.store.Location;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The folders and prefixes under which a worker takes the cluster's work. */
 public final class Roots {
@@ -102,8 +104,12 @@ public final class Roots {
             .anyMatch(root -> (path + "/").startsWith(root.endsWith("/") ? root : root + "/"));
   }
 
-  Guard newGuard() {
-    return new Guard();
+  Guard guardFor(Limits caller) {
+    if (!caller.hasEveryRoot() && caller.roots().isEmpty()) {
+      throw PermacodeException.denied(
+          "A credential for some dictionaries can use workers only if it was issued with a --root.");
+    }
+    return new Guard(caller.hasEveryRoot() ? names() : caller.roots());
   }
 
   /** Judges one job's paths. It remembers the folders that it has found ordinary. */
@@ -111,6 +117,11 @@ public final class Roots {
     private record Use(Location folder, boolean toWrite) {}
 
     private final Set<Use> allowed = ConcurrentHashMap.newKeySet();
+    private final List<String> granted;
+
+    private Guard(List<String> granted) {
+      this.granted = granted;
+    }
 
     /** Whatever is reached from the result is judged again when it is used. */
     Location locate(String text) {
@@ -126,13 +137,22 @@ public final class Roots {
     /** Whether it is one of the folders that lead to a root. */
     boolean isAboveARoot(Location location) throws IOException {
       List<String> real = List.of(location.real().toString());
-      return names().stream().anyMatch(root -> contain(real, root));
+      // It must lead to, or be in, both a root of the worker's and one that is granted.
+      return Stream.of(names(), granted)
+              .allMatch(some -> contain(some, real.getFirst()) || leadsToAny(real, some))
+          && (leadsToAny(real, names()) || leadsToAny(real, granted));
+    }
+
+    private static boolean leadsToAny(List<String> folder, List<String> roots) {
+      return roots.stream().anyMatch(root -> contain(folder, root));
     }
 
     void check(Location location, boolean toWrite) throws IOException {
       Location real = location.real();
       if (!contain(names(), real.toString())) {
         throw refusal(location, "it is not under the worker's --root");
+      } else if (!contain(granted, real.toString())) {
+        throw refusal(location, "it is not under the credential's --root");
       } else if (real.name().endsWith(".pem")) {
         throw refusal(location, "a worker leaves keys alone");
       }

@@ -5,6 +5,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.env.Scheduler;
+import dev.permacode.core.env.Spool;
 import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The workers of one command, and how each of them stands. */
@@ -174,6 +176,14 @@ final class Team implements AutoCloseable {
       return reply;
     }
 
+    List<Supplier<byte[]>> fetch(WorkerReply.Kept kept, Spool into) throws InterruptedException {
+      List<Supplier<byte[]>> blocks = new ArrayList<>();
+      while (blocks.size() < kept.blocks()) {
+        blocks.add(into.keep(call(new WorkerRequest.Fetch(kept.id(), blocks.size())).bytes()));
+      }
+      return blocks;
+    }
+
     private CompletableFuture<byte[]> send(long number, WorkerRequest<?> request) {
       return transport.call(
           Address.parse(listed.address()),
@@ -182,11 +192,7 @@ final class Team implements AutoCloseable {
 
     private WorkerReply replyIn(CompletableFuture<byte[]> answer) {
       try {
-        WorkerReply reply = Messages.decode(WorkerReply.class, scheduler.join(answer));
-        if (reply instanceof WorkerReply.Failure failure) {
-          throw new PermacodeException(failure.kind(), failure.message());
-        }
-        return reply;
+        return Messages.replyIn(scheduler.join(answer));
       } catch (PermacodeException e) {
         throw named(e.kind(), e.getMessage());
       }

@@ -11,6 +11,7 @@ import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.CatalogClient;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.security.Caller;
+import dev.permacode.core.security.Limits;
 import dev.permacode.core.security.PortSecurity;
 import dev.permacode.core.security.Role;
 import dev.permacode.net.NettyServer;
@@ -127,8 +128,8 @@ public final class Worker implements AutoCloseable {
       // Even a job that only decodes can replace files.
       caller.role().require(Role.LOAD);
       Call call = Messages.decode(Call.class, message);
-      call.request().checkAgainst(caller.limits());
-      return answer(call);
+      call.request().checkAgainst(caller.role(), caller.limits());
+      return answer(call, caller.limits());
     } catch (PermacodeException e) {
       return new WorkerReply.Failure(e.kind(), e.getMessage());
     } catch (UsageException e) {
@@ -146,12 +147,13 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  private WorkerReply answer(Call call) throws IOException, InterruptedException {
+  private WorkerReply answer(Call call, Limits limits) throws IOException, InterruptedException {
     if (!settings.id.equals(call.worker())) {
       throw PermacodeException.unavailable("Another worker has its address now.");
     }
     return switch (call.request()) {
-      case WorkerRequest.Join join -> new WorkerReply.Joined(join(call.job(), join.timeout()));
+      case WorkerRequest.Join join ->
+          new WorkerReply.Joined(join(call.job(), join.timeout(), limits));
       case WorkerRequest.End _ -> {
         end(call.job());
         yield new WorkerReply.Done();
@@ -160,11 +162,11 @@ public final class Worker implements AutoCloseable {
     };
   }
 
-  private synchronized boolean join(long id, Duration timeout) {
+  private synchronized boolean join(long id, Duration timeout, Limits limits) {
     if (!jobs.containsKey(id) && jobs.size() < JOBS_AT_ONCE) {
       ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
       Permacode client = Permacode.over(scheduler, transport, settings.cluster, options);
-      jobs.put(id, new WorkerJob(client, known, pipeline, settings.roots.newGuard()));
+      jobs.put(id, new WorkerJob(client, known, pipeline, settings.roots.guardFor(limits)));
     }
     WorkerJob job = jobs.get(id);
     if (job != null) {

@@ -7,14 +7,12 @@ import dev.permacode.client.Receipt;
 import dev.permacode.client.Snapshot;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.env.Spool;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.wire.Codec;
 import dev.permacode.formats.NewColumn;
+import dev.permacode.pipeline.columns.Pass;
 import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.output.Draft;
-import dev.permacode.pipeline.output.Output;
-import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.support.Progress;
 import dev.permacode.pipeline.tasks.Coder;
 import dev.permacode.pipeline.tasks.LocalCoder;
@@ -32,7 +30,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +52,9 @@ final class WorkerJob implements AutoCloseable {
   private final Pipeline pipeline;
   private final Task.Means means;
   private final Roots.Guard roots;
-  private final Spool spool;
+  private final KeptBlocks blocks;
   private final Map<String, Dictionary> dictionaries = new ConcurrentHashMap<>();
-  private final Map<Long, List<Supplier<byte[]>>> invalidRowsOfCall = new ConcurrentHashMap<>();
+
   private final Map<String, Contribution> lastContributions = new ConcurrentHashMap<>();
   private final Map<Long, Thread> calls = new HashMap<>();
 
@@ -73,7 +70,7 @@ final class WorkerJob implements AutoCloseable {
     this.pipeline = pipeline;
     this.roots = roots;
     means = pipeline.means(Progress.NONE, LocalCoder::new);
-    spool = means.spoolForInvalidRows();
+    blocks = new KeptBlocks(means.newSpool());
   }
 
   WorkerReply answer(Call call) throws IOException, InterruptedException {
@@ -86,12 +83,14 @@ final class WorkerJob implements AutoCloseable {
     try {
       return switch (call.request()) {
         case WorkerRequest.Deliver deliver -> deliver(deliver);
-        case WorkerRequest.WriteCodes write -> writeCodes(write, call.number());
-        case WorkerRequest.Encode encode -> encode(encode, call.number());
-        case WorkerRequest.Decode decode -> decode(decode, call.number());
-        case WorkerRequest.InvalidRows rows ->
-            new WorkerReply.Block(
-                Objects.requireNonNull(invalidRowsOfCall.get(rows.call())).get(rows.block()).get());
+        case WorkerRequest.WriteCodes write -> writeCodes(write);
+        case WorkerRequest.Encode encode -> encode(encode);
+        case WorkerRequest.Decode decode -> decode(decode);
+        case WorkerRequest.Assemble assemble -> assemble(assemble, call.job());
+        case WorkerRequest.ReadBitmaps read -> WorkersBitmaps.read(read, roots, means, blocks);
+        case WorkerRequest.ReadPairs read ->
+            WorkersImport.read(read, open(read.batch(), NewColumn.CODE), blocks);
+        case WorkerRequest.Fetch fetch -> blocks.get(fetch);
         case WorkerRequest.ReadOwn read ->
             ownPart.read(read, it -> known.open(client, it), pipeline, roots);
         case WorkerRequest.FailOwn fail -> OwnPart.noteFailure(fail.part(), roots);
@@ -173,7 +172,7 @@ final class WorkerJob implements AutoCloseable {
     return next;
   }
 
-  private WorkerReply writeCodes(WorkerRequest.WriteCodes request, long call)
+  private WorkerReply writeCodes(WorkerRequest.WriteCodes request)
       throws IOException, InterruptedException {
     Share share = take(request.batch());
     try {
@@ -187,18 +186,13 @@ final class WorkerJob implements AutoCloseable {
                   "The input has strings that the load did not commit, so it must have changed.");
             }
           });
-      return write(
-          share.work,
-          share.coder,
-          request.outputs(),
-          call,
-          out -> share.coder.writeCodes(out, request.outputs().origins()));
+      return writeCodes(request.batch(), share.work, share.coder, request.outputs());
     } finally {
       share.close();
     }
   }
 
-  private WorkerReply encode(WorkerRequest.Encode request, long call)
+  private WorkerReply encode(WorkerRequest.Encode request)
       throws IOException, InterruptedException {
     Coder.Work work = open(request.batch(), NewColumn.CODE);
     List<Snapshot> snapshots = new ArrayList<>();
@@ -207,26 +201,21 @@ final class WorkerJob implements AutoCloseable {
       snapshots.add(snapshotOf(origin).under(rule).reading(request.reading()));
     }
     try (LocalCoder coder = new LocalCoder(work, means)) {
-      return write(
-          work,
-          coder,
-          request.outputs(),
-          call,
-          out -> coder.encode(out, snapshots, request.reading(), request.missesAreNull()));
+      return coder.lookUp(
+          snapshots,
+          request.missesAreNull(),
+          () -> writeCodes(request.batch(), work, coder, request.outputs()));
     }
   }
 
-  private WorkerReply decode(WorkerRequest.Decode request, long call)
+  private WorkerReply decode(WorkerRequest.Decode request)
       throws IOException, InterruptedException {
     Coder.Work work = open(request.batch(), NewColumn.VALUE);
     List<Snapshot> snapshots = request.outputs().origins().stream().map(this::snapshotOf).toList();
-    try (LocalCoder coder = new LocalCoder(work, means)) {
-      return write(
-          work,
-          coder,
-          request.outputs(),
-          call,
-          out -> coder.decode(out, snapshots, request.assumeSame()));
+    try (LocalCoder coder = new LocalCoder(work, means);
+        Drafts out = draftsOf(work, request.outputs())) {
+      coder.decode(out, snapshots, request.assumeSame());
+      return out.reply(countsOf(work, coder), WorkerReply.Kept.NOTHING);
     }
   }
 
@@ -237,20 +226,47 @@ final class WorkerJob implements AutoCloseable {
     return snapshot;
   }
 
-  private WorkerReply write(
-      Coder.Work work,
-      Coder coder,
-      WorkerRequest.Outputs outputs,
-      long call,
-      Parallel.Action<Output> writing)
+  private WorkerReply writeCodes(
+      Batch batch, Coder.Work work, LocalCoder coder, WorkerRequest.Outputs outputs)
       throws IOException, InterruptedException {
-    List<Draft> drafts = outputs.drafts().stream().map(place -> place.under(roots)).toList();
-    try (Drafts out = new Drafts(drafts, work.columns().getFirst(), means.cores(), spool)) {
-      writing.run(out);
-      invalidRowsOfCall.put(call, out.invalidRows);
+    Pass pass = coder.pass();
+    WorkerReply.Kept invalidRows =
+        pass.hasInvalid()
+            ? blocks.keepWritten(out -> pass.listInvalid(work.tables().getFirst().layout(), out))
+            : WorkerReply.Kept.NOTHING;
+    if (batch.sections() != null) {
+      List<WorkerReply.Kept> codes = SplitFile.keepCodes(pass, batch.sections(), blocks);
+      int[] checksums = work.columns().getFirst().getFirst().source().seen();
       return new WorkerReply.Written(
-          out.written, countsOf(work, coder), call, out.invalidRows.size());
+          List.of(),
+          codes,
+          IntStream.of(checksums).boxed().toList(),
+          countsOf(work, coder),
+          invalidRows);
     }
+    try (Drafts out = draftsOf(work, outputs)) {
+      var _ = coder.writeCodes(out, outputs.origins());
+      return out.reply(countsOf(work, coder), invalidRows);
+    }
+  }
+
+  private WorkerReply assemble(WorkerRequest.Assemble request, long job)
+      throws IOException, InterruptedException {
+    Peers peers = new Peers(client, job);
+    Coder.Work work = open(request.batch(), NewColumn.CODE);
+    List<Origin> origins = request.outputs().origins();
+    try (Drafts out = draftsOf(work, request.outputs())) {
+      out.write(
+          origins.getFirst().mark(),
+          origins.subList(1, origins.size()),
+          SplitFile.contentsOf(work.tables().getFirst(), request.pieces(), peers));
+      return out.reply(List.of(), WorkerReply.Kept.NOTHING);
+    }
+  }
+
+  private Drafts draftsOf(Coder.Work work, WorkerRequest.Outputs outputs) {
+    List<Draft> drafts = outputs.drafts().stream().map(place -> place.under(roots)).toList();
+    return new Drafts(drafts, work.columns().getFirst(), means.cores());
   }
 
   private Coder.Work open(Batch batch, NewColumn kind) throws IOException, InterruptedException {
@@ -279,6 +295,6 @@ final class WorkerJob implements AutoCloseable {
     ownPart.stop();
     shares.values().forEach(Share::close);
     shares.clear();
-    spool.close();
+    blocks.close();
   }
 }

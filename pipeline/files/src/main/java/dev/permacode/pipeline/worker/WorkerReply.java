@@ -23,10 +23,25 @@ sealed interface WorkerReply {
   record Delivered(Map<String, Receipt> receipts, List<Coder.RowCounts> counts)
       implements WorkerReply {}
 
-  /** The invalid rows wait on the worker, under the number of this call. */
+  /**
+   * What a batch's codes have come to.
+   *
+   * @param drafts one for each of its files, if they are whole
+   * @param codes otherwise, those of each section's columns
+   * @param checksums of what was read for those
+   */
   record Written(
-      List<Draft.Written> drafts, List<Coder.RowCounts> counts, long call, int invalidBlocks)
+      List<Draft.Written> drafts,
+      List<Kept> codes,
+      List<Integer> checksums,
+      List<Coder.RowCounts> counts,
+      Kept invalidRows)
       implements WorkerReply {}
+
+  /** Blocks that wait on the worker until the job ends. */
+  record Kept(long id, int blocks) implements WorkerReply {
+    static final Kept NOTHING = new Kept(0, 0);
+  }
 
   record Block(byte[] bytes) implements WorkerReply {}
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Limits;
+import dev.permacode.core.security.Role;
 import dev.permacode.core.values.Reading;
 import dev.permacode.formats.Framing;
 import dev.permacode.formats.Input.Layout;
@@ -13,6 +14,7 @@ import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.output.Draft;
 import dev.permacode.pipeline.output.Request;
+import dev.permacode.pipeline.tasks.BitmapInput;
 import dev.permacode.pipeline.tasks.LoadTask;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("UnusedTypeParameter") // It types the answer in Team.
 sealed interface WorkerRequest<R extends WorkerReply> {
   /** A worker asks the cluster as a node, so only this holds a caller to its limits. */
-  default void checkAgainst(Limits limits) {
+  default void checkAgainst(Role role, Limits limits) {
     List<Batch.Subject> targets =
         switch (this) {
           case Deliver it -> it.batch().targets();
@@ -38,9 +40,14 @@ sealed interface WorkerRequest<R extends WorkerReply> {
             limits.requireDecoding();
             yield it.batch().targets();
           }
+          case Assemble it -> it.batch().targets();
+          case ReadPairs it -> {
+            role.require(Role.ADMIN);
+            yield it.batch().targets();
+          }
           case ReadOwn it -> it.targets();
           case FailOwn it -> it.part().targets();
-          case Join _, End _, Cancel _, InvalidRows _, FinishOwn _ -> List.of();
+          case Join _, End _, Cancel _, Fetch _, ReadBitmaps _, FinishOwn _ -> List.of();
         };
     targets.forEach(target -> limits.requireDictionary(target.dictionary()));
   }
@@ -70,8 +77,22 @@ sealed interface WorkerRequest<R extends WorkerReply> {
   record Decode(Batch batch, boolean assumeSame, Outputs outputs)
       implements WorkerRequest<WorkerReply.Written> {}
 
-  /** Fetches a block of the list of invalid rows that a call has made. */
-  record InvalidRows(long call, int block) implements WorkerRequest<WorkerReply.Block> {}
+  /** Writes a file whose sections other batches had. */
+  record Assemble(Batch batch, List<Piece> pieces, Outputs outputs)
+      implements WorkerRequest<WorkerReply.Written> {}
+
+  /** What a worker has made of some sections. */
+  record Piece(String worker, WorkerReply.Written made) {}
+
+  /** Makes each group's bitmap of these files. */
+  record ReadBitmaps(List<Batch.File> files, BitmapInput input)
+      implements WorkerRequest<WorkerReply.Kept> {}
+
+  /** Reads a batch's pairs for an import. */
+  record ReadPairs(Batch batch, String codeColumn, Reading reading)
+      implements WorkerRequest<WorkerReply.Kept> {}
+
+  record Fetch(long id, int block) implements WorkerRequest<WorkerReply.Block> {}
 
   /** Runs one part of a load of the worker's own files, up to its commit. */
   record ReadOwn(

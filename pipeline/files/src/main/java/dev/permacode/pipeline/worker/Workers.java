@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
 import dev.permacode.pipeline.support.Parallel;
 import dev.permacode.pipeline.tasks.Coder;
 import dev.permacode.store.Location;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,28 +24,31 @@ public record Workers(Parallel.Pending<List<WorkerStatus>> listed, ClientContext
     return new Workers(Parallel.start(client::workers), client.context());
   }
 
-  /**
-   * For a task whose PATHs and output are these. Those workers take part whose roots hold them all.
-   */
+  /** For a task whose PATHs and output are these. */
   public Coder.Maker sharing(List<Location> paths, @Nullable Location out) {
-    return (work, means) -> {
-      List<WorkerStatus> able = new ArrayList<>(listed.get());
+    return (work, means) ->
+        new WorkersCoder(
+            teamFor(Stream.concat(paths.stream(), Stream.ofNullable(out)).toList()), work, means);
+  }
+
+  /** Those workers take part whose roots hold all of these. */
+  Team teamFor(List<Location> places) throws IOException, InterruptedException {
+    List<WorkerStatus> able = new ArrayList<>(listed.get());
+    if (able.isEmpty()) {
+      throw PermacodeException.invalid(
+          "The cluster has no workers. Start some with 'permacode worker --root DIR', or leave out --on-workers.");
+    }
+    for (Location place : places) {
+      String real = place.real().toString();
+      able.removeIf(worker -> !Roots.contain(worker.roots(), real));
       if (able.isEmpty()) {
         throw PermacodeException.invalid(
-            "The cluster has no workers. Start some with 'permacode worker --root DIR', or leave out --on-workers.");
+            "No worker has %s under a --root, along with the job's other paths. 'permacode status' lists the roots."
+                .formatted(place));
       }
-      for (Location place : Stream.concat(paths.stream(), Stream.ofNullable(out)).toList()) {
-        String real = place.real().toString();
-        able.removeIf(worker -> !Roots.contain(worker.roots(), real));
-        if (able.isEmpty()) {
-          throw PermacodeException.invalid(
-              "No worker has %s under a --root, along with the job's other paths. 'permacode status' lists the roots."
-                  .formatted(place));
-        }
-      }
-      // Or small jobs would all go to the same few.
-      Collections.shuffle(able);
-      return new WorkersCoder(new Team(able, client), work, means);
-    };
+    }
+    // Or small jobs would all go to the same few.
+    Collections.shuffle(able);
+    return new Team(able, client);
   }
 }

@@ -10,7 +10,7 @@ import dev.permacode.core.values.Reading;
 import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.core.wire.Codec;
-import dev.permacode.pipeline.columns.Column;
+import dev.permacode.formats.NewColumn;
 import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.output.Output;
 import dev.permacode.pipeline.support.Parallel;
@@ -21,42 +21,36 @@ import dev.permacode.pipeline.worker.WorkerReply.Delivered;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Has workers move a task's rows, a batch of files at a time. In a load they are its crew. */
 final class WorkersCoder implements Coder {
-  /**
-   * Each batch sends its own strings to every shard, so small ones cost more than they even out.
-   */
-  private static final long LEAST_BATCH_BYTES = 512 << 20;
-
-  /** What opening a file costs, as so many bytes of it. */
-  private static final long BYTES_FOR_A_FILE = 256 << 10;
 
   /** With the batch's invalid rows. */
   private record Finished(WorkerReply.Written reply, List<Supplier<byte[]>> invalidRows) {}
 
-  private final Team team;
+  private final SharedFiles shared;
   private final Work work;
   private final Task.Means means;
-  private final List<Column> files;
+
   private final List<Batch.Subject> targets;
 
-  /** The files of each batch. */
-  private final List<List<Integer>> batches;
+  /** Those that are read, and then each file whole that was read by sections. */
+  private final List<Portion> batches;
 
   /** Several dictionaries' loads may call on their crews at once. */
   private final Lock delivering = new ReentrantLock();
@@ -69,46 +63,36 @@ final class WorkersCoder implements Coder {
   private volatile Map<Integer, Answer<Delivered>> delivered = Map.of();
 
   WorkersCoder(Team team, Work work, Task.Means means) {
-    this.team = team;
+
     this.work = work;
     this.means = means;
-    files = work.columns().getFirst();
+
     targets = Batch.Subject.of(work.targets());
     kinds = Collections.nCopies(targets.size(), ValueKind.BYTES);
-    batches =
-        cut(
-            IntStream.range(0, files.size()).mapToLong(this::weightOf).toArray(),
-            team.members.size());
+    // Values are too large to travel, so a file is decoded by one worker.
+    boolean bySections = work.tables().stream().allMatch(table -> table.kind() == NewColumn.CODE);
+    shared = new SharedFiles(team, work.columns().getFirst(), bySections, means.progress());
+    Stream<Portion> split =
+        shared.portions.stream()
+            .filter(it -> it.sections() != null)
+            .map(it -> shared.whole(it.files().getFirst()))
+            .distinct();
+    batches = Stream.concat(shared.portions.stream(), split).toList();
   }
 
-  private long weightOf(int file) {
-    return files.get(file).source().sizeBytes() + BYTES_FOR_A_FILE;
+  private boolean isRead(int number) {
+    return number < shared.portions.size();
   }
 
-  /** Batches shrink towards the end, so that the workers finish together. */
-  static List<List<Integer>> cut(long[] weights, int workers) {
-    long left = LongStream.of(weights).sum();
-    long least = Math.min(LEAST_BATCH_BYTES, left / workers);
-    List<List<Integer>> batches = new ArrayList<>();
-    for (int file = 0; file < weights.length; ) {
-      List<Integer> batch = new ArrayList<>();
-      long room = Math.max(least, left / (2L * workers));
-      do {
-        room -= weights[file];
-        left -= weights[file];
-        batch.add(file++);
-      } while (file < weights.length
-          && room > weights[file] / 2
-          && batch.size() < LEAST_BATCH_BYTES / BYTES_FOR_A_FILE);
-      batches.add(batch);
-    }
-    return batches;
+  private boolean isWhole(int number) {
+    return batches.get(number).sections() == null;
   }
 
   private Batch batch(int number) {
     return new Batch(
         number,
-        batches.get(number).stream().map(file -> Batch.File.of(files.get(file).file())).toList(),
+        shared.filesOf(batches.get(number)),
+        batches.get(number).sections(),
         targets,
         kinds,
         work.framing(),
@@ -123,15 +107,13 @@ final class WorkersCoder implements Coder {
     List<Dispatch.Item> items = new ArrayList<>();
     for (int number : IntStream.range(0, batches.size()).filter(chosen).toArray()) {
       Answer<Delivered> read = delivered.get(number);
+      // A file that was split takes longest to write, so it goes first.
       items.add(
+          isRead(number) ? items.size() : 0,
           new Dispatch.Item(
-              number,
-              batches.get(number).stream().mapToLong(this::weightOf).sum(),
-              read == null ? null : read.worker()));
+              number, batches.get(number).bytes(), read == null ? null : read.worker()));
     }
-    LongAdder done = new LongAdder();
-    means.progress().show(label, done::sum, items.stream().mapToLong(Dispatch.Item::bytes).sum());
-    return new Dispatch<>(team, items, step, done::add).run();
+    return shared.dispatch(label, items, step);
   }
 
   @Override
@@ -141,7 +123,7 @@ final class WorkersCoder implements Coder {
         targets.stream()
             .map(it -> Objects.requireNonNull(begun.get(it.dictionary())).rule().kind())
             .toList();
-    deliver(_ -> true);
+    deliver(this::isRead);
     countsOfBatches = delivered.values().stream().map(answer -> answer.value().counts()).toList();
   }
 
@@ -234,37 +216,66 @@ final class WorkersCoder implements Coder {
       BiFunction<Batch, WorkerRequest.Outputs, WorkerRequest<WorkerReply.Written>> request)
       throws IOException, InterruptedException {
     try (Spool spool = means.spoolForInvalidRows()) {
+      Map<Integer, Answer<Finished>> sections =
+          dispatch(
+              label,
+              number -> !isWhole(number),
+              (worker, number) ->
+                  finish(
+                      worker,
+                      request.apply(batch(number), new WorkerRequest.Outputs(origins, List.of())),
+                      spool));
+      Set<Integer> tried = ConcurrentHashMap.newKeySet();
       Dispatch.Step<Finished> step =
           (worker, number) -> {
-            var drafts =
-                batches.get(number).stream()
-                    .map(out::newDraft)
-                    .map(WorkerRequest.DraftPlace::of)
-                    .toList();
-            var reply =
-                worker.call(
-                    request.apply(batch(number), new WorkerRequest.Outputs(origins, drafts)));
-            List<Supplier<byte[]>> blocks = new ArrayList<>();
-            while (blocks.size() < reply.invalidBlocks()) {
-              blocks.add(
-                  spool.keep(
-                      worker
-                          .call(new WorkerRequest.InvalidRows(reply.call(), blocks.size()))
-                          .bytes()));
-            }
-            return new Finished(reply, blocks);
+            var outputs =
+                new WorkerRequest.Outputs(
+                    origins,
+                    batches.get(number).files().stream()
+                        .map(out::newDraft)
+                        .map(WorkerRequest.DraftPlace::of)
+                        .toList());
+            // A second try reads the file again, and so needs no other worker.
+            boolean assembles = !isRead(number) && tried.add(number);
+            return finish(
+                worker,
+                assembles
+                    ? new WorkerRequest.Assemble(batch(number), piecesOf(number, sections), outputs)
+                    : request.apply(batch(number), outputs),
+                spool);
           };
-      List<Finished> all =
-          dispatch(label, _ -> true, step).values().stream().map(Answer::value).toList();
-      countsOfBatches = all.stream().map(each -> each.reply.counts()).toList();
+      Map<Integer, Answer<Finished>> all = new TreeMap<>(sections);
+      all.putAll(dispatch(label, this::isWhole, step));
+
+      List<Finished> read =
+          all.values().stream().limit(shared.portions.size()).map(Answer::value).toList();
+      countsOfBatches = read.stream().map(each -> each.reply.counts()).toList();
       String list =
-          listInvalid(out, all.stream().flatMap(each -> each.invalidRows.stream()).toList());
+          listInvalid(out, read.stream().flatMap(each -> each.invalidRows.stream()).toList());
       out.publish(
           origins.getFirst().mark(),
           origins.subList(1, origins.size()),
-          all.stream().flatMap(each -> each.reply.drafts().stream()).toList());
+          all.entrySet().stream()
+              .sorted(Comparator.comparing(each -> batches.get(each.getKey()).files().getFirst()))
+              .flatMap(each -> each.getValue().value().reply.drafts().stream())
+              .toList());
       return list;
     }
+  }
+
+  private static Finished finish(
+      Team.Member worker, WorkerRequest<WorkerReply.Written> request, Spool spool)
+      throws InterruptedException {
+    WorkerReply.Written reply = worker.call(request);
+    return new Finished(reply, worker.fetch(reply.invalidRows(), spool));
+  }
+
+  private List<WorkerRequest.Piece> piecesOf(int whole, Map<Integer, Answer<Finished>> sections) {
+    return sections.entrySet().stream()
+        .filter(each -> batches.get(each.getKey()).files().equals(batches.get(whole).files()))
+        .map(Map.Entry::getValue)
+        .map(answer -> new WorkerRequest.Piece(answer.worker().listed.id(), answer.value().reply))
+        .toList();
   }
 
   private static @Nullable String listInvalid(Output out, List<Supplier<byte[]>> blocks) {
@@ -287,6 +298,6 @@ final class WorkersCoder implements Coder {
 
   @Override
   public void close() {
-    team.close();
+    shared.team.close();
   }
 }

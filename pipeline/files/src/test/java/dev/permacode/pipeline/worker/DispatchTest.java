@@ -135,9 +135,23 @@ final class DispatchTest {
   void everyFileIsInOneBatchAndALargeOneIsAlone() {
     long[] weights =
         LongStream.concat(LongStream.of(2000), new Random(1).longs(100, 1, 50)).toArray();
-    List<List<Integer>> batches = WorkersCoder.cut(weights, 4);
+    int[] sections = new int[weights.length];
+    List<List<Integer>> batches =
+        Portion.cut(weights, sections, 4).stream().map(Portion::files).toList();
     assertThat(batches.getFirst()).containsExactly(0);
     assertThat(batches.stream().flatMap(List::stream))
         .isEqualTo(IntStream.range(0, 101).boxed().toList());
+  }
+
+  @Test
+  void aFileOfSeveralFairSharesIsCutBySections() {
+    List<Portion> portions =
+        Portion.cut(new long[] {900, 100, 100, 100}, new int[] {10, 2, 2, 2}, 4);
+    assertThat(portions)
+        .containsExactly(
+            new Portion(List.of(0), new Batch.Sections(0, 3), 300),
+            new Portion(List.of(0), new Batch.Sections(3, 6), 300),
+            new Portion(List.of(0), new Batch.Sections(6, 10), 300),
+            new Portion(List.of(1, 2, 3), null, 300));
   }
 }

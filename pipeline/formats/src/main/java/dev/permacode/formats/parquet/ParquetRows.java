@@ -8,8 +8,10 @@ import dev.permacode.formats.NewColumn;
 import dev.permacode.formats.Rewrite;
 import dev.permacode.formats.Source;
 import dev.permacode.formats.TableFile;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,11 @@ class ParquetRows implements TableFile {
   @Override
   public final int sections() {
     return rowsOfSections.length;
+  }
+
+  @Override
+  public final OptionalLong rowsBefore(int section) {
+    return OptionalLong.of(Arrays.stream(rowsOfSections, 0, section).sum());
   }
 
   @Override

@@ -1,0 +1,42 @@
+package dev.permacode.pipeline.worker;
+
+import dev.permacode.core.env.Spool;
+import dev.permacode.pipeline.columns.Column;
+import dev.permacode.pipeline.counts.PartialSets;
+import dev.permacode.pipeline.input.Inputs;
+import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.support.Progress;
+import dev.permacode.pipeline.tasks.BitmapInput;
+import dev.permacode.pipeline.tasks.BitmapTask;
+import dev.permacode.pipeline.tasks.Task;
+import dev.permacode.store.Location;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Has workers make the bitmaps of their batches of these PATHs. The command joins and writes them.
+ */
+public record WorkersBitmaps(Workers workers, List<Location> paths) implements BitmapTask.Readers {
+  @Override
+  public List<Supplier<byte[]>> read(
+      List<Column> files, BitmapInput input, Spool spool, Progress progress)
+      throws IOException, InterruptedException {
+    try (Team team = workers.teamFor(paths)) {
+      return new SharedFiles(team, files, false, progress)
+          .gather(spool, batch -> new WorkerRequest.ReadBitmaps(batch, input));
+    }
+  }
+
+  /** A worker's side. */
+  static WorkerReply read(
+      WorkerRequest.ReadBitmaps request, Roots.Guard roots, Task.Means means, KeptBlocks blocks)
+      throws IOException, InterruptedException {
+    Inputs inputs = new Inputs(Selection.of(), Batch.File.locate(request.files(), roots), Set.of());
+    try (Spool spool = means.newSpool()) {
+      BitmapInput.Opened opened = request.input().open(inputs, spool, means);
+      return blocks.keep(PartialSets.of(opened.read().get(), opened.keys(), spool));
+    }
+  }
+}

@@ -127,7 +127,7 @@ final class SharedWorkTest extends Workbench {
         List.of(
             List.of("lake/in", "--column", "c", "--by", "g", "--by", "d", "--table"),
             List.of("lake/in", "--column", "c", "--by", "g"),
-            List.of("lake/alone/0", "--by", "d", "--table"));
+            List.of("lake/alone/0", "--by", "d"));
     for (int i = 0; i < jobs.size(); i++) {
       assertThat(
               cli.run("bitmap", jobs.get(i), "--json", "--on-workers", "--out", "shared/" + i)

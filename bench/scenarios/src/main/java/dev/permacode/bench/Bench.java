@@ -2,6 +2,7 @@ package dev.permacode.bench;
 
 import dev.permacode.bench.data.Share;
 import dev.permacode.bench.scenario.Cold;
+import dev.permacode.bench.scenario.Columns;
 import dev.permacode.bench.scenario.Commands;
 import dev.permacode.bench.scenario.Counts;
 import dev.permacode.bench.scenario.Decode;
@@ -10,13 +11,16 @@ import dev.permacode.bench.scenario.Faults;
 import dev.permacode.bench.scenario.Gateway;
 import dev.permacode.bench.scenario.History;
 import dev.permacode.bench.scenario.Hourly;
+import dev.permacode.bench.scenario.InStore;
 import dev.permacode.bench.scenario.JoinedLoads;
 import dev.permacode.bench.scenario.Memory;
 import dev.permacode.bench.scenario.MovingIn;
+import dev.permacode.bench.scenario.OnWorkers;
 import dev.permacode.bench.scenario.Overlap;
 import dev.permacode.bench.scenario.Reads;
 import dev.permacode.bench.scenario.Rebuild;
 import dev.permacode.bench.scenario.Scale;
+import dev.permacode.bench.scenario.SmallFiles;
 import dev.permacode.bench.scenario.SmallLoads;
 import dev.permacode.bench.scenario.Spark;
 import picocli.CommandLine;
@@ -41,6 +45,10 @@ import picocli.CommandLine.ScopeType;
       MovingIn.class,
       Rebuild.class,
       Counts.class,
+      Columns.class,
+      InStore.class,
+      SmallFiles.class,
+      OnWorkers.class,
       DirtyHours.class,
       Gateway.class,
       Memory.class,

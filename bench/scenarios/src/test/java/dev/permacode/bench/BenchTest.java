@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -41,6 +42,17 @@ class BenchTest {
     assertThat(err.toString()).contains("was built with --workload mixed");
     assertThat(ProcessHandle.allProcesses())
         .noneMatch(process -> process.info().commandLine().orElse("").contains(folder.toString()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "columns --hours 1 --files 3, one pass median",
+    "small-files --most 30 --runs 1, 30 files median",
+    "workers --hours 1 --cores 99 --worker-memory 512m, one large median"
+  })
+  void hoursAsTheyArriveAreTimedAndChecked(String benchmark, String row) {
+    assertThat(passes(benchmark + " --scale 0.0002 --nodes 1").get("rows").propertyNames())
+        .contains(row);
   }
 
   /** The benchmark fails if any campaign's count differs. */

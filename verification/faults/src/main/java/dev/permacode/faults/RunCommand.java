@@ -4,6 +4,7 @@ import dev.permacode.faults.clients.Gateway;
 import dev.permacode.faults.cluster.FailingCalls;
 import dev.permacode.faults.cluster.Feature;
 import dev.permacode.faults.cluster.Folders;
+import dev.permacode.faults.cluster.Store;
 import dev.permacode.faults.trials.Plan;
 import dev.permacode.faults.trials.Trial;
 import java.io.IOException;
@@ -56,6 +57,9 @@ final class RunCommand implements Callable<Integer> {
         }
         if (plan.features().contains(Feature.FAILING_CALLS) && FailingCalls.library().isEmpty()) {
           System.out.println(plan.name() + " is left out. Install gcc to have it run.");
+        } else if (plan.features().contains(Feature.S3) && Store.program().isEmpty()) {
+          System.out.println(
+              plan.name() + " is left out. Install MinIO, as .ci/run does, to have it run.");
         } else {
           trials.add(pool.submit(() -> run(plan, folder.resolve(plan.name()), own)));
         }

@@ -10,6 +10,7 @@ import dev.permacode.testkit.Page;
 import dev.permacode.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.jar.JarFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -142,6 +143,43 @@ final class ReleaseTest {
             .out();
     assertThat(classes.contains("services.s3.S3Client source: shared objects file")).isTrue();
     assertThat(minio.curl(bucket + "/out/ids.txt")).isEqualTo("1\n");
+  }
+
+  @Test
+  void workersLoadSeveralColumnsFromAndToS3() throws Exception {
+    Minio minio = Minio.shared();
+    String bucket = minio.newBucket();
+    String lake = "s3://" + bucket;
+    Cli user = Minio.reaching(minio.endpoint(), cli);
+    for (String name : List.of("hour_user", "hour_device", "hour_campaign")) {
+      user.run("create", name).succeeded();
+    }
+    Path table =
+        Files.writeString(
+            folder.resolve("hour.csv"), "user_id,device_id,campaign\nann,phone,spring\n");
+    for (String name : List.of("a.csv", "b.csv")) {
+      minio.curl(bucket + "/events/hour%3D7/" + name, "-T", table);
+    }
+
+    try (Running worker = user.start("worker", "--root", lake, "--memory", "512m")) {
+      Cli.waitUntil(() -> Files.readString(worker.err()).contains("Taking the cluster's work"));
+      user.run(
+              "load",
+              "hour_user",
+              lake + "/events/hour=7",
+              "--column",
+              "user_id",
+              "--also",
+              "hour_device=device_id",
+              "--also",
+              "hour_campaign=campaign",
+              "--on-workers",
+              "--out",
+              lake + "/coded/hour=7")
+          .succeeded();
+      assertThat(worker.err()).content().contains("Reading");
+    }
+    assertThat(minio.curl(bucket + "/coded/hour%3D7/b.csv")).endsWith("\nann,phone,spring,1,1,1\n");
   }
 
   @Test

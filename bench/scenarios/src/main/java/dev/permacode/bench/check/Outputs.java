@@ -31,10 +31,14 @@ public final class Outputs {
 
   /** One file of codes for each input file, in row order. */
   public static void codesInOrder(Input output, CodeCheck check) throws IOException {
+    codesInOrder(output, Input.CODE_COLUMN, check);
+  }
+
+  public static void codesInOrder(Input output, String column, CodeCheck check) throws IOException {
     inOrder(
         output,
         Share.ALL,
-        Input.CODE_COLUMN,
+        column,
         (file, row, cell) -> check.accept(output.rows().id(file, row), cell.number()));
   }
 
@@ -96,8 +100,13 @@ public final class Outputs {
 
   /** Parquet files of (file, row, code) in any order, as DuckDB writes them. */
   public static void codesInAnyOrder(Rows rows, Path folder, CodeCheck check) throws IOException {
+    codesInAnyOrder(rows, folder, "code", check);
+  }
+
+  public static void codesInAnyOrder(Rows rows, Path folder, String column, CodeCheck check)
+      throws IOException {
     inAnyOrder(
-        rows, folder, "code", (file, row, cell) -> check.accept(rows.id(file, row), cell.number()));
+        rows, folder, column, (file, row, cell) -> check.accept(rows.id(file, row), cell.number()));
   }
 
   private static void inAnyOrder(Rows rows, Path folder, String column, CellCheck check)

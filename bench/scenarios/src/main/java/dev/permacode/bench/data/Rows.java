@@ -2,6 +2,7 @@ package dev.permacode.bench.data;
 
 import java.util.Locale;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 
 /**
  * The input of one load, as a function from row number to id number, cut into files.
@@ -30,6 +31,16 @@ public record Rows(long[] fileStarts, long idLimit, LongUnaryOperator idOfRow) {
       starts[file] = Math.round(sums[file] / sums[files()] * (double) count());
     }
     return new Rows(starts, idLimit, idOfRow);
+  }
+
+  /** The same rows, with so many of the files as one. */
+  public Rows joiningFirst(int files) {
+    return new Rows(
+        LongStream.concat(
+                LongStream.of(0), LongStream.of(fileStarts).skip(Math.min(files, files())))
+            .toArray(),
+        idLimit,
+        idOfRow);
   }
 
   public int files() {

@@ -104,9 +104,47 @@ public record Cluster(
     return nodes;
   }
 
-  /** The one that does the commands' work, if there is one. */
+  /** Those that do the commands' work. */
   List<ProcessHandle> worker() throws IOException {
-    return process("worker");
+    List<ProcessHandle> all = new ArrayList<>(process("worker"));
+    for (int i = 0; Files.exists(folder.resolve("worker-" + i + ".pid")); i++) {
+      all.addAll(process("worker-" + i));
+    }
+    return all;
+  }
+
+  /**
+   * Shares this process's cores out among workers for {@code --on-workers}. They end with the
+   * nodes.
+   */
+  public void startWorkers(Path root, int coresEach, String memory) throws IOException {
+    List<String> cores = Proc.allowedCores();
+    int count = Math.max(1, cores.size() / coresEach);
+    for (int i = 0; i < count; i++) {
+      String own =
+          String.join(",", cores.subList(i * cores.size() / count, (i + 1) * cores.size() / count));
+      List<String> command =
+          new ArrayList<>(
+              List.of(
+                  "taskset",
+                  "-c",
+                  own,
+                  launcher.toString(),
+                  "worker",
+                  "--of=" + folder,
+                  "--cluster=" + address(),
+                  "--root=" + root,
+                  "--memory=" + memory));
+      credential()
+          .ifPresent(file -> command.add("--credential=" + file.resolveSibling("node.pem")));
+      Process worker =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(folder.resolve("worker-" + i + ".log").toFile())
+              .start();
+      Files.writeString(folder.resolve("worker-" + i + ".pid"), Long.toString(worker.pid()));
+    }
+    awaitStatus("complete with its workers", status -> status.path("workers").size() >= count);
   }
 
   /** The process, if it runs. An old pid file may name a stranger, so check its command. */

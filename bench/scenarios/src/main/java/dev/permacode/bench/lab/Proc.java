@@ -2,8 +2,10 @@ package dev.permacode.bench.lab;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -72,5 +74,17 @@ final class Proc {
     } catch (IOException ended) {
       return 0;
     }
+  }
+
+  /** The numbers of those that this process may run on. */
+  static List<String> allowedCores() throws IOException {
+    String mask =
+        Files.readString(Path.of("/proc/self/status"))
+            .replaceAll("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1");
+    BigInteger bits = new BigInteger(mask.replace(",", ""), 16);
+    return IntStream.range(0, bits.bitLength())
+        .filter(bits::testBit)
+        .mapToObj(Integer::toString)
+        .toList();
   }
 }

@@ -36,6 +36,16 @@ public final class Report {
     add(label + " worst", Figures.worst(runs));
   }
 
+  /** The same, and returns their wall times for a summary. */
+  public String sumUp(String label, List<Figures> runs) {
+    addSpread(label, runs);
+    return "%s %s s (worst %s)"
+        .formatted(
+            label,
+            Figures.show(Figures.median(runs).get(Figures.WALL)),
+            Figures.show(Figures.worst(runs).get(Figures.WALL)));
+  }
+
   public void finish(String summary) {
     note(summary);
     if (json) {

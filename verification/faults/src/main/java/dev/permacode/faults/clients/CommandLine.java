@@ -5,6 +5,7 @@ import dev.permacode.faults.check.Event.Call;
 import dev.permacode.faults.check.Event.Input;
 import dev.permacode.faults.check.Event.Outcome;
 import dev.permacode.faults.check.Event.Version;
+import dev.permacode.faults.cluster.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,22 +53,22 @@ final class CommandLine {
       Path home = Files.createDirectories(folder.resolve(input.loadId()));
       boolean isShared = usesWorkers && input.parts() == 1;
       List<Path> files = write(input, home, isShared ? FILES_TO_SHARE : 1);
-      Path out = outputOf(input.loadId());
+
       List<String> options =
           new ArrayList<>(
               List.of(
                   "--id=" + input.loadId(),
                   isShared ? "--on-workers" : "--part=" + input.part() + "/" + input.parts(),
-                  "--out=" + out,
+                  "--out=" + nameOf(outputOf(input.loadId())),
                   // The traffic has values that look like a header, or like a whole row.
                   "--exact",
                   "--timeout=" + timeoutSeconds));
-      files.forEach(file -> options.add(file.toString()));
+      files.forEach(file -> options.add(nameOf(file)));
       if (!usesWorkers) {
         options.add("--memory=256m");
       }
       Ended ended = run(subject, meddler, "load", options.toArray(String[]::new));
-      List<@Nullable Long> codes = readCodes(out, files);
+      List<@Nullable Long> codes = readCodes(outputOf(input.loadId()), files);
       Outcome outcome = outcomeOf(ended, input, codes != null);
       Version version =
           outcome == Outcome.COMMITTED ? Answer.versionIn(JSON.readTree(ended.out())) : null;
@@ -79,7 +81,32 @@ final class CommandLine {
     }
   }
 
-  Path outputOf(String loadId) {
+  /** With a bucket, a file's object stands for it. */
+  private String nameOf(Path file) {
+    return launcher.bucket().isPresent() ? Bucket.URL + "/" + keyOf(file) : file.toString();
+  }
+
+  private String keyOf(Path file) {
+    return folder.getFileName() + "/" + folder.relativize(file);
+  }
+
+  /** What is in a load's output folder and in its records. */
+  List<String> filesOf(String loadId) {
+    Path out = outputOf(loadId);
+    return launcher
+        .bucket()
+        .map(it -> it.keysBelow(keyOf(out)))
+        .orElseGet(() -> Folders.files(out).stream().map(Path::toString).toList());
+  }
+
+  private Optional<String> read(Path file) throws IOException {
+    if (launcher.bucket().isPresent()) {
+      return launcher.bucket().get().get(keyOf(file));
+    }
+    return Files.exists(file) ? Optional.of(Files.readString(file)) : Optional.empty();
+  }
+
+  private Path outputOf(String loadId) {
     return folder.resolve(loadId).resolve("out");
   }
 
@@ -92,7 +119,7 @@ final class CommandLine {
               subject,
               UNDISTURBED,
               "decode",
-              outputOf(loadId).toString(),
+              nameOf(outputOf(loadId)),
               "--out=" + out,
               "--timeout=8");
       recorder.expect(
@@ -142,7 +169,7 @@ final class CommandLine {
     };
   }
 
-  private static List<Path> write(Input input, Path home, int count) throws IOException {
+  private List<Path> write(Input input, Path home, int count) throws IOException {
     List<String> lines = input.values().stream().map(v -> Objects.toString(v, "")).toList();
     List<Path> files = new ArrayList<>();
     for (int i = 0; i < count; i++) {
@@ -150,22 +177,21 @@ final class CommandLine {
       if (!Files.exists(files.get(i))) {
         Files.write(
             files.get(i), lines.subList(lines.size() * i / count, lines.size() * (i + 1) / count));
+        launcher.bucket().ifPresent(it -> it.put(keyOf(files.getLast()), files.getLast()));
       }
     }
     return files;
   }
 
   /** Null unless every input has its output. */
-  private static @Nullable List<@Nullable Long> readCodes(Path out, List<Path> inputs)
-      throws IOException {
+  private @Nullable List<@Nullable Long> readCodes(Path out, List<Path> inputs) throws IOException {
     List<@Nullable Long> codes = new ArrayList<>();
     for (Path input : inputs) {
-      Path file = out.resolve(input.getFileName());
-      if (!Files.exists(file)) {
+      Optional<String> text = read(out.resolve(input.getFileName()));
+      if (text.isEmpty()) {
         return null;
       }
-      Files.readAllLines(file)
-          .forEach(line -> codes.add(line.isEmpty() ? null : Long.valueOf(line)));
+      text.get().lines().forEach(line -> codes.add(line.isEmpty() ? null : Long.valueOf(line)));
     }
     return codes;
   }

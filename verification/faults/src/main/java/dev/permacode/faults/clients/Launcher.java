@@ -7,9 +7,17 @@ import java.util.Optional;
 
 /** How to run the permacode command against one cluster. */
 public record Launcher(
-    Path permacode, String addresses, String javaOptions, Optional<Path> credential) {
+    Path permacode,
+    String addresses,
+    String javaOptions,
+    Optional<Path> credential,
+    Optional<Bucket> bucket) {
   /** These processes are many and short-lived, so the slower compiler would never pay. */
   private static final String FRUGAL = "-XX:TieredStopAtLevel=1 ";
+
+  public Launcher(Path permacode, String addresses, String javaOptions, Optional<Path> credential) {
+    this(permacode, addresses, javaOptions, credential, Optional.empty());
+  }
 
   public ProcessBuilder command(List<String> arguments) {
     List<String> command = new ArrayList<>(List.of(permacode.toString()));
@@ -18,6 +26,7 @@ public record Launcher(
     builder.environment().put("PERMACODE_CLUSTER", addresses);
     builder.environment().put("PERMACODE_JAVA_OPTS", FRUGAL + javaOptions);
     builder.environment().put("PERMACODE_CREDENTIAL", credential.map(Path::toString).orElse(""));
+    bucket.map(Bucket::settings).ifPresent(builder.environment()::putAll);
     return builder;
   }
 }

@@ -2,8 +2,6 @@ package dev.permacode.faults.clients;
 
 import dev.permacode.faults.check.Event.Input;
 import dev.permacode.faults.check.Event.Outcome;
-import dev.permacode.faults.cluster.Folders;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -45,11 +43,10 @@ record OutputWriter(
 
   /** Counts the files that appear in the folder and in its records. */
   private boolean killAt(int change, Process writer, Input input) {
-    Path folder = commandLine.outputOf(input.loadId());
-    Set<Path> seen = new HashSet<>(Folders.files(folder));
+    Set<String> seen = new HashSet<>(commandLine.filesOf(input.loadId()));
     int fatal = seen.size() + change;
     while (writer.isAlive()) {
-      seen.addAll(Folders.files(folder));
+      seen.addAll(commandLine.filesOf(input.loadId()));
       if (seen.size() >= fatal) {
         writer.destroyForcibly();
         recorder.fault("writer: kill, as it changes its output", input.loadId());

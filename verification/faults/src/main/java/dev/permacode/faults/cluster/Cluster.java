@@ -10,6 +10,7 @@ import dev.permacode.core.env.Transport;
 import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.Tree;
 import dev.permacode.core.security.Credential;
+import dev.permacode.faults.clients.Bucket;
 import dev.permacode.faults.clients.Gateway;
 import dev.permacode.faults.clients.Http;
 import dev.permacode.faults.clients.Launcher;
@@ -54,6 +55,7 @@ public final class Cluster implements Closeable {
   public final List<Daemon> workers = new ArrayList<>();
 
   public final Network network;
+  public final Optional<Store> store;
 
   private final Path permacode;
   private final Path folder;
@@ -109,6 +111,14 @@ public final class Cluster implements Closeable {
     this.features = features;
     this.fanOut = has(Feature.RELAYS) ? SMALL_FAN_OUT : Tree.FAN_OUT;
     this.network = network;
+    this.store =
+        has(Feature.S3)
+            ? Optional.of(
+                new Store(
+                    folder.resolve("store"),
+                    port -> network.sidePort(size + SPARE_NODES, port),
+                    recorder))
+            : Optional.empty();
     this.seeds = IntStream.range(0, size).mapToObj(network::address).toList();
     if (has(Feature.TLS) && !Files.exists(keys)) {
       makeCredentials();
@@ -158,6 +168,10 @@ public final class Cluster implements Closeable {
     return folder.resolve("witness");
   }
 
+  private String inStoreOr(Path local) {
+    return store.isPresent() ? Bucket.URL + "/" + local.getFileName() : local.toString();
+  }
+
   public boolean has(Feature feature) {
     return features.contains(feature);
   }
@@ -194,7 +208,7 @@ public final class Cluster implements Closeable {
             "--listen=" + network.address(index),
             "--http=" + network.sidePort(index, 1),
             "--seeds=" + addresses(),
-            "--witness=" + (has(Feature.NO_WITNESS) ? "none" : witness()),
+            "--witness=" + (has(Feature.NO_WITNESS) ? "none" : inStoreOr(witness())),
             "--memory=256m",
             "--repair-after=" + repairAfter.toSeconds(),
             "--abandon-after=4",
@@ -230,7 +244,7 @@ public final class Cluster implements Closeable {
     for (int i = 0; i < 3; i++) {
       addWorker(
           "worker-" + i,
-          server(clientParty(i % 2), "worker", "--memory=512m", "--root=" + files()));
+          server(clientParty(i % 2), "worker", "--memory=512m", "--root=" + inStoreOr(files())));
     }
   }
 
@@ -280,7 +294,8 @@ public final class Cluster implements Closeable {
 
   public Launcher launcher(int party) throws IOException {
     String options = network.javaOption(party, folder) + " -Dpermacode.fanOut=" + fanOut;
-    return new Launcher(permacode, addresses(), options, credential("admin"));
+    return new Launcher(
+        permacode, addresses(), options, credential("admin"), store.map(it -> it.bucket));
   }
 
   public Library connect(int place, Duration timeout) {
@@ -324,6 +339,9 @@ public final class Cluster implements Closeable {
   /** Ends every fault. */
   public void mend() throws IOException {
     network.heal();
+    if (store.isPresent()) {
+      store.get().mend();
+    }
     for (Node node : nodes) {
       node.disk.end();
       node.mend();
@@ -348,6 +366,9 @@ public final class Cluster implements Closeable {
       gateway.kill();
     }
     workers.forEach(Daemon::kill);
+    if (store.isPresent()) {
+      store.get().close();
+    }
     transport.close();
     network.close();
   }

@@ -9,6 +9,8 @@ public enum Feature {
   GATEWAY,
   /** Commands use a local worker and three of the cluster's, which are failed too. */
   WORKERS,
+  /** The commands' inputs and outputs, and the witness, are in a store, which is failed too. */
+  S3,
   /** Loads whose strings are contributed by other clients. */
   CREWS,
   /** Rival loads that are large for their writers' memory: they spill, and join in turns. */

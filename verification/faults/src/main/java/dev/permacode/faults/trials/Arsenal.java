@@ -72,6 +72,15 @@ final class Arsenal {
       outages.add(new Fault(worker + ": pause", 3, _ -> worker.pause()));
       outages.add(new Fault(worker + ": SIGTERM", 1, _ -> worker.askToStop()));
     }
+    cluster.store.ifPresent(
+        store -> {
+          outages.add(new Fault("store: kill", 5, _ -> store.server.kill()));
+          outages.add(new Fault("store: pause", 5, _ -> store.server.pause()));
+          outages.add(new Fault("store: cut off", 5, _ -> store.cutOff()));
+          outages.add(
+              new Fault(
+                  "store: lose answers", 20, _ -> store.loseAnswers(detail.nextInt(50, 500))));
+        });
     if (cluster.has(Feature.GATEWAY)) {
       outages.add(new Fault("gateway: kill", 2, _ -> cluster.gateway().kill()));
       outages.add(new Fault("gateway: pause", 2, _ -> cluster.gateway().pause()));

@@ -51,7 +51,8 @@ public record Plan(
                 new Plan("dead-neighbours", 5, NEVER, FailedNodes::killNeighbours),
                 new Plan("workers", 3, NEVER, Nemesis.of(100), Feature.WORKERS),
                 new Plan("backups", 4, NEVER, Restores.of(Loss.DROPPED), GATEWAY),
-                new Plan("moving-in", 4, HASTY, Nemesis.of(100), Feature.IMPORTS)))
+                new Plan("moving-in", 4, HASTY, Nemesis.of(100), Feature.IMPORTS),
+                new Plan("s3", 3, NEVER, Nemesis.of(100), Feature.S3, Feature.WORKERS, OUTPUTS)))
         .flatMap(plans -> plans)
         .toList();
   }

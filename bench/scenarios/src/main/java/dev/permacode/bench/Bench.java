@@ -3,6 +3,8 @@ package dev.permacode.bench;
 import dev.permacode.bench.data.Share;
 import dev.permacode.bench.scenario.Cold;
 import dev.permacode.bench.scenario.Columns;
+import dev.permacode.bench.scenario.BackupAndRestore;
+import dev.permacode.bench.scenario.Outage;
 import dev.permacode.bench.scenario.Commands;
 import dev.permacode.bench.scenario.Counts;
 import dev.permacode.bench.scenario.Decode;
@@ -43,7 +45,9 @@ import picocli.CommandLine.ScopeType;
       Commands.class,
       Decode.class,
       MovingIn.class,
-      Rebuild.class,
+      BackupAndRestore.class,
+Rebuild.class,
+Outage.class,
       Counts.class,
       Columns.class,
       InStore.class,

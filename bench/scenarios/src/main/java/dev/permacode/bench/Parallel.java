@@ -25,7 +25,7 @@ public final class Parallel {
     run(tasks, tasks, task);
   }
 
-  private static void run(int tasks, int threads, Task task) {
+  public static void run(int tasks, int threads, Task task) {
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       CompletableFuture.allOf(
               IntStream.range(0, tasks)

@@ -1,5 +1,8 @@
 package dev.permacode.bench.lab;
 
+import java.io.File;
+import dev.permacode.core.protocol.ClusterStatus;
+import java.time.Duration;
 import dev.permacode.bench.BenchException;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
@@ -35,6 +38,11 @@ public record Cluster(
   /** Starts the nodes that are down. */
   public void start() throws IOException {
     Child.run(startCommand());
+  }
+
+  /** The same, without waiting for them. */
+  public void launch() throws IOException {
+    Child.run(Stream.concat(startCommand().stream(), Stream.of("--no-wait")).toList());
   }
 
   List<String> startCommand() throws IOException {
@@ -199,6 +207,17 @@ public record Cluster(
                 && status.findValues("replicas_behind").stream().allMatch(n -> n.asInt() == 0));
   }
 
+  /** For timings, which a command for each look would slow and blur. */
+  public static void await(Permacode client, Predicate<ClusterStatus> wanted) {
+    long start = System.nanoTime();
+    for (ClusterStatus status; !wanted.test(status = client.status()); ) {
+      if (Meter.secondsSince(start) > LONGEST_WAIT_SECONDS) {
+        throw new BenchException("The cluster got no further: " + status.problems());
+      }
+      Meter.pause(Duration.ofMillis(50));
+    }
+  }
+
   public void awaitNodeSeenDown() throws IOException {
     awaitStatus("a node short", status -> nodesUp(status) < size);
   }
@@ -233,6 +252,11 @@ public record Cluster(
     return IntStream.range(0, size)
         .mapToLong(node -> FileUtils.sizeOfDirectory(folder.resolve("node-" + node).toFile()))
         .sum();
+  }
+
+  /** The nodes' strings alone. */
+  public long packBytes() {
+    return FileUtils.listFiles(folder.toFile(), new String[] {"pack"}, true).stream().mapToLong(File::length).sum();
   }
 
   /** What the first few nodes have logged since then, in order of time. */

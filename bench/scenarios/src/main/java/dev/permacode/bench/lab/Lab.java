@@ -222,7 +222,7 @@ public final class Lab implements Closeable {
                     "--code-column",
                     Input.CODE_COLUMN));
     expect("size", ledger.size(), run.result().required("size").asLong());
-    save(state.withVersion(cluster.run("resume", DICTIONARY).required("version").asLong()));
+    openToLoads();
     return describe(run);
   }
 
@@ -239,6 +239,11 @@ public final class Lab implements Closeable {
       all.finish();
       save(state.withVersion(client.resume(DICTIONARY).version()));
     }
+  }
+
+  /** After an import or a restore. */
+  public void openToLoads() throws IOException {
+    save(state.withVersion(cluster.run("resume", DICTIONARY).required("version").asLong()));
   }
 
   /** For a load that a version with no strings may have come before. */

@@ -1,0 +1,91 @@
+package dev.permacode.bench.scenario;
+
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import dev.permacode.core.strings.Strings;
+import java.nio.file.Files;
+import dev.permacode.core.protocol.ClusterStatus;
+import java.util.Arrays;
+import java.util.List;
+import dev.permacode.client.Permacode;
+import dev.permacode.bench.BenchException;
+import java.io.IOException;
+import dev.permacode.bench.lab.Figures;
+import java.util.stream.LongStream;
+import dev.permacode.bench.lab.Lab;
+import java.nio.file.Path;
+import static dev.permacode.bench.lab.Figures.show;
+
+import dev.permacode.bench.Parallel;
+import dev.permacode.bench.data.Input;
+import dev.permacode.bench.lab.Cluster;
+import dev.permacode.bench.lab.Meter;
+import dev.permacode.bench.lab.Report;
+import dev.permacode.client.Dictionary;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** How long loads stop when shards lose their majority. */
+@Command(name = "outage", description = "Lose two neighbours, and time how soon every dictionary takes a load. Give it --nodes 5 or more.")
+public final class Outage extends Scenario {
+  private static final int STRINGS = 1000;
+  private static final int CLIENTS = 8;
+
+  @Option(names = "--dictionaries", description = "All but one have 1,000 strings. Default: 1.")
+  private int dictionaries = 1;
+
+  @Option(names = "--disks", description = "The nodes run on, but can no longer reach their data/.")
+  private boolean disks;
+
+  @Override
+  String run(Lab lab, Report report) throws IOException {
+    Cluster cluster = lab.cluster();
+    if (cluster.size() < 5) {
+      throw new BenchException("It needs --nodes 5 or more.");
+    }
+    try (Permacode client = cluster.connect()) {
+      List<Dictionary> small = IntStream.range(1, dictionaries).mapToObj(i -> client.create("small_" + i)).toList();
+      List<long[]> codes = small.stream().map(it -> it.load(values(STRINGS)).codes().array()).toList();
+      Input hour = lab.writeNextHour();
+      // Measured only to wait until the nodes are idle.
+      var _ = lab.measure(cluster::awaitHealthy);
+
+      long start = System.nanoTime();
+      fail(cluster, cluster.size() - 1);
+      fail(cluster, cluster.size() - 2);
+      Figures took = new Figures();
+      JsonNode load = lab.loadBeside(hour, _ -> {
+        Cluster.await(client, status -> !status.ready());
+        took.with("seen_s", Meter.secondsSince(start));
+        Cluster.await(client, ClusterStatus::ready);
+        took.with("ready_s", Meter.secondsSince(start));
+        Parallel.run(small.size(), CLIENTS, i -> loadMore(small.get(i), codes.get(i)));
+      });
+      report.add("outage", took.with("loaded_s", Meter.secondsSince(start)));
+      lab.check(hour, load);
+      return "seen after %s s, and every dictionary had taken a load after %s".formatted(show(took.get("seen_s")), show(took.get("loaded_s")));
+    }
+  }
+
+  private void fail(Cluster cluster, int node) throws IOException {
+    if (disks) {
+      Path data = cluster.folder().resolve("node-" + node + "/data");
+      Files.move(data, data.resolveSibling("lost"));
+      Files.createFile(data);
+    } else {
+      cluster.node(node).destroyForcibly();
+    }
+  }
+
+  private static Strings values(int count) {
+    return Strings.of(IntStream.range(0, count).mapToObj(i -> "user-" + i).toList());
+  }
+
+  private static void loadMore(Dictionary dictionary, long[] earlier) {
+    long[] codes = dictionary.load(values(2 * STRINGS)).codes().array();
+    if (!Arrays.equals(earlier, Arrays.copyOf(codes, STRINGS))
+        || !Arrays.equals(Arrays.stream(codes).sorted().toArray(), LongStream.rangeClosed(1, codes.length).toArray())) {
+      throw new BenchException("The codes of " + dictionary.name() + " are wrong.");
+    }
+  }
+}

@@ -1,10 +1,9 @@
 package dev.permacode.bench;
 
 import dev.permacode.bench.data.Share;
+import dev.permacode.bench.scenario.BackupAndRestore;
 import dev.permacode.bench.scenario.Cold;
 import dev.permacode.bench.scenario.Columns;
-import dev.permacode.bench.scenario.BackupAndRestore;
-import dev.permacode.bench.scenario.Outage;
 import dev.permacode.bench.scenario.Commands;
 import dev.permacode.bench.scenario.Counts;
 import dev.permacode.bench.scenario.Decode;
@@ -18,6 +17,7 @@ import dev.permacode.bench.scenario.JoinedLoads;
 import dev.permacode.bench.scenario.Memory;
 import dev.permacode.bench.scenario.MovingIn;
 import dev.permacode.bench.scenario.OnWorkers;
+import dev.permacode.bench.scenario.Outage;
 import dev.permacode.bench.scenario.Overlap;
 import dev.permacode.bench.scenario.Reads;
 import dev.permacode.bench.scenario.Rebuild;
@@ -46,8 +46,8 @@ import picocli.CommandLine.ScopeType;
       Decode.class,
       MovingIn.class,
       BackupAndRestore.class,
-Rebuild.class,
-Outage.class,
+      Rebuild.class,
+      Outage.class,
       Counts.class,
       Columns.class,
       InStore.class,

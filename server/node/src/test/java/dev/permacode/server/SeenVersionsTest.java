@@ -142,6 +142,7 @@ class SeenVersionsTest {
                   List.of(),
                   trusted.join(),
                   false,
+                  new int[0],
                   new int[0]));
           return heeded.isDone();
         });

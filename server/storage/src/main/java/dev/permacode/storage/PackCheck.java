@@ -19,14 +19,22 @@ import java.util.stream.IntStream;
 final class PackCheck {
   private final Map<Slab, String> faults = new LinkedHashMap<>();
 
+  private final Priority priority;
+
   private record Extent(Slab slab, int number) {
     long position() {
       return slab.extents()[number];
     }
   }
 
+  private PackCheck(PackFile pack, List<Slab> slabs, LongConsumer pace) {
+    this(pack, pack.name(), slabs, Priority.UPKEEP, pace);
+  }
+
   /** Throws if nothing in the folder can be opened, which says nothing of what this file holds. */
-  private PackCheck(PackFile pack, String name, List<Slab> slabs, LongConsumer pace) {
+  private PackCheck(
+      PackFile pack, String name, List<Slab> slabs, Priority priority, LongConsumer pace) {
+    this.priority = priority;
     if (slabs.isEmpty() || readIfItOpens(pack, name, slabs, pace)) {
       return;
     }
@@ -68,14 +76,14 @@ final class PackCheck {
 
   private static Optional<String> findDamage(
       PackHoldings holdings, PackFile pack, List<Slab> slabs, LongConsumer pace) {
-    PackCheck check = new PackCheck(pack, pack.name(), slabs, pace);
+    PackCheck check = new PackCheck(pack, slabs, pace);
     // A file that a merge has replaced meanwhile is gone for a good reason.
     return holdings.files().contains(pack) ? check.markFaults() : Optional.empty();
   }
 
   /** Marks those of a file's slabs that are damaged. */
   static void markDamaged(PackFile pack, List<Slab> slabs) {
-    new PackCheck(pack, pack.name(), slabs, _ -> {}).markFaults();
+    new PackCheck(pack, slabs, _ -> {}).markFaults();
   }
 
   static void readReplacements(PackHoldings holdings) {
@@ -98,7 +106,9 @@ final class PackCheck {
   /** Throws unless a file that has yet to get its name reads back whole. */
   static void requireSound(PackFile pack) {
     Optional<String> damage =
-        new PackCheck(pack, pack.name() + PackFile.UNFINISHED, pack.slabs(), _ -> {}).markFaults();
+        new PackCheck(
+                pack, pack.name() + PackFile.UNFINISHED, pack.slabs(), Priority.REPAIR, _ -> {})
+            .markFaults();
     if (damage.isPresent()) {
       throw changedByDisk(damage.get());
     }
@@ -112,7 +122,7 @@ final class PackCheck {
     for (PackFile pack : holdings.files()) {
       List<Slab> readable =
           new ArrayList<>(holdings.slabsInUse(pack).filter(Slab::mayRecover).toList());
-      readable.removeAll(new PackCheck(pack, pack.name(), readable, _ -> {}).faults.keySet());
+      readable.removeAll(new PackCheck(pack, readable, _ -> {}).faults.keySet());
       if (!readable.isEmpty()) {
         pack.reopen();
         readable.forEach(Slab::recover);
@@ -139,9 +149,7 @@ final class PackCheck {
       slab.file()
           .cache()
           .inTurn(
-              Priority.UPKEEP,
-              pages.length,
-              () -> stored.read(extent.position(), pages, 0, pages.length));
+              priority, pages.length, () -> stored.read(extent.position(), pages, 0, pages.length));
       if (!Pages.isSoundExtent(pages, slab.header().salt(), extent.number())) {
         faults.put(slab, "has a bad page");
       }

@@ -1,19 +1,19 @@
 package dev.permacode.bench.lab;
 
-import java.io.File;
-import dev.permacode.core.protocol.ClusterStatus;
-import java.time.Duration;
 import dev.permacode.bench.BenchException;
 import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.core.security.Credential;
+import java.io.File;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -256,7 +256,9 @@ public record Cluster(
 
   /** The nodes' strings alone. */
   public long packBytes() {
-    return FileUtils.listFiles(folder.toFile(), new String[] {"pack"}, true).stream().mapToLong(File::length).sum();
+    return FileUtils.listFiles(folder.toFile(), new String[] {"pack"}, true).stream()
+        .mapToLong(File::length)
+        .sum();
   }
 
   /** What the first few nodes have logged since then, in order of time. */

@@ -1,11 +1,12 @@
 package dev.permacode.bench.lab;
 
+import dev.permacode.bench.Parallel;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.commons.io.FileUtils;
-import dev.permacode.bench.Parallel;
 import java.util.List;
-import java.io.IOException;
+import org.apache.commons.io.FileUtils;
+
 /** What the disk under a folder takes, for comparing bulk copies with. */
 public final class DiskTrial {
   private static final int STREAMS = 4;
@@ -18,8 +19,18 @@ public final class DiskTrial {
     Path files = Files.createDirectories(folder);
     long blocks = Math.ceilDiv(bytes, (long) STREAMS * BLOCK_BYTES);
     long start = System.nanoTime();
-    Parallel.allAtOnce(STREAMS, stream -> Child.run(List.of("dd", "if=/dev/zero", "of=" + files.resolve("stream-" + stream),
-        "bs=" + BLOCK_BYTES, "count=" + blocks, "oflag=direct", "conv=fsync")));
+    Parallel.allAtOnce(
+        STREAMS,
+        stream ->
+            Child.run(
+                List.of(
+                    "dd",
+                    "if=/dev/zero",
+                    "of=" + files.resolve("stream-" + stream),
+                    "bs=" + BLOCK_BYTES,
+                    "count=" + blocks,
+                    "oflag=direct",
+                    "conv=fsync")));
     double seconds = Meter.secondsSince(start);
     FileUtils.deleteDirectory(files.toFile());
     return STREAMS * blocks * (BLOCK_BYTES / 1e6) / seconds;

@@ -1,25 +1,27 @@
 package dev.permacode.bench.scenario;
 
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import org.apache.commons.io.FileUtils;
-import dev.permacode.bench.BenchException;
-import java.io.IOException;
-import java.util.ArrayList;
-import dev.permacode.bench.lab.Figures;
-import dev.permacode.bench.lab.DiskTrial;
-import dev.permacode.bench.lab.Lab;
-import java.nio.file.Path;
 import static dev.permacode.bench.lab.Figures.WALL;
 import static dev.permacode.bench.lab.Figures.show;
 
+import dev.permacode.bench.BenchException;
+import dev.permacode.bench.lab.DiskTrial;
+import dev.permacode.bench.lab.Figures;
+import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Meter.Measured;
 import dev.permacode.bench.lab.Report;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** How fast a dictionary leaves the cluster, and comes back. */
-@Command(name = "backups", description = "Time full backups, an hour's backup, and restores, against the disk's speed.")
+@Command(
+    name = "backups",
+    description = "Time full backups, an hour's backup, and restores, against the disk's speed.")
 public final class BackupAndRestore extends Scenario {
   private static final String SPEED = "mb_s";
 
@@ -34,7 +36,8 @@ public final class BackupAndRestore extends Scenario {
     List<Figures> restores = new ArrayList<>();
     for (int run = 1; run <= runs; run++) {
       FileUtils.deleteDirectory(backup.toFile());
-      double disk = DiskTrial.writing(lab.scratch("disk"), lab.cluster().packBytes() / lab.replicas());
+      double disk =
+          DiskTrial.writing(lab.scratch("disk"), lab.cluster().packBytes() / lab.replicas());
       disks.add(report.add("disk " + run, new Figures().with(SPEED, disk)));
       backups.add(report.add("full backup " + run, timed(lab, 1, "backup", "--to", backup)));
     }
@@ -42,15 +45,21 @@ public final class BackupAndRestore extends Scenario {
     report.add("check", timed(lab, 1, "restore", "--from", backup, "--check-only"));
     for (int run = 1; run <= runs; run++) {
       // Measured only to wait until the nodes have deleted its files.
-      var _ = lab.measure(() -> lab.cluster().run("drop", Lab.DICTIONARY, "--confirm", Lab.DICTIONARY));
-      restores.add(report.add("restore " + run, timed(lab, lab.replicas(), "restore", "--from", backup)));
+      var _ =
+          lab.measure(() -> lab.cluster().run("drop", Lab.DICTIONARY, "--confirm", Lab.DICTIONARY));
+      restores.add(
+          report.add("restore " + run, timed(lab, lab.replicas(), "restore", "--from", backup)));
     }
     FileUtils.deleteDirectory(backup.toFile());
     lab.openToLoads();
     lab.cluster().run("verify", Lab.DICTIONARY);
     var _ = lab.timedHours("restored hour", 1, report);
     return "backup %s MB/s and restore %s, on a disk of %s; an hour's backup is %s times a replica's growth"
-        .formatted(show(Figures.median(backups).get(SPEED)), show(Figures.median(restores).get(SPEED)), show(Figures.median(disks).get(SPEED)), show(growth));
+        .formatted(
+            show(Figures.median(backups).get(SPEED)),
+            show(Figures.median(restores).get(SPEED)),
+            show(Figures.median(disks).get(SPEED)),
+            show(growth));
   }
 
   /** Returns its size, over that of one replica's strings for as many codes. */
@@ -63,12 +72,17 @@ public final class BackupAndRestore extends Scenario {
   }
 
   /** The speed is that of all of the copies that it writes, since they share one disk. */
-  private static Figures timed(Lab lab, int copies, String command, Object... options) throws IOException {
-    Measured<JsonNode> run = lab.measure(() -> lab.cluster().run(command, Lab.DICTIONARY, List.of(options)));
+  private static Figures timed(Lab lab, int copies, String command, Object... options)
+      throws IOException {
+    Measured<JsonNode> run =
+        lab.measure(() -> lab.cluster().run(command, Lab.DICTIONARY, List.of(options)));
     if (run.result().required("size").asLong() != lab.ledger().size()) {
       throw new BenchException("It is not of the whole dictionary: " + run.result());
     }
     double megabytes = run.result().required("bytes").asDouble() / 1e6;
-    return new Figures().with("mb", megabytes).with(SPEED, copies * megabytes / run.figures().get(WALL)).with(run.figures());
+    return new Figures()
+        .with("mb", megabytes)
+        .with(SPEED, copies * megabytes / run.figures().get(WALL))
+        .with(run.figures());
   }
 }

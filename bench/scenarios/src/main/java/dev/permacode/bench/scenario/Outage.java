@@ -1,32 +1,35 @@
 package dev.permacode.bench.scenario;
 
-import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
-import dev.permacode.core.strings.Strings;
-import java.nio.file.Files;
-import dev.permacode.core.protocol.ClusterStatus;
-import java.util.Arrays;
-import java.util.List;
-import dev.permacode.client.Permacode;
-import dev.permacode.bench.BenchException;
-import java.io.IOException;
-import dev.permacode.bench.lab.Figures;
-import java.util.stream.LongStream;
-import dev.permacode.bench.lab.Lab;
-import java.nio.file.Path;
 import static dev.permacode.bench.lab.Figures.show;
 
+import dev.permacode.bench.BenchException;
 import dev.permacode.bench.Parallel;
 import dev.permacode.bench.data.Input;
 import dev.permacode.bench.lab.Cluster;
+import dev.permacode.bench.lab.Figures;
+import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Meter;
 import dev.permacode.bench.lab.Report;
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.Permacode;
+import dev.permacode.core.protocol.ClusterStatus;
+import dev.permacode.core.strings.Strings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** How long loads stop when shards lose their majority. */
-@Command(name = "outage", description = "Lose two neighbours, and time how soon every dictionary takes a load. Give it --nodes 5 or more.")
+@Command(
+    name = "outage",
+    description =
+        "Lose two neighbours, and time how soon every dictionary takes a load. Give it --nodes 5 or more.")
 public final class Outage extends Scenario {
   private static final int STRINGS = 1000;
   private static final int CLIENTS = 8;
@@ -44,8 +47,10 @@ public final class Outage extends Scenario {
       throw new BenchException("It needs --nodes 5 or more.");
     }
     try (Permacode client = cluster.connect()) {
-      List<Dictionary> small = IntStream.range(1, dictionaries).mapToObj(i -> client.create("small_" + i)).toList();
-      List<long[]> codes = small.stream().map(it -> it.load(values(STRINGS)).codes().array()).toList();
+      List<Dictionary> small =
+          IntStream.range(1, dictionaries).mapToObj(i -> client.create("small_" + i)).toList();
+      List<long[]> codes =
+          small.stream().map(it -> it.load(values(STRINGS)).codes().array()).toList();
       Input hour = lab.writeNextHour();
       // Measured only to wait until the nodes are idle.
       var _ = lab.measure(cluster::awaitHealthy);
@@ -54,16 +59,20 @@ public final class Outage extends Scenario {
       fail(cluster, cluster.size() - 1);
       fail(cluster, cluster.size() - 2);
       Figures took = new Figures();
-      JsonNode load = lab.loadBeside(hour, _ -> {
-        Cluster.await(client, status -> !status.ready());
-        took.with("seen_s", Meter.secondsSince(start));
-        Cluster.await(client, ClusterStatus::ready);
-        took.with("ready_s", Meter.secondsSince(start));
-        Parallel.run(small.size(), CLIENTS, i -> loadMore(small.get(i), codes.get(i)));
-      });
+      JsonNode load =
+          lab.loadBeside(
+              hour,
+              _ -> {
+                Cluster.await(client, status -> !status.ready());
+                took.with("seen_s", Meter.secondsSince(start));
+                Cluster.await(client, ClusterStatus::ready);
+                took.with("ready_s", Meter.secondsSince(start));
+                Parallel.run(small.size(), CLIENTS, i -> loadMore(small.get(i), codes.get(i)));
+              });
       report.add("outage", took.with("loaded_s", Meter.secondsSince(start)));
       lab.check(hour, load);
-      return "seen after %s s, and every dictionary had taken a load after %s".formatted(show(took.get("seen_s")), show(took.get("loaded_s")));
+      return "seen after %s s, and every dictionary had taken a load after %s"
+          .formatted(show(took.get("seen_s")), show(took.get("loaded_s")));
     }
   }
 
@@ -84,7 +93,9 @@ public final class Outage extends Scenario {
   private static void loadMore(Dictionary dictionary, long[] earlier) {
     long[] codes = dictionary.load(values(2 * STRINGS)).codes().array();
     if (!Arrays.equals(earlier, Arrays.copyOf(codes, STRINGS))
-        || !Arrays.equals(Arrays.stream(codes).sorted().toArray(), LongStream.rangeClosed(1, codes.length).toArray())) {
+        || !Arrays.equals(
+            Arrays.stream(codes).sorted().toArray(),
+            LongStream.rangeClosed(1, codes.length).toArray())) {
       throw new BenchException("The codes of " + dictionary.name() + " are wrong.");
     }
   }

@@ -50,7 +50,7 @@ record Machine(
         new Cache(scheduler, disk, cacheBytes),
         membership,
         seenVersions,
-        new Throttle(scheduler, membership::isFailing),
+        new Throttle(scheduler, membership::isInAShardWithNoMajority),
         memoryBytes,
         new HeapBudget(scheduler, memoryBytes, cacheBytes),
         new WorkQueue(scheduler, 2 * lookupThreads(scheduler, memoryBytes) + 1),

@@ -2,6 +2,8 @@ package dev.permacode.server.replica;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
+import dev.permacode.core.env.Deadline;
+import dev.permacode.core.env.Permits;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
@@ -20,10 +22,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /**
@@ -39,10 +42,20 @@ final class Repair {
   /** A dead machine refuses nothing, and commits that wait for a move can't outlast a timeout. */
   private static final Duration PATIENCE_WITH_THE_SILENT = Duration.ofMillis(200);
 
-  /** A pass makes one file, so this bounds the work that a crash can undo. */
-  private static final long STRINGS_PER_PASS = 64 << 20;
+  /** This bounds the work that a crash can undo. */
+  private static final long STRINGS_PER_FILE = 16 << 20;
 
-  private static final int SMALL_GAP = 4096;
+  /** As many again may be being read back, so that the disk and the cores both stay busy. */
+  private static final int FILES_FILLED_AT_ONCE = 2;
+
+  /**
+   * A pass that has gained something then begins no file, so that other dictionaries get a turn.
+   */
+  private static final Duration TURN = Duration.ofSeconds(5);
+
+  /** Fewer cost a load too little to make way for it. */
+  private static final long MANY_STRINGS = 1 << 20;
+
   private static final int MOST_WAITING_THREADS = 8;
   private static final int INDEX_BYTES = 8;
 
@@ -63,7 +76,9 @@ final class Repair {
   /** By shard, about how much has been fetched for the slabs that are being written. */
   private final Map<Integer, Long> underWay = new ConcurrentHashMap<>();
 
-  private final AtomicLong fetched = new AtomicLong();
+  private final Queue<RepairFile> files = new ConcurrentLinkedQueue<>();
+  private volatile boolean hasGained;
+  private volatile boolean givesWay;
   private volatile String trouble = "";
 
   private Repair(Shards shards, long reserve, boolean asksEveryNode, Set<Integer> silent) {
@@ -142,38 +157,63 @@ final class Repair {
         behind.stream()
             .flatMap(s -> s.gap(window.from(), window.steps(s.shard())).stream())
             .toList();
-    try (RepairFile file = shards.holdings.newRepairFile()) {
-      machine
-          .scheduler()
-          .parallel(
-              gaps.size(),
-              threadsFor(gaps),
-              i -> {
-                if (fetched.get() < STRINGS_PER_PASS) {
-                  fetch(file, gaps.get(i));
-                }
-              });
-      boolean hasGained = file.publish();
-      if (hasGained && trouble.isEmpty()) {
-        gaps.forEach(
-            gap -> machine.lastLoad().noteRepaired(gap.steps().getLast().staging().attempt()));
-      }
-      return hasGained;
+    givesWay = gaps.stream().mapToLong(RepairWriter.Gap::strings).sum() >= MANY_STRINGS;
+    List<List<RepairWriter.Gap>> byFile = byFile(gaps);
+    int threads = Math.ceilDiv(threads(), Math.clamp(byFile.size(), 1, FILES_FILLED_AT_ONCE));
+    Permits filling = new Permits(machine.scheduler(), FILES_FILLED_AT_ONCE);
+    Deadline turn = new Deadline(machine.scheduler(), TURN);
+    machine
+        .scheduler()
+        .parallel(
+            byFile.size(),
+            2 * FILES_FILLED_AT_ONCE,
+            i -> {
+              if (!hasGained || !turn.passed()) {
+                writeFile(byFile.get(i), filling, threads);
+              }
+            });
+    if (hasGained && trouble.isEmpty()) {
+      gaps.forEach(
+          gap -> machine.lastLoad().noteRepaired(gap.steps().getLast().staging().attempt()));
     }
+    return hasGained;
   }
 
-  /** A thread mostly waits for the disks. Beside loads, large gaps get only half of the cores. */
-  private int threadsFor(List<RepairWriter.Gap> gaps) {
-    boolean small =
-        gaps.stream()
-            .allMatch(
-                gap ->
-                    gap.steps().stream().mapToLong(step -> step.segment().count()).sum()
-                        <= SMALL_GAP);
-    int heavy = Math.ceilDiv(machine.workers(), 2);
+  /** What comes from a backup goes first, since the other holders wait for it. */
+  private List<List<RepairWriter.Gap>> byFile(List<RepairWriter.Gap> gaps) {
+    List<RepairWriter.Gap> inOrder = new ArrayList<>();
+    List<RepairWriter.Gap> fromNodes = new ArrayList<>();
+    gaps.forEach(gap -> (readsBackup(gap.shard()) ? inOrder : fromNodes).add(gap));
+    inOrder.addAll(fromNodes);
+    List<List<RepairWriter.Gap>> byFile = new ArrayList<>();
+    long room = 0;
+    for (RepairWriter.Gap gap : inOrder) {
+      if (room <= 0) {
+        byFile.add(new ArrayList<>());
+        room = STRINGS_PER_FILE;
+      }
+      byFile.getLast().add(gap);
+      room -= gap.strings();
+    }
+    return byFile;
+  }
+
+  /** A thread mostly waits for the disks. */
+  private int threads() {
     int waiting =
         Math.min(Math.max(machine.lookupThreads(), 2 * machine.workers()), MOST_WAITING_THREADS);
-    return (small || !machine.throttle().isAnyLoadOpen()) ? Math.max(heavy, waiting) : heavy;
+    return Math.max(Math.ceilDiv(machine.workers(), 2), waiting);
+  }
+
+  private void writeFile(List<RepairWriter.Gap> gaps, Permits filling, int threads) {
+    try (RepairFile file = shards.holdings.newRepairFile()) {
+      files.add(file);
+      filling.run(
+          () -> machine.scheduler().parallel(gaps.size(), threads, i -> fetch(file, gaps.get(i))));
+      if (file.publish()) {
+        hasGained = true;
+      }
+    }
   }
 
   private void fetch(RepairFile file, RepairWriter.Gap gap) {
@@ -194,17 +234,16 @@ final class Repair {
         int count = PackedBlock.countOf(block);
         if (count > 0) {
           underWay.merge(gap.shard(), block.length + (long) INDEX_BYTES * count, Long::sum);
-          if (wouldReachReserve(file)) {
+          if (wouldReachReserve()) {
             trouble =
                 "It has no room for shard %d of '%s'. Free some space, or add nodes."
                     .formatted(gap.shard(), shards.spec.name());
             return;
           }
-          long code = writer.wantedFirstCodes()[0];
-          long start = machine.scheduler().nanoTime();
+          if (givesWay) {
+            machine.throttle().giveWay(shards.spec, writer.wantedFirstCodes()[0]);
+          }
           writer.add(block);
-          machine.throttle().rest(shards.layout(), gap.shard(), code, start);
-          fetched.addAndGet(count);
           shards.backup.copied.addAndGet(count);
           misses = 0;
         } else if (++misses < sources.size()) {
@@ -218,11 +257,7 @@ final class Repair {
           return;
         }
       }
-      long start = machine.scheduler().nanoTime();
       writer.finish();
-      machine
-          .throttle()
-          .rest(shards.layout(), gap.shard(), gap.steps().getLast().segment().firstCode(), start);
     } catch (PermacodeException e) {
       if (e.kind() != Kind.DAMAGED) {
         throw e;
@@ -243,11 +278,12 @@ final class Repair {
   }
 
   /** The disk may have yet to see the file's last blocks, and loads write beside it. */
-  private boolean wouldReachReserve(RepairFile file) {
+  private boolean wouldReachReserve() {
+    long written = files.stream().mapToLong(RepairFile::size).sum();
     long buffered =
         underWay.values().stream().mapToLong(bytes -> Math.min(bytes, MOST_BUFFERED_BYTES)).sum();
     return reserve > 0
-        && Math.min(freeAtStart - file.size(), machine.disk().freeBytes()) - buffered < reserve;
+        && Math.min(freeAtStart - written, machine.disk().freeBytes()) - buffered < reserve;
   }
 
   /**

@@ -96,6 +96,16 @@ class BenchTest {
   }
 
   @Test
+  void aRestoredDictionaryOutlivesTwoDisks() {
+    JsonNode backups =
+        passes("backups --nodes 5 --node-memory 256m --scale 0.0005 --runs 1 --keep");
+    assertThat(backups.get("rows").propertyNames()).contains("restore 1", "restored hour 1");
+
+    JsonNode outage = passes("outage --node-memory 256m --disks --dictionaries 2");
+    assertThat(outage.at("/rows/outage").propertyNames()).contains("seen_s", "loaded_s");
+  }
+
+  @Test
   void leavesOtherPeoplesFilesAlone() throws IOException {
     Path notes = Files.writeString(folder.resolve("notes.txt"), "mine");
     assertThat(run("hourly --scale 0.0005")).isEqualTo(1);

@@ -5,9 +5,7 @@ import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
-import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.PackedBlock;
-import dev.permacode.core.strings.Strings;
 import dev.permacode.records.BackupManifest;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.VersionRecord;
@@ -101,6 +99,10 @@ public final class Backup {
     return spec.replicas();
   }
 
+  Location location() {
+    return folder.location();
+  }
+
   long strings() {
     return shards.stream().mapToLong(Segments::count).sum();
   }
@@ -110,14 +112,15 @@ public final class Backup {
   }
 
   /** The block that has this code's string. */
-  NodeRequest.Supply supply(int shard, long code) {
+  Carrier.Delivery find(int shard, long code) {
     long rank = shards.get(shard).rankOf(code);
     Placed placed =
         Optional.ofNullable(blocks.get(shard).floorEntry(rank))
             .map(Map.Entry::getValue)
             .filter(it -> rank < it.rank() + it.block().count())
             .orElseThrow(() -> wrongStringsIn(shard));
-    return new NodeRequest.Supply(code, (int) (rank - placed.rank()), read(placed));
+    return new Carrier.Delivery(
+        code, (int) (rank - placed.rank()), placed.part(), placed.offset(), placed.block());
   }
 
   /** Reads every string, and holds it and its code against the versions' digests. */
@@ -130,20 +133,18 @@ public final class Backup {
         spec.shards(),
         2 * scheduler.parallelism(),
         shard -> {
-          Segments.Check check = shards.get(shard).new Check(0);
-          Strings strings = new Strings();
+          ShardCheck check = new ShardCheck(spec, shard, 0, shards.get(shard).all());
           for (Iterator<Placed> rest = blocks.get(shard).values().iterator();
               !check.isComplete(); ) {
             if (!rest.hasNext()) {
               throw wrongStringsIn(shard);
             }
             Placed placed = rest.next();
-            strings.clear();
-            PackedBlock.unpack(read(placed), strings);
-            if (strings.count() != placed.block().count() || !check.add(strings)) {
+            byte[] block = read(placed);
+            if (PackedBlock.countOf(block) != placed.block().count() || !check.add(block)) {
               throw wrongStringsIn(shard);
             }
-            done.addAndGet(strings.count());
+            done.addAndGet(placed.block().count());
             bytes.addAndGet(placed.block().length());
           }
         });

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -30,6 +31,7 @@ final class BackupFolder {
   private static final String LABEL = "permacode-backup";
   private static final String MANIFEST = ".manifest";
   private static final String PART = ".strings";
+  private static final int MOST_BLOCK_BYTES = 16 << 20;
   private static final Pattern OWN_FILE =
       Pattern.compile("([0-9]{8})(\\.manifest|-[0-9a-f]{16}\\.strings)");
 
@@ -97,6 +99,9 @@ final class BackupFolder {
     if (runOf(part) == 0) {
       throw damaged("a manifest names a file that is not its own");
     }
+    if (block.length() > MOST_BLOCK_BYTES) {
+      throw damaged("a block is too long");
+    }
     ByteBuffer bytes = ByteBuffer.allocate(block.length());
     boolean isWhole =
         access(
@@ -130,6 +135,31 @@ final class BackupFolder {
           folder + " has other files. Give each dictionary's backup a folder of its own.");
     }
     access(() -> folder.resolve(LABEL).create(READERS, new byte[0]));
+  }
+
+  void requireClaimed() {
+    if (!names.contains(LABEL) && lastRun() == 0) {
+      throw notShared();
+    }
+  }
+
+  /** Other processes may have written the parts, and others beside them. */
+  BackupFolder listedAgainWith(List<BackupManifest.Part> parts) {
+    BackupFolder now = new BackupFolder(folder);
+    if (!parts.stream().allMatch(part -> now.names.contains(part.name()))) {
+      throw notShared();
+    }
+    return now;
+  }
+
+  private PermacodeException notShared() {
+    return PermacodeException.unavailable(
+        folder
+            + " lacks files that were just written. Any workers must see the same folder as the command, and no other backup may write to it.");
+  }
+
+  Location location() {
+    return folder;
   }
 
   /** Returns its name. */

@@ -3,49 +3,34 @@ package dev.permacode.backup;
 import dev.permacode.client.Permacode;
 import dev.permacode.client.routing.ClientContext;
 import dev.permacode.client.routing.ShardMap;
-import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
-import dev.permacode.core.env.Deadline;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
 import dev.permacode.core.protocol.Lineage;
-import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
-import dev.permacode.core.strings.PackedBlock;
-import dev.permacode.core.strings.Strings;
 import dev.permacode.records.BackupManifest;
+import dev.permacode.records.ErasedPlaces;
 import dev.permacode.records.Frame;
 import dev.permacode.records.RuleRecord;
 import dev.permacode.records.StoredHead;
 import dev.permacode.records.StoredSpec;
 import dev.permacode.records.VersionRecord;
-import dev.permacode.storage.Erased;
 import dev.permacode.store.Location;
-import java.io.ByteArrayOutputStream;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Adds to a backup the versions that it lacks, from one replica of each shard, while loads go on.
  */
 public final class BackupRun {
-  private static final int PART_BYTES = 14 << 20;
-  private static final int MOST_THREADS = 32;
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
-  private static final Duration PAUSE = Duration.ofMillis(200);
 
   private record Records(RuleRecord rules, List<VersionRecord> versions) {
     boolean hasOtherRules(BackupManifest last) {
@@ -59,16 +44,12 @@ public final class BackupRun {
   private final DictionarySpec spec;
   private final BackupFolder folder;
   private final int run;
-  private final AtomicInteger nextShard = new AtomicInteger();
-  private final AtomicLong strings = new AtomicLong();
-  private final AtomicLong bytes = new AtomicLong();
+  private final Carrier.Maker carrier;
+  private long strings;
+  private long bytes;
 
-  /** They are asked last, so that a dead one doesn't cost each block a timeout. */
-  private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
-
-  private volatile Erased erased = Erased.NONE;
-
-  private BackupRun(ShardMap shardMap, BackupFolder folder) {
+  private BackupRun(ShardMap shardMap, BackupFolder folder, Carrier.Maker carrier) {
+    this.carrier = carrier;
     this.context = shardMap.context;
     this.shardMap = shardMap;
     this.spec = shardMap.spec;
@@ -78,9 +59,20 @@ public final class BackupRun {
 
   /** Backs up the latest version. After a failure the folder holds the backup that it had. */
   public static Summary backUp(Permacode cluster, String dictionary, Location to, Watcher watcher) {
+    return backUp(
+        cluster,
+        dictionary,
+        to,
+        LocalCarrier.of(to, cluster.context().options().memoryBytes()),
+        watcher);
+  }
+
+  public static Summary backUp(
+      Permacode cluster, String dictionary, Location to, Carrier.Maker carrier, Watcher watcher) {
     ClientContext context = cluster.context();
     Topology topology = context.ask(new CatalogRequest.Describe(dictionary, Long.MAX_VALUE));
-    return new BackupRun(new ShardMap(context, topology), new BackupFolder(to)).run(watcher);
+    return new BackupRun(new ShardMap(context, topology), new BackupFolder(to), carrier)
+        .run(watcher);
   }
 
   private Summary run(Watcher watcher) {
@@ -100,7 +92,7 @@ public final class BackupRun {
       write(last, news, head, watcher);
     }
     context.ask(new CatalogRequest.NoteBackup(spec.id()));
-    return Summary.of(spec, head, strings.get(), bytes.get());
+    return Summary.of(spec, head, strings, bytes);
   }
 
   private Records recordsAfter(long version, Head head) {
@@ -133,19 +125,18 @@ public final class BackupRun {
   private void write(Optional<BackupManifest> last, Records records, Head head, Watcher watcher) {
     folder.claim();
     List<VersionRecord> versions = records.versions();
-    versions.stream()
-        .flatMap(it -> it.erased().stream())
-        .forEach(places -> erased = erased.plus(places.shards(), places.positions()));
-    List<Segments> shards = Segments.byShard(spec, versions);
-    watcher.watch(strings::get, shards.stream().mapToLong(Segments::count).sum());
     long[] digests = last.map(BackupManifest::shardDigests).orElse(new long[spec.shards()]);
-    int threads = Math.min(2 * context.scheduler().parallelism(), MOST_THREADS);
-    List<PartWriter> writers = Stream.generate(PartWriter::new).limit(threads).toList();
-    context
-        .scheduler()
-        .parallel(threads, threads, i -> copyShards(shards, digests, writers.get(i)));
-
-    List<BackupManifest.Part> parts = writers.stream().flatMap(it -> it.parts.stream()).toList();
+    List<Carrier.Addition> additions = additionsOf(versions, digests);
+    strings = additions.stream().mapToLong(Carrier.Addition::strings).sum();
+    AtomicLong copied = new AtomicLong();
+    watcher.watch(copied::get, strings);
+    List<BackupManifest.Part> parts = carrier.of(shardMap).copy(run, additions, copied::addAndGet);
+    bytes =
+        parts.stream()
+            .flatMap(it -> it.blocks().stream())
+            .mapToLong(BackupManifest.Block::length)
+            .sum();
+    BackupFolder written = folder.listedAgainWith(parts);
     long files = last.map(BackupManifest::filesInAll).orElse(0L) + parts.size() + 1;
     BackupManifest manifest =
         new BackupManifest(
@@ -161,110 +152,29 @@ public final class BackupRun {
       throw new PermacodeException(
           Kind.EXISTS, "Another backup to " + folder + " has just finished. Run this again.");
     }
-    folder.deleteLeftovers(run, manifest);
+    written.deleteLeftovers(run, manifest);
   }
 
-  /** Takes shards until none is left. Each one's digest goes from its parent's to its own. */
-  private void copyShards(List<Segments> shards, long[] digests, PartWriter writer) {
-    try {
-      for (int shard; (shard = nextShard.getAndIncrement()) < shards.size(); ) {
-        Segments.Check check = shards.get(shard).new Check(digests[shard]);
-        while (!check.isComplete()) {
-          copyBlock(check, writer);
-        }
-        digests[shard] = check.digest();
-      }
-      writer.finishPart();
-    } finally {
-      nextShard.set(shards.size());
-    }
-  }
-
-  private void copyBlock(Segments.Check check, PartWriter writer) {
-    NodeRequest.Salvage request = check.requestForRest();
-    byte[] block = fetch(request, writer.unpacked);
-    if (!check.add(writer.unpacked)) {
-      throw PermacodeException.damaged(
-          "A copy of shard %d does not match the catalog's digest. Run 'permacode verify %s', and then this again."
-              .formatted(request.shard(), spec.name()));
-    }
-    writer.add(request.shard(), writer.unpacked.count(), block);
-  }
-
-  private byte[] fetch(NodeRequest.Salvage request, Strings unpacked) {
-    Deadline deadline = context.newDeadline();
-    String trouble = "";
-    for (int round = 1; round == 1 || !deadline.passed(); round++) {
-      Set<Integer> failed = Set.copyOf(failedNodes);
-      for (int node :
-          Arrays.stream(shardMap.layout().holdersOf(request.shard()))
-              .boxed()
-              .sorted(Comparator.comparing(failed::contains))
-              .toList()) {
-        try {
-          byte[] block =
-              shardMap.call(node, request).await(PATIENCE.multipliedBy(round)).blocks().getFirst();
-          unpacked.clear();
-          PackedBlock.unpack(block, unpacked);
-          if (unpacked.count() > 0 && hidesAllErased(request, unpacked)) {
-            return block;
-          }
-        } catch (PermacodeException e) {
-          if (e.kind() == Kind.NOT_FOUND || e.kind() == Kind.DENIED) {
-            throw e;
-          }
-          failedNodes.add(node);
-          trouble = e.getMessage();
-        }
-      }
-      shardMap.refreshSoon();
-      context.scheduler().sleep(PAUSE);
-    }
-    throw PermacodeException.unavailable(
-        "No running node has code %d, of shard %d of '%s'. %s"
-            .formatted(request.firstCodes()[0], request.shard(), spec.name(), trouble)
-            .strip());
-  }
-
-  /** A node may not have heard of an erasure yet. */
-  private boolean hidesAllErased(NodeRequest.Salvage request, Strings found) {
-    return erased.isEmpty()
-        || tombstonesIn(found)
-            == tombstonesIn(
-                erased.applyTo(
-                    found, spec.hash(), request.shard(), request.firstCodes(), request.counts()));
-  }
-
-  private static long tombstonesIn(Strings strings) {
-    return IntStream.range(0, strings.count()).filter(strings::isErased).count();
-  }
-
-  /** One thread's files. */
-  private final class PartWriter {
-    final Strings unpacked = new Strings();
-    final List<BackupManifest.Part> parts = new ArrayList<>();
-    private final List<BackupManifest.Block> index = new ArrayList<>();
-    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-
-    void add(int shard, int count, byte[] block) {
-      index.add(
-          new BackupManifest.Block(
-              shard, count, block.length, Bytes.checksum(block, 0, block.length)));
-      buffer.writeBytes(block);
-      strings.addAndGet(count);
-      if (buffer.size() >= PART_BYTES) {
-        finishPart();
+  /** Takes each shard's digest from its parent's to its own. */
+  private List<Carrier.Addition> additionsOf(List<VersionRecord> versions, long[] digests) {
+    List<LongStream.Builder> erased =
+        Stream.generate(LongStream::builder).limit(spec.shards()).toList();
+    for (ErasedPlaces places : versions.stream().flatMap(it -> it.erased().stream()).toList()) {
+      for (int i = 0; i < places.shards().length; i++) {
+        erased.get(places.shards()[i]).add(places.positions()[i]);
       }
     }
-
-    void finishPart() {
-      if (!index.isEmpty()) {
-        String name = folder.addPart(run, context.scheduler().randomLong(), buffer.toByteArray());
-        parts.add(new BackupManifest.Part(name, List.copyOf(index)));
-        bytes.addAndGet(buffer.size());
-        index.clear();
-        buffer.reset();
+    List<Segments> shards = Segments.byShard(spec, versions);
+    List<Carrier.Addition> additions = new ArrayList<>();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      List<Carrier.Segment> segments = shards.get(shard).all();
+      if (!segments.isEmpty()) {
+        additions.add(
+            new Carrier.Addition(
+                shard, digests[shard], segments, erased.get(shard).build().toArray()));
+        digests[shard] = segments.getLast().shardDigest();
       }
     }
+    return additions;
   }
 }

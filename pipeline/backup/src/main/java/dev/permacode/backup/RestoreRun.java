@@ -9,7 +9,6 @@ import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.CatalogRequest;
 import dev.permacode.core.protocol.DictionarySpec;
-import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Topology;
 import dev.permacode.records.Frame;
@@ -30,13 +29,14 @@ import java.util.stream.IntStream;
 public final class RestoreRun {
   private static final int PAGE_BYTES = 256 << 10;
   private static final int MOST_FEEDS_PER_NODE = 16;
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   private final ClientContext context;
   private final Scheduler scheduler;
   private final ShardMap shardMap;
   private final Backup backup;
+  private final Carrier carrier;
   private final Deadline stalled;
   private final AtomicLong bytes = new AtomicLong();
 
@@ -46,7 +46,8 @@ public final class RestoreRun {
   /** Fails if the backup can't be read. */
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
-  private RestoreRun(ShardMap shardMap, Backup backup) {
+  private RestoreRun(ShardMap shardMap, Backup backup, Carrier carrier) {
+    this.carrier = carrier;
     this.context = shardMap.context;
     this.scheduler = context.scheduler();
     this.shardMap = shardMap;
@@ -60,11 +61,24 @@ public final class RestoreRun {
    */
   public static Summary restore(
       Permacode cluster, Backup backup, String name, int replicas, Watcher watcher) {
+    Carrier.Maker here =
+        LocalCarrier.of(backup.location(), cluster.context().options().memoryBytes());
+    return restore(cluster, backup, name, replicas, here, watcher);
+  }
+
+  public static Summary restore(
+      Permacode cluster,
+      Backup backup,
+      String name,
+      int replicas,
+      Carrier.Maker carrier,
+      Watcher watcher) {
     ClientContext context = cluster.context();
     DictionarySpec spec = backup.spec.restoredAs(context.scheduler().randomLong(), name, replicas);
     byte[] rules = Frame.encode(RuleRecord.class, backup.rules);
     Topology topology = context.ask(new CatalogRequest.BeginRestore(spec, backup.head, rules));
-    RestoreRun run = new RestoreRun(new ShardMap(context, topology), backup);
+    ShardMap shardMap = new ShardMap(context, topology);
+    RestoreRun run = new RestoreRun(shardMap, backup, carrier.of(shardMap));
     try {
       return run.run(watcher);
     } catch (PermacodeException e) {
@@ -122,7 +136,7 @@ public final class RestoreRun {
 
   private void feedNewHolders() {
     int[] nodes = shardMap.layout().nodes();
-    int feeds = Math.clamp(2L * scheduler.parallelism() / nodes.length, 2, MOST_FEEDS_PER_NODE);
+    int feeds = Math.clamp(carrier.feedsAtOnce() / nodes.length, 2, MOST_FEEDS_PER_NODE);
     for (int node : nodes) {
       if (copied.putIfAbsent(node, 0L) == null) {
         IntStream.range(0, feeds).forEach(_ -> scheduler.execute(() -> feed(node)));
@@ -132,29 +146,25 @@ public final class RestoreRun {
 
   private void feed(int node) {
     try {
-      for (Optional<NodeRequest.Supply> supply = Optional.empty(); !over.isDone(); ) {
-        supply =
-            handOver(node, supply)
+      for (Optional<Carrier.Delivery> next = Optional.empty(); !over.isDone(); ) {
+        next =
+            handOver(node, next)
                 .filter(it -> it.code() != 0)
-                .map(it -> backup.supply(it.shard(), it.code()));
-        supply.ifPresent(it -> bytes.addAndGet(it.block().length));
+                .map(it -> backup.find(it.shard(), it.code()));
+        next.ifPresent(it -> bytes.addAndGet(it.block().length()));
       }
     } catch (RuntimeException unreadable) {
       over.completeExceptionally(unreadable);
     }
   }
 
-  private Optional<Reply.Wanted> handOver(int node, Optional<NodeRequest.Supply> supply) {
-    try {
-      Reply.Wanted next =
-          shardMap.call(node, new NodeRequest.Feed(shardMap.spec.id(), supply)).await(PATIENCE);
-      if (!Objects.equals(copied.put(node, next.copied()), next.copied())) {
-        stalled.restart();
-      }
-      return Optional.of(next);
-    } catch (PermacodeException anotherHolderTakesOver) {
+  private Optional<Reply.Wanted> handOver(int node, Optional<Carrier.Delivery> delivery) {
+    Optional<Reply.Wanted> next = carrier.feed(node, delivery);
+    if (next.isEmpty()) {
       scheduler.sleep(PAUSE);
-      return Optional.empty();
+    } else if (!Objects.equals(copied.put(node, next.get().copied()), next.get().copied())) {
+      stalled.restart();
     }
+    return next;
   }
 }

@@ -93,18 +93,24 @@ public final class Erased {
    */
   public Strings applyTo(
       Strings strings, KeyedHash hash, int shard, long[] firstPositions, int[] counts) {
+    BitSet chosen = among(strings.count(), shard, firstPositions, counts);
+    return chosen.isEmpty() ? strings : hash.erase(strings, chosen::get);
+  }
+
+  /** Which of the first so many positions of those ranges are erased. */
+  public BitSet among(int count, int shard, long[] firstPositions, int[] counts) {
     InShard some = in(shard);
     BitSet chosen = new BitSet();
-    for (int range = 0, done = 0, step; done < strings.count(); range++, done += step) {
+    for (int range = 0, done = 0, step; done < count; range++, done += step) {
       long before = firstPositions[range] - 1;
-      step = Math.min(counts[range], strings.count() - done);
+      step = Math.min(counts[range], count - done);
       for (int i = some.countThrough(before), end = some.countThrough(before + step);
           i < end;
           i++) {
         chosen.set(done + (int) (some.positions[i] - firstPositions[range]));
       }
     }
-    return chosen.isEmpty() ? strings : hash.erase(strings, chosen::get);
+    return chosen;
   }
 
   /**

@@ -130,6 +130,7 @@ final class BackupsTest extends Workbench {
     run("backup", "--to", "b").succeeded();
     Files.delete(folder.resolve("b/00000001.manifest"));
     run("restore", "--from", "b", "--check-only").failed(1, "no finished backup");
+    write("b/.permacode-half-written", "ann");
     run("backup", "--to", "b").succeeded();
     assertThat(filesIn("b")).hasSize(3);
     run("restore", "--from", "b").failed(1, "exists already");
@@ -138,6 +139,9 @@ final class BackupsTest extends Workbench {
     Path part = folder.resolve("b").resolve(filesIn("b").getFirst());
     byte[] sound = Files.readAllBytes(part);
     Files.delete(part);
+    // Those of killed runs don't stand in for it.
+    write("b/00000001-0123456789abcdef.strings", "ann");
+    write("b/00000002-0123456789abcdef.strings", "ann");
     run("backup", "--to", "b").failed(1, "files have gone");
     byte[] damaged = sound.clone();
     damaged[damaged.length - 1] ^= 1;
@@ -152,6 +156,7 @@ final class BackupsTest extends Workbench {
     run("resume").succeeded();
     loadAndCheck(List.of("bob", "cy"));
     run("backup", "--to", "b").succeeded();
+    assertThat(filesIn("b")).hasSize(5);
 
     run("drop", "--confirm", dictionary).succeeded();
     run("restore", "--from", "b", "--version", 1).succeeded();

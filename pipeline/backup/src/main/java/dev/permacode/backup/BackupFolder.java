@@ -16,12 +16,16 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The files of a backup, none of which ever changes. Run N writes N-RANDOM.strings, as many as it
@@ -75,8 +79,34 @@ final class BackupFolder {
     return own.matches() ? Integer.parseInt(own.group(1)) : 0;
   }
 
-  long filesFrom(int run) {
-    return names.stream().filter(name -> runOf(name) >= run).count();
+  /** The sum of the parts' random numbers. */
+  static long digestOf(Collection<String> parts) {
+    return parts.stream()
+        .mapToLong(
+            name -> HexFormat.fromHexDigitsToLong(name, name.indexOf('-') + 1, name.indexOf('.')))
+        .sum();
+  }
+
+  /** Reads the earlier manifests only if the parts are not those that the last one sums up. */
+  void requireAllFiles(int run, BackupManifest last) {
+    Set<String> parts =
+        names.stream()
+            .filter(
+                name -> name.endsWith(PART) && runOf(name) >= last.firstRun() && runOf(name) <= run)
+            .collect(Collectors.toCollection(TreeSet::new));
+    boolean isWhole =
+        IntStream.rangeClosed(last.firstRun(), run)
+            .allMatch(it -> names.contains(nameOf(it, MANIFEST)));
+    if (isWhole && digestOf(parts) == last.partsDigest()) {
+      return;
+    }
+    for (int each = last.firstRun(); isWhole && each <= run; each++) {
+      isWhole = manifest(each).parts().stream().allMatch(part -> parts.remove(part.name()));
+    }
+    if (!isWhole) {
+      throw damaged("some of its files have gone. Use another folder");
+    }
+    parts.forEach(this::delete);
   }
 
   private static String nameOf(int run, String ending) {
@@ -191,14 +221,18 @@ final class BackupFolder {
       if ((runOf(name) == run && name.endsWith(PART) && !kept.contains(name))
           || (runOf(name) > 0 && runOf(name) < finished.firstRun())
           // A run that was killed may have left an erased value in it.
-          || (run == finished.firstRun() && run > 1 && name.startsWith(LocalFile.TEMPORARY))) {
-        access(
-            () -> {
-              folder.resolve(name).delete();
-              return name;
-            });
+          || name.startsWith(LocalFile.TEMPORARY)) {
+        delete(name);
       }
     }
+  }
+
+  private void delete(String name) {
+    access(
+        () -> {
+          folder.resolve(name).delete();
+          return name;
+        });
   }
 
   @Override

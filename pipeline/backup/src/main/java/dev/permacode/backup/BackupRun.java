@@ -82,6 +82,7 @@ public final class BackupRun {
     Optional<BackupManifest> last =
         run == 1 ? Optional.empty() : Optional.of(folder.manifest(run - 1));
     last.ifPresent(it -> requireExtensible(it, history));
+    last.ifPresent(it -> folder.requireAllFiles(run - 1, it));
     last.ifPresent(it -> folder.deleteLeftovers(run - 1, it));
 
     Records news = recordsAfter(last.map(it -> it.head().version()).orElse(0L), head);
@@ -117,8 +118,6 @@ public final class BackupRun {
       throw PermacodeException.invalid(
           "%s holds a version %d that '%s' lacks, so it is from another history. Keep it, and use another folder."
               .formatted(folder, last.head().version(), spec.name()));
-    } else if (folder.filesFrom(last.firstRun()) < last.filesInAll()) {
-      throw folder.damaged("some of its files have gone. Use another folder");
     }
   }
 
@@ -137,7 +136,9 @@ public final class BackupRun {
             .mapToLong(BackupManifest.Block::length)
             .sum();
     BackupFolder written = folder.listedAgainWith(parts);
-    long files = last.map(BackupManifest::filesInAll).orElse(0L) + parts.size() + 1;
+    long partsDigest =
+        last.map(BackupManifest::partsDigest).orElse(0L)
+            + BackupFolder.digestOf(parts.stream().map(BackupManifest.Part::name).toList());
     BackupManifest manifest =
         new BackupManifest(
             StoredSpec.of(spec),
@@ -146,7 +147,7 @@ public final class BackupRun {
             versions,
             digests,
             parts,
-            files,
+            partsDigest,
             last.map(BackupManifest::firstRun).orElse(run));
     if (!folder.addManifest(run, manifest)) {
       throw new PermacodeException(

@@ -31,8 +31,9 @@ import java.util.stream.Stream;
 /** Moves the strings through this process. */
 public final class LocalCarrier implements Carrier {
   private static final int PART_BYTES = 14 << 20;
+  private static final int SMALL_PART_BYTES = 1 << 20;
   private static final int BYTES_PER_THREAD = 3 * PART_BYTES;
-  private static final int MOST_THREADS = 32;
+  private static final int MOST_THREADS = 64;
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration PAUSE = Duration.ofMillis(200);
 
@@ -78,12 +79,17 @@ public final class LocalCarrier implements Carrier {
                 for (Addition next; (next = left.poll()) != null; ) {
                   copy(next, writers.get(i));
                 }
-                writers.get(i).finishPart();
+                writers.get(i).finishPartOver(SMALL_PART_BYTES);
               } finally {
                 left.clear();
               }
             });
-    return writers.stream().flatMap(it -> it.parts.stream()).toList();
+    PartWriter rest = new PartWriter(run, _ -> {});
+    writers.forEach(writer -> writer.giveRestTo(rest));
+    rest.finishPartOver(0);
+    return Stream.concat(writers.stream(), Stream.of(rest))
+        .flatMap(it -> it.parts.stream())
+        .toList();
   }
 
   private void copy(Addition addition, PartWriter writer) {
@@ -189,13 +195,17 @@ public final class LocalCarrier implements Carrier {
       blocks.add(block);
       bytes += block.length;
       copied.accept(count);
-      if (bytes >= PART_BYTES) {
-        finishPart();
+      finishPartOver(PART_BYTES);
+    }
+
+    void giveRestTo(PartWriter other) {
+      for (int i = 0; i < blocks.size(); i++) {
+        other.add(index.get(i).shard(), blocks.get(i));
       }
     }
 
-    void finishPart() {
-      if (!index.isEmpty()) {
+    void finishPartOver(int leastBytes) {
+      if (bytes > leastBytes) {
         ByteBuffer whole = ByteBuffer.allocate(bytes);
         blocks.forEach(whole::put);
         blocks.clear();

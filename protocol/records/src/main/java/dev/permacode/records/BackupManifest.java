@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param versions those since the manifest before, or else all of them
  * @param shardDigests of every shard at the head, so that the next run needs no earlier manifest
- * @param filesInAll how many files the whole backup has, manifests included
+ * @param partsDigest of the names of all of the backup's parts, so that a listing shows any loss
  * @param firstRun the last that began from version 1, and so made those before it needless
  */
 public record BackupManifest(
@@ -19,7 +19,7 @@ public record BackupManifest(
     @Tag(4) List<VersionRecord> versions,
     @Tag(5) long[] shardDigests,
     @Tag(6) List<Part> parts,
-    @Tag(7) long filesInAll,
+    @Tag(7) long partsDigest,
     @Tag(8) int firstRun) {
   /**
    * A file of packed blocks, with nothing between them. A shard's blocks, from part to part and

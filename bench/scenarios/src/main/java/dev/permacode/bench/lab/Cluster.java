@@ -210,7 +210,7 @@ public record Cluster(
   /** For timings, which a command for each look would slow and blur. */
   public static void await(Permacode client, Predicate<ClusterStatus> wanted) {
     long start = System.nanoTime();
-    for (ClusterStatus status; !wanted.test(status = client.status()); ) {
+    for (ClusterStatus status = client.status(); !wanted.test(status); status = client.status()) {
       if (Meter.secondsSince(start) > LONGEST_WAIT_SECONDS) {
         throw new BenchException("The cluster got no further: " + status.problems());
       }

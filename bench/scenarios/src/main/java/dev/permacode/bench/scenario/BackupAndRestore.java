@@ -31,15 +31,14 @@ public final class BackupAndRestore extends Scenario {
   @Override
   String run(Lab lab, Report report) throws IOException {
     Path backup = lab.subfolder("backup");
-    List<Figures> disks = new ArrayList<>();
+    long bytes = lab.cluster().packBytes();
     List<Figures> backups = new ArrayList<>();
     List<Figures> restores = new ArrayList<>();
     for (int run = 1; run <= runs; run++) {
       FileUtils.deleteDirectory(backup.toFile());
-      double disk =
-          DiskTrial.writing(lab.scratch("disk"), lab.cluster().packBytes() / lab.replicas());
-      disks.add(report.add("disk " + run, new Figures().with(SPEED, disk)));
-      backups.add(report.add("full backup " + run, timed(lab, 1, "backup", "--to", backup)));
+      Figures disk = DiskTrial.run(lab.scratch("disk"), bytes / lab.replicas());
+      backups.add(
+          report.add("full backup " + run, timed(lab, 1, "backup", "--to", backup).with(disk)));
     }
     double growth = backUpAnHour(lab, backup, report);
     report.add("check", timed(lab, 1, "restore", "--from", backup, "--check-only"));
@@ -47,19 +46,21 @@ public final class BackupAndRestore extends Scenario {
       // Measured only to wait until the nodes have deleted its files.
       var _ =
           lab.measure(() -> lab.cluster().run("drop", Lab.DICTIONARY, "--confirm", Lab.DICTIONARY));
-      restores.add(
-          report.add("restore " + run, timed(lab, lab.replicas(), "restore", "--from", backup)));
+      Figures disk = DiskTrial.run(lab.scratch("disk"), bytes);
+      Figures restore = timed(lab, lab.replicas(), "restore", "--from", backup);
+      restores.add(report.add("restore " + run, restore.with(disk)));
     }
     FileUtils.deleteDirectory(backup.toFile());
     lab.openToLoads();
     lab.cluster().run("verify", Lab.DICTIONARY);
     var _ = lab.timedHours("restored hour", 1, report);
-    return "backup %s MB/s and restore %s, on a disk of %s; an hour's backup is %s times a replica's growth"
-        .formatted(
-            show(Figures.median(backups).get(SPEED)),
-            show(Figures.median(restores).get(SPEED)),
-            show(Figures.median(disks).get(SPEED)),
-            show(growth));
+    return "backup %s; restore %s; an hour's backup is %s times a replica's growth"
+        .formatted(speeds(backups), speeds(restores), show(growth));
+  }
+
+  private static String speeds(List<Figures> runs) {
+    Figures median = Figures.median(runs);
+    return show(median.get(SPEED)) + " MB/s on a disk of " + show(median.get(DiskTrial.WRITING));
   }
 
   /** Returns its size, over that of one replica's strings for as many codes. */

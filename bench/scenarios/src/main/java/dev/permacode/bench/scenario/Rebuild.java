@@ -30,7 +30,6 @@ import tools.jackson.databind.JsonNode;
 public final class Rebuild extends Scenario {
   private static final int RUNS = 3;
   private static final String SPEED = "mb_s";
-  private static final String DISK = "disk_mb_s";
 
   @Override
   String run(Lab lab, Report report) throws IOException {
@@ -49,14 +48,14 @@ public final class Rebuild extends Scenario {
     return "%s MB/s on a disk of %s; an hour beside it takes %s times as long"
         .formatted(
             show(median.get(SPEED)),
-            show(median.get(DISK)),
+            show(median.get(DiskTrial.WRITING)),
             show(Figures.median(beside).get(WALL) / usual));
   }
 
   /** The speed is from when the node has joined. The wall time has its start too. */
   private static Figures rebuild(Lab lab, Permacode client) throws IOException {
     long bytes = wipeANode(lab.cluster());
-    double disk = DiskTrial.writing(lab.scratch("disk"), bytes);
+    Figures disk = DiskTrial.run(lab.scratch("disk"), bytes);
     Measured<Double> copying =
         lab.measure(
             () -> {
@@ -67,7 +66,7 @@ public final class Rebuild extends Scenario {
             });
     return new Figures()
         .with(SPEED, bytes / 1e6 / copying.result())
-        .with(DISK, disk)
+        .with(disk)
         .with(copying.figures());
   }
 

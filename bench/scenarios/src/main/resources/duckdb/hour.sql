@@ -6,9 +6,7 @@ SET VARIABLE size = (SELECT max(code) FROM dictionary);
 -- phase: join
 CREATE TEMP TABLE joined AS
   SELECT place, code, CASE WHEN code IS NULL THEN hour.user_id END AS missed
-  FROM dictionary RIGHT JOIN (
-    SELECT user_id, (file_index::BIGINT << 32) | file_row_number AS place FROM read_parquet(:input)
-  ) AS hour ON dictionary.user_id = hour.user_id;
+  FROM dictionary RIGHT JOIN :rows AS hour ON dictionary.user_id = hour.user_id;
 -- phase: distinct
 CREATE TEMP TABLE new_ids AS SELECT DISTINCT missed FROM joined WHERE code IS NULL;
 CREATE TEMP VIEW numbered AS SELECT missed, getvariable('size') + 1 + rowid AS code FROM new_ids;

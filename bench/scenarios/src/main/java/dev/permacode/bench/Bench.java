@@ -13,6 +13,7 @@ import dev.permacode.bench.scenario.Gateway;
 import dev.permacode.bench.scenario.History;
 import dev.permacode.bench.scenario.Hourly;
 import dev.permacode.bench.scenario.InStore;
+import dev.permacode.bench.scenario.Inputs;
 import dev.permacode.bench.scenario.JoinedLoads;
 import dev.permacode.bench.scenario.Memory;
 import dev.permacode.bench.scenario.MovingIn;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
     description = "Times Permacode, and checks every answer.",
     subcommands = {
       Hourly.class,
+      Inputs.class,
       Faults.class,
       Overlap.class,
       SmallLoads.class,

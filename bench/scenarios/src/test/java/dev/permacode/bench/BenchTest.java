@@ -55,6 +55,15 @@ class BenchTest {
         .contains(row);
   }
 
+  @Test
+  void otherInputsPassTheChecksOnBothSides() {
+    JsonNode inputs =
+        passes(
+            "inputs --scale 0.0002 --files 2 --nodes 1 --runs 1 --plan UUID --work wide-zstd,few,csv-gz,jsonl,decode,export");
+    assertThat(inputs.get("rows").propertyNames())
+        .contains("few against duckdb", "duckdb uuid jsonl 1", "export against duckdb");
+  }
+
   /** The benchmark fails if any campaign's count differs. */
   @Test
   void countsOverSeveralDaysEqualDuckDbsOnTheStrings() {

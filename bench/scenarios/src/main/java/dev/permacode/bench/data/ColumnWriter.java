@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
@@ -31,15 +32,31 @@ public record ColumnWriter(Path file, Format format, String column, long rows) {
   /** Arrow's default. The other settings are the defaults of parquet-java, which Spark uses. */
   private static final int ROW_GROUP_ROWS = 1 << 20;
 
+  private static final int OTHER_COLUMNS = 10;
+
   /** The generator's strings need no quoting or escaping in any format. */
   public void strings(LongFunction<byte[]> valueOfRow) throws IOException {
-    if (format == Format.PARQUET) {
-      parquet(
-          List.of(stringColumn(column)),
-          (group, row) -> group.add(0, Binary.fromConstantByteArray(valueOfRow.apply(row))));
-    } else {
-      text("\"", valueOfRow);
+    strings(Table.IDS_ALONE, 0, valueOfRow);
+  }
+
+  void strings(Table table, long firstPlace, LongFunction<byte[]> valueOfRow) throws IOException {
+    if (format != Format.PARQUET) {
+      text("\"", valueOfRow, table == Table.WITH_PLACES, firstPlace);
+      return;
     }
+    List<Type> columns = new ArrayList<>(List.of(stringColumn(column)));
+    while (table != Table.IDS_ALONE && columns.size() <= OTHER_COLUMNS) {
+      columns.add(Types.optional(PrimitiveTypeName.INT32).named("other_" + columns.size()));
+    }
+    parquet(
+        table,
+        columns,
+        (group, row) -> {
+          group.add(0, Binary.fromConstantByteArray(valueOfRow.apply(row)));
+          for (int other = 1; other < columns.size(); other++) {
+            group.add(other, (int) (Permutation.random(other, row) >>> (Long.SIZE - other)));
+          }
+        });
   }
 
   /** A Parquet file that has another column too. */
@@ -47,6 +64,7 @@ public record ColumnWriter(Path file, Format format, String column, long rows) {
       String other, LongFunction<String> otherOfRow, LongFunction<byte[]> valueOfRow)
       throws IOException {
     parquet(
+        Table.IDS_ALONE,
         List.of(stringColumn(column), stringColumn(other)),
         (group, row) -> {
           group.add(0, Binary.fromConstantByteArray(valueOfRow.apply(row)));
@@ -63,21 +81,28 @@ public record ColumnWriter(Path file, Format format, String column, long rows) {
   public void codes(LongUnaryOperator codeOfRow) throws IOException {
     if (format == Format.PARQUET) {
       parquet(
+          Table.IDS_ALONE,
           List.of(Types.optional(PrimitiveTypeName.INT64).named(column)),
           (group, row) -> group.add(0, codeOfRow.applyAsLong(row)));
     } else {
-      text("", row -> Long.toString(codeOfRow.applyAsLong(row)).getBytes(UTF_8));
+      text("", row -> Long.toString(codeOfRow.applyAsLong(row)).getBytes(UTF_8), false, 0);
     }
   }
 
-  private void parquet(List<Type> columns, BiConsumer<Group, Long> fill) throws IOException {
+  private void parquet(Table table, List<Type> columns, BiConsumer<Group, Long> fill)
+      throws IOException {
     MessageType schema = new MessageType("events", columns);
     try (ParquetWriter<Group> writer =
         ExampleParquetWriter.builder(new LocalOutputFile(file))
             .withConf(new PlainParquetConfiguration())
             .withType(schema)
             .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
-            .withCompressionCodec(CompressionCodecName.SNAPPY)
+            .withCompressionCodec(
+                table == Table.WIDE_ZSTD ? CompressionCodecName.ZSTD : CompressionCodecName.SNAPPY)
+            .withDictionaryPageSize(
+                table == Table.WIDE_DICTIONARY
+                    ? Integer.MAX_VALUE
+                    : ParquetWriter.DEFAULT_PAGE_SIZE)
             .withRowGroupRowCountLimit(ROW_GROUP_ROWS)
             .build()) {
       for (long row = 0; row < rows; row++) {
@@ -89,17 +114,24 @@ public record ColumnWriter(Path file, Format format, String column, long rows) {
     flush();
   }
 
-  private void text(String jsonQuote, LongFunction<byte[]> valueOfRow) throws IOException {
+  private void text(
+      String jsonQuote, LongFunction<byte[]> valueOfRow, boolean withPlaces, long firstPlace)
+      throws IOException {
     byte[] before = (format.isJson() ? "{\"" + column + "\":" + jsonQuote : "").getBytes(UTF_8);
-    byte[] after = (format.isJson() ? jsonQuote + "}\n" : "\n").getBytes(UTF_8);
+    byte[] after = (format.isJson() ? jsonQuote : "").getBytes(UTF_8);
+    byte[] end = (format.isJson() ? "}\n" : "\n").getBytes(UTF_8);
     try (OutputStream out = format.createText(file)) {
       if (format.hasHeader()) {
-        out.write((column + "\n").getBytes(UTF_8));
+        out.write((column + (withPlaces ? ",place\n" : "\n")).getBytes(UTF_8));
       }
       for (long row = 0; row < rows; row++) {
         out.write(before);
         out.write(valueOfRow.apply(row));
         out.write(after);
+        if (withPlaces) {
+          out.write(((format.isJson() ? ",\"place\":" : ",") + (firstPlace + row)).getBytes(UTF_8));
+        }
+        out.write(end);
       }
     }
     flush();

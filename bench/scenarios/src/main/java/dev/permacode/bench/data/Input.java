@@ -30,13 +30,18 @@ public record Input(Rows rows, Format format, Path folder) {
   }
 
   public void write(Traffic traffic, Share share) throws IOException {
+    write(traffic, share, Table.IDS_ALONE);
+  }
+
+  public void write(Traffic traffic, Share share, Table table) throws IOException {
     Files.createDirectories(folder);
     share.forEachFile(
         rows,
         file -> {
           Speller speller = traffic.speller();
           new ColumnWriter(file(file), format, COLUMN, rows.count(file))
-              .strings(row -> speller.spell(rows.id(file, row)));
+              .strings(
+                  table, (long) file << Integer.SIZE, row -> speller.spell(rows.id(file, row)));
         });
   }
 }

@@ -62,6 +62,9 @@ public final class DuckDb implements Closeable {
   }
 
   public Figures build(Input base) throws IOException {
+    if (base.format() != Format.PARQUET) {
+      throw new BenchException("DuckDB's first load needs --format parquet.");
+    }
     Figures figures = run("build", base);
     run("encode", base);
     return check(base, figures);
@@ -69,6 +72,11 @@ public final class DuckDb implements Closeable {
 
   public Figures load(Input hour) throws IOException {
     return check(hour, run("hour", hour));
+  }
+
+  /** For an hour that has few distinct ids. */
+  public Figures loadFew(Input hour) throws IOException {
+    return check(hour, run("few-hour", database.toString(), hour.folder(), out));
   }
 
   public Figures decode(Rows rows, Traffic traffic) throws IOException {
@@ -97,14 +105,17 @@ public final class DuckDb implements Closeable {
   }
 
   private Figures run(String script, Input input) throws IOException {
-    if (input.format() != Format.PARQUET) {
-      throw new BenchException("--duckdb needs --format parquet.");
-    }
-    return run(plan.scriptPrefix + script, database.toString(), input.folder(), out);
+    return run(
+        plan.scriptPrefix + script, database.toString(), input.folder(), input.format(), out);
   }
 
   /** Leaves out the JVM's start and the unpacking of the library, which DuckDB's shell has not. */
   public static Figures run(String script, String database, Path input, Path out)
+      throws IOException {
+    return run(script, database, input, Format.PARQUET, out);
+  }
+
+  private static Figures run(String script, String database, Path input, Format format, Path out)
       throws IOException {
     List<String> command =
         List.of(
@@ -118,7 +129,8 @@ public final class DuckDb implements Closeable {
             script,
             database,
             input.toString(),
-            out.toString());
+            out.toString(),
+            format.name());
     Measured<String> process = Meter.alone(() -> Child.run(command));
     Figures figures = process.figures();
     JsonNode inside = JsonMapper.shared().readTree(process.result());

@@ -2,6 +2,7 @@ package dev.permacode.bench.lab;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.permacode.bench.data.Format;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -16,7 +17,10 @@ final class DuckDbScript {
 
   private DuckDbScript() {}
 
-  /** Takes the script's name, the database file, and the input and output folders. */
+  /**
+   * Takes the script's name, the database file, the input and output folders, and the input's
+   * format.
+   */
   public static void main(String[] arguments) throws IOException, SQLException {
     String script = IOUtils.resourceToString("/duckdb/" + arguments[0] + ".sql", UTF_8);
     DriverManager.getConnection("jdbc:duckdb:").close(); // Loads the library, off the clock.
@@ -35,6 +39,7 @@ final class DuckDbScript {
       try (Statement statement = connection.createStatement()) {
         statement.execute(
             nameAndSql[1]
+                .replace(":rows", rowsOf(arguments[2], Format.valueOf(arguments[4])))
                 .replace(":input", quote(arguments[2] + "/*.parquet"))
                 .replace(":output", quote(arguments[3])));
       }
@@ -43,6 +48,20 @@ final class DuckDbScript {
     figures.with(Figures.WALL, Meter.secondsSince(start));
     figures.with(Figures.CORE, Proc.coreSeconds(ProcessHandle.current()) - coreBefore);
     System.out.println(JsonMapper.shared().writeValueAsString(figures.asMap()));
+  }
+
+  /** A table of each row's id and place. */
+  private static String rowsOf(String folder, Format format) {
+    String files = quote(folder + "/*." + format);
+    if (format == Format.PARQUET) {
+      return "(SELECT user_id, (file_index::BIGINT << 32) | file_row_number AS place FROM read_parquet(%s))"
+          .formatted(files);
+    }
+    return "%s(%s, auto_detect = false, columns = {user_id: 'VARCHAR', place: 'BIGINT'}%s)"
+        .formatted(
+            format.isJson() ? "read_ndjson" : "read_csv",
+            files,
+            format.isJson() ? "" : ", header = true");
   }
 
   private static String quote(String text) {

@@ -157,15 +157,17 @@ public final class Lab implements Closeable {
 
   public <T> Measured<T> measure(Meter.Work<T> work) throws IOException {
     List<ProcessHandle> nodes = cluster.runningNodes();
+    List<ProcessHandle> resident = new ArrayList<>(nodes);
+    resident.addAll(cluster.worker());
     double meanwhile =
-        nodes.stream()
+        resident.stream()
             .filter(coreSecondsWhenIdle::containsKey)
             .mapToDouble(
                 node -> Proc.coreSeconds(node) - coreSecondsWhenIdle.getOrDefault(node, 0.0))
             .sum();
     Measured<T> measured = Meter.measure(nodes, cluster.worker(), work);
-    nodes.forEach(node -> coreSecondsWhenIdle.put(node, Proc.coreSeconds(node)));
-    measured.figures().with("nodes_between_core_s", meanwhile);
+    resident.forEach(node -> coreSecondsWhenIdle.put(node, Proc.coreSeconds(node)));
+    measured.figures().with("between_core_s", meanwhile);
     return measured;
   }
 
@@ -252,8 +254,9 @@ public final class Lab implements Closeable {
   }
 
   /** Runs the load command. Its answers are not yet checked. */
-  public JsonNode load(Input input) throws IOException {
-    return cluster.run("load", DICTIONARY, input.folder(), codesOut(input), options.loadArguments);
+  public JsonNode load(Input input, String... more) throws IOException {
+    return cluster.run(
+        "load", DICTIONARY, input.folder(), codesOut(input), options.loadArguments, List.of(more));
   }
 
   /** What happens during a load. It must return soon after the load has ended. */
@@ -292,8 +295,8 @@ public final class Lab implements Closeable {
   }
 
   /** Times one load, checks it, and deletes its output. */
-  public Figures timedLoad(Input input) throws IOException {
-    Measured<JsonNode> load = measure(() -> load(input));
+  public Figures timedLoad(Input input, String... more) throws IOException {
+    Measured<JsonNode> load = measure(() -> load(input, more));
     check(input, load.result());
     return describe(load);
   }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * Measures one piece of work from outside: wall time, and the processor time and memory of the
- * commands it runs, with their worker, and of the nodes. The nodes are followed until they are idle
+ * commands it runs, with their worker, and of the nodes. All are followed until the nodes are idle
  * again.
  */
 public final class Meter {
@@ -81,7 +81,8 @@ public final class Meter {
       double writer = writerCoreSeconds() - writerBefore;
       double others = Proc.machineCoreSeconds() - machineBefore - writer - (sample() - nodesBefore);
       double settling = awaitIdleNodes();
-      Figures figures = figures(wall, writer, sample() - nodesBefore, settling);
+      Figures figures =
+          figures(wall, writerCoreSeconds() - writerBefore, sample() - nodesBefore, settling);
       return new Measured<>(result, figures.with("others_core_s", Math.max(0, others)));
     } finally {
       finished = true;

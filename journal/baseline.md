@@ -19,3 +19,11 @@ A UUID took 21.8 bytes on each replica, index included.
 
 The reasons for the design are in [protocol.md](protocol.md), [storage.md](storage.md) and [packing.md](packing.md).
 [hourly-load.md](hourly-load.md) tells what changed afterwards.
+
+## How a share is checked alone
+
+Each id belongs to the share in which it first appears. A share adds a hash of (id, code) for each of its own rows, and takes
+one away for each row anywhere in the hour that carries one of its ids, using the code that it kept. In the same way, its new
+codes cancel against the range that the hour must fill. A wrong code leaves a residue, but for a chance of about 2^-64; the
+residue doesn't say which row it was. Overlapping hours (`--rival 0`, `1`, ...) are checked in that order and tallied as one
+hour, which must be the last.

@@ -154,3 +154,35 @@ a UUID that is in the dictionary already, and a campaign (in `.txt`, the UUID al
 | `.jsonl.zst` | 3.5-3.7 |
 | `.jsonl.gz` | 4.2-4.9 |
 | `.jsonl.gz`, as 32 files | 1.4-1.5 |
+
+## The exact conditions of each doubt
+
+| The file has | Settled by |
+|---|---|
+| A quoted cell of several lines (three in a lone column), over three quarters of which are whole rows, unless the header is quoted too; a lone column with a line that ends in CR alone | `--quote` |
+| A backslash before the first quote inside a quoted cell | `--escape` |
+| One column, no `--column`, and a first row that is not a usual name such as `user_id` or `…_code`; or a `--column` that could be a position | `--column`, `--no-header` |
+| No header, and a usual name as its first value | `--column`, `--no-header` |
+| One value a line, and the first is the only word above ids, or a `0` above no other number; not in a dictionary of UUIDs or integers | `--skip-rows`, `--no-header` |
+| No header, and two thirds of its values hold a tab, comma, semicolon or `\|`, or are JSON objects | `--delimiter`, `--format` |
+| One value a line, and more carriage returns inside values than there are values | saving it with LF |
+| One value a line, among tables | leaving it out |
+| A comment or a rule of dashes in its first two rows | `--skip-rows` |
+| A row of ClickHouse's types, such as `UInt64`, right below the header; not in a dictionary of UUIDs or integers | `--skip-rows` with `--no-header` |
+| A last row of totals: its value is `Total`, or after an empty line it is the only word, `0`, `""` or the nil UUID. A word passes in a dictionary of UUIDs or integers, and so does a group called `Total` that has other rows. | removing it |
+| The error of a failed ClickHouse query as a row | exporting it again |
+| A value that starts with a byte order mark, is two UUIDs, or has a lone column's header stuck to it, as when files are joined | giving the files one by one |
+| No last line break, at a multiple of 4,096 bytes, after a value that starts like others and is shorter than 499 in 500 of them, or after the only one that is no e-mail address | copying it again; adding the line break |
+| A JSON row that lacks the field, and has one that differs only in case, spaces, `_` or `-`; or has a plain value as `user`, for `--column user.id` | one spelling |
+| A JSON field that was never beside the chosen one, in 20 rows or more that all come before it or all after it | `--allow-absent` |
+
+So are these values, except in a dictionary of UUIDs or integers. There the wrong reading is just [an invalid value](../docs/values.md).
+
+| The value | Settled by |
+|---|---|
+| Is between quotes, unless the header is too, or the delimiter is a comma or a semicolon and no other value has a bare quote. Beside a bare `\N` and unquoted values, it must also need its quotes. | `--quote` |
+| Has a backslash that could start an escape. In a table with commas, semicolons or quotes, `\t` and the other letters can't, unless the file has a bare `\N`. | `--escape` |
+| Is last in a row that ends in CRLF, where other rows end in LF and nothing is quoted; not in a list with no escapes | writing the CR as `\r` |
+| Is not UTF-8; is UTF-8 in spite of `--encoding`; or has a control character other than a tab or a line break | `--encoding` |
+| Repeats a lone column's header | giving the files one by one |
+| Is a count such as `(7 rows)` | removing it |

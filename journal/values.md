@@ -243,3 +243,33 @@ unusual header, and one has a user called `user` in the column `user`. Each look
 
 `ann%40x.com` beside `ann@x.com` got a second code in a trial. A value that is wholly such an address is now a spelling. Other escapes are not: `%20` is in ordinary URLs, beside
 URLs without. `USER_17` among over 16 prefixes is also left, as any bound only moves the line between numbered ids and names. So is `0x` before hex of under 22 digits.
+
+## The checks in full
+
+A cell of 16 bytes that could be a raw UUID or text is a UUID if the dictionary holds it. Otherwise plain words and digits are invalid, and the rest are
+UUIDs only among raw ids like them, such as MD5 digests. Among those, junk of 16 bytes with accents or other signs passes too.
+
+With no kind, one row refuses a load if it brings:
+
+- a second spelling of UUIDs, integers, hex or ids like `user_17`: case, hyphens, zeros, sign, `.0`, exponent, raw bytes, or another prefix or padding;
+- UUIDs in a second byte order;
+- a domain in a second case, where every address is in mixed case and they have up to 32 domains;
+- e-mail addresses in another case or with `%40`, quotes, padding, another encoding or separate accents, beside values without;
+- a float that may have lost digits, such as `1.23457E+11`, or a first integer with an exponent like `e+07`;
+- a first integer where ids are held as 16 raw bytes, or the reverse;
+- a null marker, such as `\N`, `NULL`, `NaN` or, in CSV, `""`. `None`, `NA`, `nil` and `Null` pass among words.
+
+The message gives the `alter` that settles it. Make ids uniform before they are loaded, since all else passes, such as:
+
+- `Ann` beside `ann`, `a%20b` beside `a b`, and short hex in two cases or with `0x`;
+- `USER_17` beside `user_17` among over 16 prefixes;
+- two mixed cases before an address's `@`, or after it among over 32 domains;
+- whatever ids in base 62 or raw bytes spell by chance, once such ids or junk like them are about 3% of the dictionary, and more than a few.
+
+.NET and SQL Server store a GUID with the bytes of its first three fields reversed. With no kind or with `--as uuid`, a `load` or `encode` of random UUIDs (version 4) is refused if:
+
+- there are about 8 ids of each order, in the input or the dictionary; or
+- the dictionary has fewer of an id's order, and holds that very id in the other. Each file's first 64 such ids are looked up.
+
+Correct the input, or give `--exact` once if they are different ids. UUIDs of other versions are not checked. About 8 ids with no version, such as MD5 digests, end both checks. A dictionary of UUIDs counts only the ids
+that this release has loaded or scanned. An `encode` scans the rest before it refuses, and a load that adds no id passes.

@@ -26,14 +26,14 @@ final class ChainReader {
   }
 
   /** See {@link Finder#decode}. */
-  boolean decode(Chain[] chains, long[] codes, Strings into) {
+  boolean decode(Chain[] chains, long[] codes, Decoded into) {
     if (codes.length == 0 || chains[0].links().isEmpty()) {
       return codes.length == 0;
     }
     Cache cache = chains[0].links().getFirst().slab().file().cache();
     Slab[] slabs = new Slab[Math.min(codes.length, Math.min(BATCH, cache.batchPages()))];
     int[] ordinals = new int[slabs.length];
-    for (int from = 0, count; from < codes.length && !PackedBlock.isFull(into); from += count) {
+    for (int from = 0, count; from < codes.length && !into.isFull(); from += count) {
       count = readStretch(cache, chains, codes, from, into);
       if (count > 0) {
         continue;
@@ -56,7 +56,7 @@ final class ChainReader {
    * do, and returns their count. It reads none if they are few.
    */
   @SuppressWarnings("ReferenceEquality") // The rows of one shard share their chain.
-  private int readStretch(Cache cache, Chain[] chains, long[] codes, int from, Strings into) {
+  private int readStretch(Cache cache, Chain[] chains, long[] codes, int from, Decoded into) {
     Link link = chains[from].linkReaching(codes[from]);
     int first = link == null ? -1 : link.ordinalOf(codes[from]);
     if (link == null || first < 0) {
@@ -87,11 +87,15 @@ final class ChainReader {
       strings.wantOffset(first + (int) (codes[i] - codes[from]), ranges);
     }
     fetch(cache);
-    for (int i = from; i < to && !PackedBlock.isFull(into); i++) {
-      strings.read(first + (int) (codes[i] - codes[from]), into);
-    }
-    return to - from;
-  }
+    int[] ordinals = new int[to - from];
+for (int i = from; i < to; i++) { ordinals[i - from] = first + (int) (codes[i] - codes[from]); }
+boolean mayCopy = !into.hasErased(from, to);
+for (int done = 0; done < ordinals.length && !into.isFull(); ) {
+  int copied = mayCopy ? strings.copyPacked(ordinals, done, into) : 0;
+  if (copied == 0) { strings.read(ordinals[done], into.plain); }
+  done += Math.max(1, copied);
+}
+return to - from; }
 
   /** Strings that lie close together share the reads of their offsets. */
   private static boolean areScattered(Slab[] slabs, int[] ordinals, int count) {
@@ -119,13 +123,13 @@ final class ChainReader {
   }
 
   /** Skips to each string from one whose place is known, since a block's offsets take a read. */
-  private void readByGuides(Cache cache, Slab[] slabs, int[] ordinals, int count, Strings into) {
+  private void readByGuides(Cache cache, Slab[] slabs, int[] ordinals, int count, Decoded into) {
     for (int i = 0; i < count; i++) {
       readerOf(slabs[i]).want(ordinals[i], ordinals[i] + 1, ranges);
     }
     cache.fetch(ranges, Priority.LOAD);
-    for (int i = 0; i < count && !PackedBlock.isFull(into); i++) {
-      readerOf(slabs[i]).read(ordinals[i], ordinals[i] + 1, into);
+    for (int i = 0; i < count && !into.isFull(); i++) {
+      readerOf(slabs[i]).read(ordinals[i], ordinals[i] + 1, into.plain);
     }
   }
 
@@ -134,7 +138,7 @@ final class ChainReader {
     cache.fetch(ranges, Priority.LOAD);
   }
 
-  private void readByOffsets(Cache cache, Slab[] slabs, int[] ordinals, int count, Strings into) {
+  private void readByOffsets(Cache cache, Slab[] slabs, int[] ordinals, int count, Decoded into) {
     for (int i = 0; i < count; i++) {
       readerOf(slabs[i]).wantHeader(ordinals[i], ranges);
     }
@@ -147,8 +151,8 @@ final class ChainReader {
       readerOf(slabs[i]).wantString(ordinals[i], ranges);
     }
     fetch(cache);
-    for (int i = 0; i < count && !PackedBlock.isFull(into); i++) {
-      readerOf(slabs[i]).read(ordinals[i], into);
+    for (int i = 0; i < count && !into.isFull(); i++) {
+      readerOf(slabs[i]).read(ordinals[i], into.plain);
     }
   }
 

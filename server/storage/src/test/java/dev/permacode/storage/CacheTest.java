@@ -1,5 +1,7 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.strings.PackedBlock;
+
 import static dev.permacode.core.env.Memory.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -200,14 +202,14 @@ class CacheTest {
     slab.forgetPages();
     long before = replica.holdings.cache().usage().reads();
     long[] codes = {50_123, 150_123, 250_123, 350_123};
-    Strings byGuides = new Strings();
-    Strings byOffsets = new Strings();
+    Decoded byGuides = new Decoded(null); Decoded byOffsets = new Decoded(null);
 
     replica.holdings.newFinder().decode(chains, codes, byGuides);
     assertThat(replica.holdings.cache().usage().reads() - before).isEqualTo(4);
     new ChainReader(false).decode(chains, codes, byOffsets);
     assertThat(replica.holdings.cache().usage().reads() - before).isEqualTo(8);
-    assertThat(IntStream.range(0, 4)).allMatch(i -> byGuides.equal(i, byOffsets, i));
+    assertThat(PackedBlock.countOf(byGuides.blocks().getFirst())).isEqualTo(4);
+assertThat(byGuides.blocks()).containsExactlyElementsOf(byOffsets.blocks());
   }
 
   @Test

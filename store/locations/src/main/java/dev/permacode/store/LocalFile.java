@@ -214,10 +214,11 @@ public record LocalFile(Path path, Path spelling) implements Location {
   private static void write(Path file, Audience audience, boolean durable, Contents contents)
       throws IOException {
     try (FileChannel channel = LocalPermissions.create(file, audience)) {
-      contents.writeTo(Channels.newOutputStream(channel));
       if (durable) {
-        channel.force(true);
-      }
+FlushingOutput out = new FlushingOutput(channel);
+contents.writeTo(out);
+out.finish();
+} else { contents.writeTo(Channels.newOutputStream(channel)); }
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(file);
       throw e;

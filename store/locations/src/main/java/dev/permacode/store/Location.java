@@ -100,14 +100,7 @@ public interface Location {
 
   /** Of those of these entries that are there. It may cost less than asking for each. */
   default Map<String, Status> statuses(Set<String> names) throws IOException {
-    Map<String, Status> found = new HashMap<>();
-    for (String name : names) {
-      Status status = resolve(name).status();
-      if (status != null) {
-        found.put(name, status);
-      }
-    }
-    return found;
+    return ManyFiles.ask(names, name -> resolve(name).status());
   }
 
   /** Of all of the folder's entries. It may cost less than {@link #list}. */

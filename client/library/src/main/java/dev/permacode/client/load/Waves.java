@@ -1,5 +1,7 @@
 package dev.permacode.client.load;
 
+import java.util.function.BooleanSupplier;
+
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
@@ -126,7 +128,7 @@ public final class Waves implements AutoCloseable {
         int from = row;
         row = filling.call(() -> addSome(batch, from, chunks));
         if (lanes.isFull()) {
-          sendWaveOf(waveBytes);
+          sendWaveIf(lanes::isFull);
         }
       }
     } catch (RuntimeException e) {
@@ -171,14 +173,14 @@ public final class Waves implements AutoCloseable {
 
   /** Sends the rows that have gathered, without waiting for more. */
   public void sendEarly() {
-    sendWaveOf(1);
+    sendWaveIf(() -> lanes.bytes() > 0);
   }
 
-  private void sendWaveOf(long leastBytes) {
+  private void sendWaveIf(BooleanSupplier isDue) {
     filling.run(
         Long.MAX_VALUE,
         () -> {
-          if (lanes.bytes() >= leastBytes) {
+          if (isDue.getAsBoolean()) {
             sendWave(false);
           }
         });

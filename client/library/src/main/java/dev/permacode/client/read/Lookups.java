@@ -149,7 +149,13 @@ public final class Lookups {
   private record Distinct(long[] codes, int count, int[] rankOfRow) {}
 
   private Distinct distinct(long[] codes, int from, int to) {
-    long[] keys = new long[to - from];
+    int rising = from;
+for (long last = Codes.NONE; rising < to && codes[rising] > last; rising++) { last = codes[rising]; }
+if (rising == to) {
+  int[] ranks = Stretch.places(List.of(new Stretch(0, 0, to - from)));
+  return new Distinct(Arrays.copyOfRange(codes, from, to), to - from, ranks);
+}
+long[] keys = new long[to - from];
     int count = 0;
     for (int row = from; row < to; row++) {
       if (codes[row] != Codes.NONE) {
@@ -265,14 +271,13 @@ public final class Lookups {
       return found;
     }
     Strings values = new Strings(indexOfRow.length, (int) Math.min(MAX_RESERVED_BYTES, bytes));
-    for (int index : indexOfRow) {
-      if (index < 0) {
-        values.addNull();
-      } else {
-        values.add(found, index);
-      }
-    }
-    return values;
+    for (int row = 0, run; row < indexOfRow.length; row += run) {
+  int index = indexOfRow[row];
+  run = 1;
+  while (index >= 0 && row + run < indexOfRow.length && indexOfRow[row + run] == index + run) { run++; }
+  if (index < 0) { values.addNull(); } else if (run == 1) { values.add(found, index); } else { values.addAll(found, index, index + run); }
+}
+return values;
   }
 
   private Router.Errand<Stretch> decoding(
@@ -285,7 +290,7 @@ public final class Lookups {
         new NodeRequest.Decode(shardMap.spec.id(), version, shards, codes),
         (blocks, route) -> {
           int first = found.count();
-          PackedBlock.unpack(blocks.get(0), found);
+          blocks.forEach(block -> PackedBlock.unpack(block, found));
           int answered = found.count() - first;
           for (int i = 0; i < answered; i++) {
             indexOfRank[ranks[i]] = first + i;

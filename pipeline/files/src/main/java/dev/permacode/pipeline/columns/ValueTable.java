@@ -24,10 +24,12 @@ public final class ValueTable {
   /** Nor is one that is much smaller than the map of the dictionary's codes. */
   private static final int MOST_CODES_PER_INPUT_BYTE = 64;
 
-  private static final int PART_BITS = 14;
+  private static final int PART_BITS = 15;
   private static final int PART_CODES = 1 << PART_BITS;
 
-  private record Piece(Column column, int section) {}
+  private static final int STEP_ROWS = 256;
+
+private record Piece(Column column, int section) {}
 
   private final Snapshot snapshot;
   private final long firstCode;
@@ -38,6 +40,9 @@ public final class ValueTable {
   private final AtomicLongArray used;
 
   private Strings[] parts = {};
+
+/** For each part, the length of all of its values, which spares a miss; or else 0. */
+private int[] commonLengths = {};
 
   private ValueTable(Snapshot snapshot, int words) {
     this.snapshot = snapshot;
@@ -112,6 +117,7 @@ public final class ValueTable {
     int total = (int) count;
     int[] firstWords = wordsOfParts.build().toArray();
     parts = new Strings[firstWords.length];
+commonLengths = new int[parts.length];
     // A part is held a few times over while it is fetched. One that is far too large ends this
     // early.
     long partBytes =
@@ -128,6 +134,7 @@ public final class ValueTable {
                 .ifPresentOrElse(
                     values -> {
                       parts[part] = values;
+commonLengths[part] = commonLengthOf(values);
                       room.addAndGet(-values.bytes().length - 4L * values.offsets().length);
                     },
                     () -> room.set(-1));
@@ -151,19 +158,20 @@ public final class ValueTable {
   /** Replaces what a list holds with a batch of the values from one row on, and returns it. */
   Strings valuesOf(long[] codes, int from, Strings into) {
     into.clear();
-    int[] ranks = new int[Batches.STRIDE];
-    int[] starts = new int[ranks.length];
+    int[] ranks = new int[STEP_ROWS];
+int[] starts = new int[STEP_ROWS];
+int[] ends = new int[STEP_ROWS + 1];
     int row = from;
     while (row < codes.length && into.count() < Batches.ROWS && into.totalBytes() < Batches.BYTES) {
       int count = Math.min(ranks.length, codes.length - row);
       findRanks(codes, row, count, ranks);
-      fetchValues(ranks, count, starts);
+      fetchValues(ranks, count, starts, ends);
       for (int i = 0; i < count && into.totalBytes() < Batches.BYTES; i++, row++) {
         if (codes[row] == Codes.NONE
             || parts[ranks[i] >> PART_BITS].isNull(ranks[i] % PART_CODES)) {
           into.addNull();
         } else {
-          into.add(parts[ranks[i] >> PART_BITS], ranks[i] % PART_CODES);
+          into.add(parts[ranks[i] >> PART_BITS].bytes(), starts[i], ends[i] - starts[i]);
         }
       }
     }
@@ -184,14 +192,26 @@ public final class ValueTable {
     }
   }
 
-  /** Only brings them into the cache, in tight loops whose misses overlap. */
-  private void fetchValues(int[] ranks, int count, int[] scratch) {
-    for (int i = 0; i < count && parts.length > 0; i++) {
-      scratch[i] = parts[ranks[i] >> PART_BITS].start(ranks[i] & (PART_CODES - 1));
-    }
-    for (int i = 0; i < count && parts.length > 0; i++) {
-      byte[] bytes = parts[ranks[i] >> PART_BITS].bytes();
-      scratch[i] = bytes[scratch[i]] + bytes[scratch[i] + 32];
-    }
+  /** Finds them and brings them into the cache, in tight loops whose misses overlap. */
+private void fetchValues(int[] ranks, int count, int[] starts, int[] ends) {
+  for (int i = 0; i < count && parts.length > 0; i++) {
+    int part = ranks[i] >> PART_BITS;
+    int index = ranks[i] & (PART_CODES - 1);
+    int length = commonLengths[part];
+    starts[i] = length > 0 ? index * length : parts[part].start(index);
+    ends[i] = length > 0 ? starts[i] + length : parts[part].start(index + 1);
   }
+  int unusedSum = 0;
+  for (int i = 0; i < count && parts.length > 0; i++) {
+    byte[] bytes = parts[ranks[i] >> PART_BITS].bytes();
+    unusedSum += bytes[starts[i]] + bytes[ends[i]];
+  }
+  ends[STEP_ROWS] = unusedSum;
+}
+
+private static int commonLengthOf(Strings values) {
+  int differing = 0;
+  for (int i = 0; i < values.count(); i++) { differing |= values.length(i) ^ values.length(0); }
+  return differing == 0 ? values.length(0) : 0;
+}
 }

@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.input;
 
+
 import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.ManifestName;
@@ -7,6 +8,7 @@ import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.pipeline.manifest.Part;
 import dev.permacode.pipeline.manifest.Revision;
 import dev.permacode.store.Location;
+import dev.permacode.store.ManyFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
@@ -85,8 +87,8 @@ final class Outputs {
           var _ = waysTo(parent);
         }
       }
-      for (Search.Found file : search.files) {
-        files.addAll(aliasesOf(file.location()));
+      aliases.putAll(ManyFiles.ask(search.files.stream().map(Search.Found::location).toList(), Location::aliases));
+for (Search.Found file : search.files) { files.addAll(aliasesOf(file.location()));
       }
     }
     for (Location file : files) {

@@ -1,8 +1,12 @@
 package dev.permacode.pipeline.output;
 
+import java.util.LinkedHashSet;
+import java.util.stream.Stream;
+
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
+import dev.permacode.store.ManyFiles;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -14,31 +18,26 @@ import java.util.Set;
 /** Who may read each of a run's files: the strictest mode of those that it is made from. */
 final class Audiences {
   private final Plan plan;
-  private final Map<Location, Audience> byInput = new HashMap<>();
+  private final Map<Location, Audience> byInput;
 
   /** By identity, as all of a summary's files share one long list. */
   private final IdentityHashMap<List<InputFile>, Audience> byInputs = new IdentityHashMap<>();
 
   Audiences(Plan plan) throws IOException {
     this.plan = plan;
-    for (Plan.File file : plan.files()) {
-      if (!byInputs.containsKey(file.from())) {
-        Audience audience = Audience.EVERYONE;
-        for (InputFile input : file.from()) {
-          Location real = input.real();
-          if (real != null) {
-            Audience ofInput = real.audience();
-            byInput.put(real, ofInput);
-            audience = audience.and(ofInput);
-          }
-        }
-        byInputs.put(file.from(), audience);
-      }
-    }
-  }
+Set<Location> inputs = new LinkedHashSet<>();
+for (Plan.File file : plan.files()) {
+  if (byInputs.put(file.from(), Audience.EVERYONE) == null) { realOf(file.from()).forEach(inputs::add); }
+}
+byInput = ManyFiles.ask(inputs, Location::audience);
+byInputs.replaceAll((from, all) -> realOf(from).map(byInput::get).reduce(all, Audience::and));
+}
 
-  Audience of(int file) {
-    return Objects.requireNonNull(byInputs.get(plan.files().get(file).from()));
+private static Stream<Location> realOf(List<InputFile> inputs) {
+ return inputs.stream().flatMap(input -> Stream.ofNullable(input.real()));
+}
+
+Audience of(int file) { return Objects.requireNonNull(byInputs.get(plan.files().get(file).from()));
   }
 
   /** For what tells of all the files. */

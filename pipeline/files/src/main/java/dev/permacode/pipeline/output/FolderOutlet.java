@@ -17,6 +17,7 @@ import dev.permacode.pipeline.manifest.Note;
 import dev.permacode.pipeline.manifest.OutputFolder;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
+import dev.permacode.store.ManyFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -200,7 +201,8 @@ public final class FolderOutlet implements Outlet, Closeable {
     checkOutside(inputs);
     Set<@Nullable Location> sources = new HashSet<>();
     inputs.files().forEach(file -> sources.add(file.real()));
-    Map<String, InputFile> byName = new HashMap<>();
+    Map<String, Location> realTargets = ManyFiles.ask(inputs.files().stream().map(InputFile::name).toList(), name -> top.location().resolve(name).real());
+Map<String, InputFile> byName = new HashMap<>();
     for (InputFile file : inputs.files()) {
       String source = file.source().name();
       Location target = top.location().resolve(file.name());
@@ -210,7 +212,7 @@ public final class FolderOutlet implements Outlet, Closeable {
             "%s and %s would both be written to %s. Rename one, or give a folder above both as PATH."
                 .formatted(other.source().name(), source, target));
       }
-      if (sources.contains(target.real())) {
+      if (sources.contains(realTargets.get(file.name()))) {
         withdraw();
         throw PermacodeException.invalid(
             "The output of %s would replace the input %s. Choose another --out."

@@ -1,5 +1,9 @@
 package dev.permacode.pipeline.support;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
 import dev.permacode.core.PermacodeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -77,25 +81,30 @@ public final class Parallel {
   /** With at least so many threads, for work that mostly waits. */
   public static <T, R> List<R> map(List<T> items, int leastThreads, Mapping<T, R> mapping)
       throws IOException, InterruptedException {
-    ExecutorService threads =
-        Executors.newFixedThreadPool(
-            Math.max(Math.max(2, leastThreads), Runtime.getRuntime().availableProcessors()),
-            Thread.ofPlatform().name("worker-", 0).daemon().factory());
-    try {
-      CompletionService<R> finished = new ExecutorCompletionService<>(threads);
-      List<Future<R>> results = new ArrayList<>();
-      for (T item : items) {
-        results.add(finished.submit(() -> mapping.apply(item)));
-      }
-      for (int i = 0; i < results.size(); i++) {
-        var _ = resultOf(finished.take());
-      }
-      return results.stream().map(Future::resultNow).toList();
-    } finally {
-      threads.shutdownNow();
-      threads.awaitTermination(WIND_DOWN_SECONDS, TimeUnit.SECONDS);
-    }
+    List<T> all = new ArrayList<>(items);
+AtomicReferenceArray<R> results = new AtomicReferenceArray<>(all.size());
+AtomicInteger next = new AtomicInteger();
+int most = Math.max(Math.max(2, leastThreads), Runtime.getRuntime().availableProcessors());
+ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
+try {
+  CompletionService<Boolean> finished = new ExecutorCompletionService<>(threads);
+  int started = 0;
+  // Quick items may all be taken before every thread has been started.
+  for (; started < Math.min(most, all.size()) && next.get() < all.size(); started++) {
+    var _ = finished.submit(() -> {
+      try {
+        for (int i; (i = next.getAndIncrement()) < all.size(); ) { results.set(i, mapping.apply(all.get(i))); }
+        return true;
+      } finally { next.set(all.size()); }
+    });
   }
+  for (; started > 0; started--) { var _ = resultOf(finished.take()); }
+  return IntStream.range(0, all.size()).mapToObj(results::get).toList();
+} finally {
+  next.set(all.size());
+  threads.shutdownNow();
+  threads.awaitTermination(WIND_DOWN_SECONDS, TimeUnit.SECONDS);
+} }
 
   /** Waits for it, and throws its failure as it was. */
   public static <R> R resultOf(Future<R> work) throws IOException, InterruptedException {

@@ -5,8 +5,8 @@ import java.util.Arrays;
 
 /** Which of a page's rows are null: its definition levels, which go just before its values. */
 final class NullFlags {
-  /** The room to leave before the values. */
-  static final int MOST_BYTES = Page.MOST_ROWS / Byte.SIZE + 16;
+  /** The room to leave before the values. It leaves some for a header before the flags. */
+  static final int MOST_BYTES = Page.MOST_ROWS / Byte.SIZE + 32;
 
   private final byte[] nullBits = new byte[Page.MOST_ROWS / Byte.SIZE];
   private final byte[] encoded = new byte[MOST_BYTES];

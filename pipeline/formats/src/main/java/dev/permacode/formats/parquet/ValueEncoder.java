@@ -27,7 +27,10 @@ final class ValueEncoder implements PageEncoder {
   /** With four bytes of length. */
   private static final int LONG_LITERAL = 63 << 2;
 
-  private final Cursor<Strings> cursor;
+  private final Batches<Strings> batches;
+private Strings batch = new Strings(0, 0);
+private int batchRows;
+private int batchRow;
   private final NullFlags flags = new NullFlags();
   private final Buffer content = new Buffer();
   private final Buffer compressed = new Buffer();
@@ -40,7 +43,7 @@ final class ValueEncoder implements PageEncoder {
   private boolean text;
 
   ValueEncoder(Batches<Strings> batches) {
-    cursor = Cursor.overValues(batches);
+    this.batches = batches;
   }
 
   @Override
@@ -51,9 +54,7 @@ final class ValueEncoder implements PageEncoder {
     end = NullFlags.MOST_BYTES;
     text = true;
     rows = 0;
-    for (boolean hasMore = true; hasMore && rows < limit; ) {
-      hasMore = addRows(page, Math.min(limit, rows + Batches.STRIDE));
-    }
+    while (rows < limit && end < FULL_BYTES && hasRow()) { addRows(page, Math.min(limit - rows, Batches.STRIDE)); }
     if (rows == 0) {
       return null;
     }
@@ -64,26 +65,41 @@ final class ValueEncoder implements PageEncoder {
         Page.Summary.ofValues(rows, flags.nulls(), text));
   }
 
-  /** Adds rows until the page has that many. False if it is full before, or the rows have ended. */
-  private boolean addRows(byte[] page, int rowLimit) {
-    for (; rows < rowLimit; rows++) {
-      if (end >= FULL_BYTES || !cursor.advance()) {
-        return false;
-      }
-      Strings batch = cursor.batch();
-      if (batch.isNull(cursor.row())) {
-        flags.setNull(rows);
-        continue;
-      }
-      int start = batch.start(cursor.row());
-      int length = batch.length(cursor.row());
-      text = text && Utf8.isValid(batch.bytes(), start, length);
-      Bytes.setInt(page, end, length);
-      System.arraycopy(batch.bytes(), start, page, end + Integer.BYTES, length);
-      end += Integer.BYTES + length;
-    }
-    return true;
+  private boolean hasRow() {
+  while (batchRow == batchRows) {
+    Strings next = batches.next();
+    if (next == null) { return false; }
+    batch = next;
+    batchRows = next.count();
+    batchRow = 0;
   }
+  return true;
+}
+
+/** Adds a null, or else values up to the next one. */
+private void addRows(byte[] page, int most) {
+  int first = batchRow;
+  int stop = Math.min(first + most, batch.nextNull(first));
+  if (stop == first) {
+    flags.setNull(rows++);
+    batchRow++;
+    return;
+  }
+  byte[] bytes = batch.bytes();
+  int[] offsets = batch.offsets();
+  int at = end;
+  int row = first;
+  for (; row < stop && at < FULL_BYTES; row++) {
+    int length = offsets[row + 1] - offsets[row];
+    Bytes.setInt(page, at, length);
+    Bytes.copy(bytes, offsets[row], page, at + Integer.BYTES, length);
+    at += Integer.BYTES + length;
+  }
+  text = text && Utf8.areValid(batch, first, row);
+  end = at;
+  rows += row - first;
+  batchRow = row;
+}
 
   private Slice store(byte[] page, int start, int length) {
     if (length > SAMPLE_BYTES && pagesUntilTry-- == 0) {
@@ -93,17 +109,14 @@ final class ValueEncoder implements PageEncoder {
     return pays ? compress(page, start, length, compressed) : asLiteral(page, start, length);
   }
 
-  private Slice asLiteral(byte[] page, int start, int length) {
+  private static Slice asLiteral(byte[] page, int start, int length) {
     ByteWriter header = new ByteWriter(16);
     header.writeCount(length);
     header.writeByte(LONG_LITERAL);
     header.writeInt(length - 1);
     byte[] first = header.toArray();
-    byte[] stored = compressed.atLeast(first.length + length);
-    System.arraycopy(first, 0, stored, 0, first.length);
-    System.arraycopy(page, start, stored, first.length, length);
-    return new Slice(stored, 0, first.length + length);
-  }
+    System.arraycopy(first, 0, page, start - first.length, first.length);
+return new Slice(page, start - first.length, first.length + length); }
 
   static Slice compress(byte[] page, int start, int length, Buffer room) {
     byte[] stored = room.atLeast(Snappy.maxCompressedLength(length));
@@ -118,6 +131,6 @@ final class ValueEncoder implements PageEncoder {
   public void close() {
     content.close();
     compressed.close();
-    cursor.close();
+    batches.close();
   }
 }

@@ -132,7 +132,7 @@ abstract sealed class Values {
   }
 
   /** A chunk's dictionary page. An entry is a number, or a start and a length in the bytes. */
-  record Dictionary(byte[] bytes, long[] entries) {
+  record Dictionary(byte[] bytes, long[] entries, int longest) {
     static Dictionary read(SchemaElement column, Slice page, int count) {
       int leastBytesEach = width(column) == 0 ? Integer.BYTES : width(column);
       if (count < 0 || count > page.remaining() / leastBytesEach) {
@@ -142,7 +142,9 @@ abstract sealed class Values {
       boolean integers = isInteger(column);
       long[] entries = new long[count];
       Strides.over(count, (from, to) -> note(values, integers, entries, from, to));
-      return new Dictionary(page.bytes(), entries);
+      int longest = 0;
+for (long entry : entries) { longest = Math.max(longest, (int) entry); }
+return new Dictionary(page.bytes(), entries, longest);
     }
 
     private static void note(Values values, boolean integers, long[] entries, int from, int to) {
@@ -156,11 +158,13 @@ abstract sealed class Values {
   static final class FromDictionary extends Values {
     private final HybridDecoder positions;
     private final long[] entries;
+private final int longest;
+private int[] chosen = {};
 
-    FromDictionary(Slice data, Dictionary dictionary) {
+FromDictionary(Slice data, Dictionary dictionary) {
       super(dictionary.bytes());
       positions = new HybridDecoder(data, data.takeByte());
-      entries = dictionary.entries();
+      entries = dictionary.entries(); longest = dictionary.longest();
     }
 
     @Override
@@ -168,7 +172,31 @@ abstract sealed class Values {
       moveTo(positions.next());
     }
 
-    /** Gives the next values' positions in the dictionary, unchecked, and passes over them. */
+    /** Short strings have a loop of their own. */
+@Override
+void addTo(Strings batch, ValueText text, int count) {
+  if (text.type() != ValueType.BYTES || (long) count * longest > Batches.BYTES || longest > Strings.MAX_VALUE_BYTES) {
+    super.addTo(batch, text, count);
+    return;
+  }
+  chosen = chosen.length < count ? new int[count] : chosen;
+  positions.read(chosen, 0, count);
+  batch.reserve(count, count * longest);
+  byte[] target = batch.bytes();
+  int[] ends = batch.offsets();
+  int first = batch.count();
+  int added = 0;
+  for (int end = ends[first]; added < count && Integer.compareUnsigned(chosen[added], entries.length) < 0; added++) {
+    long entry = entries[chosen[added]];
+    System.arraycopy(bytes, (int) (entry >>> Integer.SIZE), target, end, (int) entry);
+    end += (int) entry;
+    ends[first + added + 1] = end;
+  }
+  batch.countAdded(added);
+  if (added < count) { moveTo(chosen[added]); }
+}
+
+/** Gives the next values' positions in the dictionary, unchecked, and passes over them. */
     void readPositions(int[] into, int from, int to) {
       positions.read(into, from, to);
     }

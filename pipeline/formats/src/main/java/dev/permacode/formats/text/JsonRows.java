@@ -37,13 +37,20 @@ final class JsonRows extends JsonLines {
               StreamReadConstraints.builder().maxNumberLength(Strings.MAX_VALUE_BYTES).build())
           .build();
 
-  private final Predicate<String> isWanted;
+  private static final int ROWS_BETWEEN_PATTERNS = 64;
+
+private final Predicate<String> isWanted;
   private final String path;
   private final ReadOptions options;
   private final CharsetEncoder encoder = UTF_8.newEncoder();
   private final LineFeeder feeder = new LineFeeder();
   private final List<String> otherFields = new ArrayList<>();
-  private @Nullable JsonParser parser;
+  private List<String> shownFields = otherFields;
+private int fieldsBeforeColumn;
+private int rowsParsed;
+private @Nullable JsonPattern pattern;
+private List<String> patternFields = List.of();
+private @Nullable JsonParser parser;
   private boolean found;
   private @Nullable String valueOnPath;
 
@@ -52,7 +59,7 @@ final class JsonRows extends JsonLines {
   private ByteBuffer encoded = ByteBuffer.wrap(OutputStyle.NOTHING);
 
   /**
-   * The test sees the name of each field of each row, and may refuse the row. Inside the objects
+   * The test sees the name of each field, unless an earlier row had just the same, and may refuse the row. Inside the objects
    * that lead to a column such as {@code user.id}, it sees names of that form.
    */
   JsonRows(
@@ -66,7 +73,14 @@ final class JsonRows extends JsonLines {
 
   @Override
   boolean next() {
-    otherFields.clear();
+  if (pattern != null && pattern.read(this)) {
+    shownFields = patternFields;
+    found = true;
+    valueOnPath = null;
+    return true;
+  }
+  shownFields = otherFields;
+  otherFields.clear();
     found = false;
     valueOnPath = null;
     if (!super.next()) {
@@ -84,10 +98,12 @@ final class JsonRows extends JsonLines {
     } catch (StreamConstraintsException e) {
       throw new BadRow("its JSON is nested too deeply, or has too long a name or number.");
     } catch (JacksonException e) {
-      throw notOneObject();
-    }
-    return true;
-  }
+      throw notOneObject(); }
+if (found && path.isEmpty() && rowsParsed++ % ROWS_BETWEEN_PATTERNS == 0) {
+  pattern = JsonPattern.of(this, fieldsBeforeColumn);
+  patternFields = new ArrayList<>(otherFields);
+}
+return true; }
 
   /** Whether the current row has the wanted field, even as a null. */
   boolean hasColumn() {
@@ -96,7 +112,7 @@ final class JsonRows extends JsonLines {
 
   /** The names of the current row's other fields, until the next row. */
   List<String> otherFields() {
-    return otherFields;
+    return shownFields;
   }
 
   /** A field of the current row that has a plain value, where an object should hold the column. */
@@ -150,8 +166,7 @@ final class JsonRows extends JsonLines {
       } else if (found) {
         throw new BadRow("the field " + Columns.show(name) + " appears twice. Remove one.");
       } else {
-        found = true;
-        takeValue(json, token, name);
+        found = true; fieldsBeforeColumn = otherFields.size(); takeValue(json, token, name);
       }
     }
   }
@@ -196,10 +211,9 @@ final class JsonRows extends JsonLines {
       characters = CharBuffer.wrap(text);
     }
     // No character takes more bytes in UTF-8 than it did in the row.
-    if (value.length < rowEnd - rowStart) {
-      value = new byte[2 * (rowEnd - rowStart)];
-      encoded = ByteBuffer.wrap(value);
-    }
+    if (encoded.capacity() < rowEnd - rowStart) { encoded = ByteBuffer.allocate(2 * (rowEnd - rowStart)); }
+value = encoded.array();
+valueStart = 0;
     characters.limit(start + length).position(start);
     if (encoder.reset().encode(characters, encoded.clear(), true).isError()) {
       throw new BadRow("the value holds half of a surrogate pair, which UTF-8 can't spell.");

@@ -1,5 +1,7 @@
 package dev.permacode.formats.text;
 
+import dev.permacode.core.Bytes;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -12,6 +14,7 @@ final class Sink {
   private static final int CHUNK_BYTES = 256 << 10;
 
   private static final int MOST_DIGITS = 19;
+private static final long EIGHT_DIGITS = 100_000_000;
 
   /** With room for the row that fills a chunk, unless that is a long one. */
   private static final int POOLED_BYTES = CHUNK_BYTES + CHUNK_BYTES / 16;
@@ -97,34 +100,33 @@ final class Sink {
     bytes[size++] = (byte) oneByte;
   }
 
-  /** For a few bytes of punctuation, where a loop beats a bulk copy. */
-  void add(byte[] source) {
-    reserve(source.length);
-    for (byte b : source) {
-      bytes[size++] = b;
-    }
-  }
+  /** Most are punctuation, which is not worth a bulk copy. */
+void add(byte[] source) {
+ if (source.length == 1) { add(source[0]); } else if (source.length > 1) { add(source, 0, source.length); } }
 
   void add(byte[] source, int start, int end) {
     reserve(end - start);
-    System.arraycopy(source, start, bytes, size, end - start);
+    Bytes.copy(source, start, bytes, size, end - start);
     size += end - start;
   }
 
   void addDecimal(long positive) {
-    reserve(MOST_DIGITS);
-    int digits = 1;
-    for (long power = 10; digits < MOST_DIGITS && positive >= power; power *= 10) {
-      digits++;
-    }
-    long rest = positive;
-    for (int at = size + digits - 1; at >= size; at--) {
-      long tens = rest / 10;
-      bytes[at] = (byte) ('0' + rest - 10 * tens);
-      rest = tens;
-    }
-    size += digits;
-  }
+    reserve(MOST_DIGITS + Long.BYTES);
+long upper = positive / EIGHT_DIGITS;
+long digits = digitsOf(positive - upper * EIGHT_DIGITS);
+int zeros = 0;
+if (upper > 0) { addDecimal(upper); } else { zeros = Long.numberOfTrailingZeros(digits | 1L << 56) / Byte.SIZE; }
+Bytes.setLong(bytes, size, (digits | 0x3030_3030_3030_3030L) >>> (zeros * Byte.SIZE));
+size += Long.BYTES - zeros; }
+
+/** Eight digits, the first in the lowest byte. Each step halves all groups of digits at once. */
+private static long digitsOf(long number) {
+  long fours = number / 10_000 | (number % 10_000) << 32;
+  long hundreds = (fours * 10_486 >>> 20) & 0x7F_0000_007FL;
+  long twos = hundreds | (fours - 100 * hundreds) << 16;
+  long tens = (twos * 103 >>> 10) & 0x000F_000F_000F_000FL;
+  return tens | (twos - 10 * tens) << 8;
+}
 
   void reserve(int more) {
     if (more > bytes.length - size) {

@@ -13,6 +13,7 @@ import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Chain;
+import dev.permacode.storage.Decoded;
 import dev.permacode.storage.Erased;
 import dev.permacode.storage.Finder;
 import dev.permacode.storage.Holdings;
@@ -27,7 +28,7 @@ final class Lookups {
   /** Bounds the reply: a few bytes can stand for a whole block of equal strings. */
   private static final int MAX_STRINGS_TO_ENCODE = 1 << 22;
 
-  private static final int USUAL_STRING_BYTES = 40;
+  
 
   /** Gives a shard's chain only if it is whole through the version (R4). */
   interface Proof {
@@ -118,37 +119,10 @@ final class Lookups {
   Reply.Blocks decode(NodeRequest.Decode decode) {
     long[] codes = decode.codes();
     Chain[] chains = chainsOf(decode.shards(), codes, decode.at());
-    int expected = Math.min(codes.length, PackedBlock.MAX_COUNT);
-    Strings strings = new Strings(expected, USUAL_STRING_BYTES * expected);
-    if (!holdings.newFinder().decode(chains, codes, strings)) {
-      throw Labels.notInShard();
-    }
-    return new Reply.Blocks(List.of(Packer.pack(hidingErased(strings, decode))));
-  }
-
-  /**
-   * Not even a tombstone goes to a client, which knows the seed and could undo a short value's
-   * hash.
-   */
-  private Strings hidingErased(Strings strings, NodeRequest.Decode decode) {
     Erased erased = holdings.erased();
-    IntPredicate isHidden =
-        i -> strings.isErased(i) || erased.has(decode.shards()[i], decode.codes()[i]);
-    if ((erased.isEmpty() && !strings.hasLabels())
-        || IntStream.range(0, strings.count()).noneMatch(isHidden)) {
-      return strings;
-    }
-    Strings shown = new Strings(strings.count(), strings.totalBytes());
-    for (int i = 0; i < strings.count(); i++) {
-      if (isHidden.test(i)) {
-        shown.append(0);
-        shown.setLabel(i, strings.label(i).asErased());
-      } else {
-        shown.add(strings, i);
-      }
-    }
-    return shown;
-  }
+Decoded strings = new Decoded(erased.isEmpty() ? null : i -> erased.has(decode.shards()[i], decode.codes()[i]));
+if (!holdings.newFinder().decode(chains, codes, strings)) { throw Labels.notInShard(); }
+return new Reply.Blocks(strings.blocks()); }
 
   Reply.Blocks readLabels(NodeRequest.ReadLabels read) {
     Chain[] chains = chainsOf(read.shards(), read.codes(), read.at());

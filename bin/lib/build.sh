@@ -35,7 +35,15 @@ fingerprint() (
       sources+=("$module/pom.xml" "$module"/*/main)
     fi
   done <pom.xml
-  sum=$({ find "${sources[@]}" -type f -exec cksum {} + && echo "$(<"$JAVA_HOME/release")"; } | sort | cksum)
+  # Reading them all takes 25 ms, so the last sum stands until some file or folder is touched.
+  printf -v now '%(%s)T' -1
+  note=target/launcher/fingerprint
+  if ! { [[ -f $note ]] && read -r sum since jdk <"$note" && [[ $jdk == "$JAVA_HOME" ]] && ((since < now)) &&
+    [[ -z $(find "${sources[@]}" "$JAVA_HOME/release" -newerct "@$since" -print -quit 2>&1) ]]; }; then
+    since=$((now - 2))
+    sum=$({ find "${sources[@]}" -type f -exec cksum {} + && echo "$(<"$JAVA_HOME/release")"; } | sort | cksum)
+    { echo "${sum%% *} $since $JAVA_HOME" >"$note.$BASHPID" && mv "$note.$BASHPID" "$note"; } 2>/dev/null || true
+  fi
   echo "${sum%% *}${PERMACODE_AOT:+-$PERMACODE_AOT}"
 )
 

@@ -6,6 +6,8 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Numbers, strings and arrays. A long is a fixed64, since most are ids or digests. */
@@ -186,9 +188,9 @@ final class BasicCodecs {
 
     @Override
     void writeBody(Object value, Sink out) throws IOException {
-      for (long element : (long[]) value) {
-        out.coded.writeFixed64NoTag(element);
-      }
+      ByteBuffer bytes = ByteBuffer.allocate(bodySize(value)).order(ByteOrder.LITTLE_ENDIAN);
+bytes.asLongBuffer().put((long[]) value);
+out.writeBulk(bytes.array());
     }
 
     @Override

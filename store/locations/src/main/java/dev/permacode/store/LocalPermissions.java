@@ -24,7 +24,10 @@ final class LocalPermissions {
   /** With it, one user could not finish what another has begun. */
   private static final int STICKY = 01000;
 
-  private LocalPermissions() {}
+  /** A folder takes one new file at a time, and in the kernel the others would spin. */
+private static final Object[] TURNS = Stream.generate(Object::new).limit(256).toArray();
+
+private LocalPermissions() {}
 
   static Audience of(Path file) throws IOException {
     Map<String, Object> found = Files.readAttributes(file, "unix:mode,gid");
@@ -41,9 +44,9 @@ final class LocalPermissions {
         Stream.of(PosixFilePermission.values())
             .filter(permission -> (safe & bitOf(permission)) != 0)
             .collect(Collectors.toSet());
-    FileChannel channel =
-        FileChannel.open(
-            file, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(permissions));
+    FileChannel channel;
+synchronized (TURNS[Math.floorMod(Objects.hashCode(file.getParent()), TURNS.length)]) {
+channel = FileChannel.open(file, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(permissions)); }
     try {
       if (modeIn(audience, file) != safe) {
         Files.setAttribute(file, MODE, audience.mode() & ~umask());

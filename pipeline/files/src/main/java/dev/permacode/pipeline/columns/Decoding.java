@@ -25,8 +25,7 @@ public final class Decoding implements Batches<Strings> {
   private final Decoder decoder;
   private final Vouching vouching;
   private Iterator<Decoder.Part> parts = Collections.emptyIterator();
-  private final @Nullable ValueTable table;
-  private final Strings fromTable = new Strings();
+  private final ValueTable.@Nullable Reader table;
   private Codes inHand = new Codes(new long[0]);
   private int rowsDone;
   private long rowsBefore;
@@ -41,7 +40,7 @@ public final class Decoding implements Batches<Strings> {
     this.column = column;
     this.section = section;
     this.snapshot = snapshot;
-    this.table = table;
+    this.table = table == null ? null : table.readerOf(column.input(), section);
     this.rowsDecoded = rowsDecoded;
     decoder = snapshot.decoder();
     vouching = new Vouching(column, assumeSame);
@@ -62,7 +61,7 @@ public final class Decoding implements Batches<Strings> {
       rowsDone = 0;
     }
     Strings values =
-        table == null ? parts.next().values() : table.valuesOf(inHand.array(), rowsDone, fromTable);
+        table == null ? parts.next().values() : table.valuesOf(inHand.array(), rowsDone);
     rowsDone += values.count();
     rowsBefore += values.count();
     rowsDecoded.add(values.count());

@@ -26,7 +26,7 @@ public interface Task<R> {
       return spoolOf(memoryBytes / 4);
     }
 
-    private Spool spoolOf(long bytesInMemory) {
+    Spool spoolOf(long bytesInMemory) {
       return new Spool(
           new SystemScheduler(), new LocalDisk(spillFolder), new Budget(bytesInMemory));
     }

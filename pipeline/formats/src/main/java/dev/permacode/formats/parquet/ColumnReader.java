@@ -1,5 +1,6 @@
 package dev.permacode.formats.parquet;
 
+
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Source;
 import java.util.Iterator;
@@ -190,7 +191,7 @@ final class ColumnReader implements AutoCloseable {
     Values entries = Values.of(column, Encoding.PLAIN, page.fork(), null);
     dictionary =
         Values.Dictionary.read(column, page, required(header.dictionary_page_header).num_values);
-    entriesAreInBounds = bounds != null && bounds.holdFor(entries, dictionary.entries().length);
+    entriesAreInBounds = bounds != null && !hasChecksum && bounds.holdFor(entries, dictionary.entries().length);
   }
 
   private void startPage(DataPageHeader header, Slice stored, int size) {

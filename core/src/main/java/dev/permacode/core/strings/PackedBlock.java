@@ -411,46 +411,54 @@ public final class PackedBlock {
     return labels.read(data.bytes(), skip(data.bytes(), at, 1) - labelBytes);
   }
 
-  public boolean hasLabels() { return labels != null; }
-
-/** A block of the strings at rising indexes, until it has {@code maxBytes} of them. This one must have no labels. */
-public byte[] select(Window offsets, Window data, long offset, int[] indexes, int maxBytes) {
-  if (uniform) {
-    int fit = (maxBytes - 1) / Math.max(1, table.shapes[0].length) + 1;
-    return selectUniform(data, offset + headerLength, indexes, Math.min(indexes.length, fit));
+  public boolean hasLabels() {
+    return labels != null;
   }
-  Strings keys = new Strings(indexes.length, Slots.LONGEST_SHORT_KEY * indexes.length);
-  long shapesUsed = 0;
-for (int i = 0, at = 0; i < indexes.length && keys.totalBytes() < maxBytes; i++) {
-    if (i == 0 || indexes[i] != indexes[i - 1] + 1 || indexes[i] % GROUP == 0) {
-      at = show(offsets, data, offset, indexes[i]);
+
+  /**
+   * A block of the strings at rising indexes, until it has {@code maxBytes} of them. This one must
+   * have no labels.
+   */
+  public byte[] select(Window offsets, Window data, long offset, int[] indexes, int maxBytes) {
+    if (uniform) {
+      int fit = (maxBytes - 1) / Math.max(1, table.shapes[0].length) + 1;
+      return selectUniform(data, offset + headerLength, indexes, Math.min(indexes.length, fit));
     }
-    int length = table.keyLength(data.bytes(), at);
-    int tag = data.bytes()[at] & 0xFF;
-shapesUsed |= tag < Shapes.FIRST_PLAIN_TAG ? 1L << tag : 0;
-int start = keys.extend(length); Bytes.copy(data.bytes(), at, keys.bytes(), start, length);
-    at += length;
+    Strings keys = new Strings(indexes.length, Slots.LONGEST_SHORT_KEY * indexes.length);
+    long shapesUsed = 0;
+    for (int i = 0, at = 0; i < indexes.length && keys.totalBytes() < maxBytes; i++) {
+      if (i == 0 || indexes[i] != indexes[i - 1] + 1 || indexes[i] % GROUP == 0) {
+        at = show(offsets, data, offset, indexes[i]);
+      }
+      int length = table.keyLength(data.bytes(), at);
+      int tag = data.bytes()[at] & 0xFF;
+      shapesUsed |= tag < Shapes.FIRST_PLAIN_TAG ? 1L << tag : 0;
+      int start = keys.extend(length);
+      Bytes.copy(data.bytes(), at, keys.bytes(), start, length);
+      at += length;
+    }
+    int[] all = new int[keys.count()];
+    Arrays.setAll(all, i -> i);
+    byte[] block = new Packer(new Keys(table, keys), all, 0, all.length, maxBytes).block();
+    // Any other shape tells of other strings, which may have been erased.
+    return Long.bitCount(shapesUsed) == table.shapes.length ? block : Packer.pack(unpack(block));
   }
-  int[] all = new int[keys.count()];
-  Arrays.setAll(all, i -> i);
-  byte[] block = new Packer(new Keys(table, keys), all, 0, all.length, maxBytes).block();
-// Any other shape tells of other strings, which may have been erased.
-return Long.bitCount(shapesUsed) == table.shapes.length ? block : Packer.pack(unpack(block));
-}
 
-private byte[] selectUniform(Window data, long firstKey, int[] indexes, int count) {
-  byte[] block = Packer.emptyUniform(table, 0, count);
-  int stride = stride();
-  int start = block.length - PADDING - count * stride;
-  for (int from = 0, to = 1; from < count; from = to++) {
-    while (to < Math.min(count, from + KEYS_PER_OFFSET) && indexes[to] == indexes[to - 1] + 1) { to++; }
-    int at = data.show(firstKey + (long) indexes[from] * stride, (to - from) * stride);
-    Bytes.copy(data.bytes(), at, block, start + from * stride, (to - from) * stride);
+  private byte[] selectUniform(Window data, long firstKey, int[] indexes, int count) {
+    byte[] block = Packer.emptyUniform(table, 0, count);
+    int stride = stride();
+    int start = block.length - PADDING - count * stride;
+    for (int from = 0, to = 1; from < count; from = to++) {
+      while (to < Math.min(count, from + KEYS_PER_OFFSET) && indexes[to] == indexes[to - 1] + 1) {
+        to++;
+      }
+      int at = data.show(firstKey + (long) indexes[from] * stride, (to - from) * stride);
+      Bytes.copy(data.bytes(), at, block, start + from * stride, (to - from) * stride);
+    }
+    return block;
   }
-  return block;
-}
 
-/** Returns where a key starts in the data's bytes. */
+  /** Returns where a key starts in the data's bytes. */
   private int show(Window offsets, Window data, long offset, int index) {
     Range range = locate(offsets, offset, index);
     int at = data.show(range.offset, range.length);

@@ -189,8 +189,8 @@ final class BasicCodecs {
     @Override
     void writeBody(Object value, Sink out) throws IOException {
       ByteBuffer bytes = ByteBuffer.allocate(bodySize(value)).order(ByteOrder.LITTLE_ENDIAN);
-bytes.asLongBuffer().put((long[]) value);
-out.writeBulk(bytes.array());
+      bytes.asLongBuffer().put((long[]) value);
+      out.writeBulk(bytes.array());
     }
 
     @Override

@@ -1,8 +1,7 @@
 package dev.permacode.formats;
 
-import dev.permacode.core.strings.Strings;
-
 import dev.permacode.core.Bytes;
+import dev.permacode.core.strings.Strings;
 
 /** The check for formats that can hold only UTF-8. */
 public final class Utf8 {
@@ -12,8 +11,10 @@ public final class Utf8 {
 
   /** Follows table 3-7 of the Unicode standard. The JDK's decoder would allocate for each value. */
   public static boolean isValid(byte[] bytes, int start, int length) {
-    if (isLongAscii(bytes, start, length)) { return true; }
-int end = start + length;
+    if (isLongAscii(bytes, start, length)) {
+      return true;
+    }
+    int end = start + length;
     for (int at = start; at < end; ) {
       if (at <= end - Long.BYTES && (Bytes.getLong(bytes, at) & HIGH_BITS) == 0) {
         at += Long.BYTES;
@@ -27,21 +28,25 @@ int end = start + length;
   }
 
   /** Whether each of a range of values is. */
-public static boolean areValid(Strings values, int from, int to) {
-  int start = values.start(from);
-  int row = isLongAscii(values.bytes(), start, values.start(to) - start) ? to : from;
-  while (row < to && isValid(values.bytes(), values.start(row), values.length(row))) { row++; }
-  return row == to;
-}
+  public static boolean areValid(Strings values, int from, int to) {
+    int start = values.start(from);
+    int row = isLongAscii(values.bytes(), start, values.start(to) - start) ? to : from;
+    while (row < to && isValid(values.bytes(), values.start(row), values.length(row))) {
+      row++;
+    }
+    return row == to;
+  }
 
-private static boolean isLongAscii(byte[] bytes, int start, int length) {
-  int last = start + length - Long.BYTES;
-  long all = last < start ? HIGH_BITS : Bytes.getLong(bytes, last);
-  for (int at = start; at < last; at += Long.BYTES) { all |= Bytes.getLong(bytes, at); }
-  return (all & HIGH_BITS) == 0;
-}
+  private static boolean isLongAscii(byte[] bytes, int start, int length) {
+    int last = start + length - Long.BYTES;
+    long all = last < start ? HIGH_BITS : Bytes.getLong(bytes, last);
+    for (int at = start; at < last; at += Long.BYTES) {
+      all |= Bytes.getLong(bytes, at);
+    }
+    return (all & HIGH_BITS) == 0;
+  }
 
-/** Where a character of several bytes ends, or -1 if it is not one. */
+  /** Where a character of several bytes ends, or -1 if it is not one. */
   private static int afterCharacter(byte[] bytes, int start, int end) {
     int first = bytes[start] & 0xff;
     int after = start + (first < 0xe0 ? 2 : first < 0xf0 ? 3 : 4);

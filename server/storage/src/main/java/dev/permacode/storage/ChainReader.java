@@ -1,6 +1,5 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
@@ -88,14 +87,19 @@ final class ChainReader {
     }
     fetch(cache);
     int[] ordinals = new int[to - from];
-for (int i = from; i < to; i++) { ordinals[i - from] = first + (int) (codes[i] - codes[from]); }
-boolean mayCopy = !into.hasErased(from, to);
-for (int done = 0; done < ordinals.length && !into.isFull(); ) {
-  int copied = mayCopy ? strings.copyPacked(ordinals, done, into) : 0;
-  if (copied == 0) { strings.read(ordinals[done], into.plain); }
-  done += Math.max(1, copied);
-}
-return to - from; }
+    for (int i = from; i < to; i++) {
+      ordinals[i - from] = first + (int) (codes[i] - codes[from]);
+    }
+    boolean mayCopy = !into.hasErased(from, to);
+    for (int done = 0; done < ordinals.length && !into.isFull(); ) {
+      int copied = mayCopy ? strings.copyPacked(ordinals, done, into) : 0;
+      if (copied == 0) {
+        strings.read(ordinals[done], into.plain);
+      }
+      done += Math.max(1, copied);
+    }
+    return to - from;
+  }
 
   /** Strings that lie close together share the reads of their offsets. */
   private static boolean areScattered(Slab[] slabs, int[] ordinals, int count) {

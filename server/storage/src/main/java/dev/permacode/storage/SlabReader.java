@@ -125,19 +125,26 @@ final class SlabReader {
     header.read(offsets, data, blockOffset, indexInBlock(ordinal), into);
   }
 
-  /** Adds strings of one block without unpacking them, unless they have labels. Returns how many it took of the rising ordinals from {@code from} on. */
-int copyPacked(int[] ordinals, int from, Decoded into) {
-  PackedBlock header = enterBlockOf(ordinals[from]);
-  if (header.hasLabels()) { return 0; }
-  int end = Spans.floor(Arrays.binarySearch(ordinals, from, ordinals.length, endOfBlock - 1)) + 1;
-  int[] indexes = new int[Math.min(end - from, into.stringsLeft())];
-  for (int i = 0; i < indexes.length; i++) { indexes[i] = indexInBlock(ordinals[from + i]); }
-  byte[] block = header.select(offsets, data, blockOffset, indexes, into.bytesLeft());
-  into.add(block);
-  return PackedBlock.countOf(block);
-}
+  /**
+   * Adds strings of one block without unpacking them, unless they have labels. Returns how many it
+   * took of the rising ordinals from {@code from} on.
+   */
+  int copyPacked(int[] ordinals, int from, Decoded into) {
+    PackedBlock header = enterBlockOf(ordinals[from]);
+    if (header.hasLabels()) {
+      return 0;
+    }
+    int end = Spans.floor(Arrays.binarySearch(ordinals, from, ordinals.length, endOfBlock - 1)) + 1;
+    int[] indexes = new int[Math.min(end - from, into.stringsLeft())];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = indexInBlock(ordinals[from + i]);
+    }
+    byte[] block = header.select(offsets, data, blockOffset, indexes, into.bytesLeft());
+    into.add(block);
+    return PackedBlock.countOf(block);
+  }
 
-/** The label of the string at an ordinal. */
+  /** The label of the string at an ordinal. */
   Label label(int ordinal) {
     return enterBlockOf(ordinal).label(offsets, data, blockOffset, indexInBlock(ordinal));
   }

@@ -1,14 +1,12 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.strings.PackedBlock;
-
 import static dev.permacode.core.env.Memory.PAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.env.SystemScheduler;
-import dev.permacode.core.strings.Strings;
+import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.CachedFile;
 import dev.permacode.storage.cache.Priority;
@@ -202,14 +200,15 @@ class CacheTest {
     slab.forgetPages();
     long before = replica.holdings.cache().usage().reads();
     long[] codes = {50_123, 150_123, 250_123, 350_123};
-    Decoded byGuides = new Decoded(null); Decoded byOffsets = new Decoded(null);
+    Decoded byGuides = new Decoded(null);
+    Decoded byOffsets = new Decoded(null);
 
     replica.holdings.newFinder().decode(chains, codes, byGuides);
     assertThat(replica.holdings.cache().usage().reads() - before).isEqualTo(4);
     new ChainReader(false).decode(chains, codes, byOffsets);
     assertThat(replica.holdings.cache().usage().reads() - before).isEqualTo(8);
     assertThat(PackedBlock.countOf(byGuides.blocks().getFirst())).isEqualTo(4);
-assertThat(byGuides.blocks()).containsExactlyElementsOf(byOffsets.blocks());
+    assertThat(byGuides.blocks()).containsExactlyElementsOf(byOffsets.blocks());
   }
 
   @Test

@@ -247,10 +247,10 @@ final class TestReplica {
       Chain[] chains = new Chain[rest.length];
       Arrays.fill(chains, chain);
       Decoded decoded = new Decoded(null);
-// Both ways get their share of the tests.
+      // Both ways get their share of the tests.
       assertThat(new ChainReader(rest.length % 2 == 0).decode(chains, rest, decoded)).isTrue();
-Strings block = new Strings();
-decoded.blocks().forEach(each -> PackedBlock.unpack(each, block));
+      Strings block = new Strings();
+      decoded.blocks().forEach(each -> PackedBlock.unpack(each, block));
       for (int i = 0; i < block.count(); i++) {
         values.add(new String(block.bytes(), block.start(i), block.length(i), ISO_8859_1));
       }

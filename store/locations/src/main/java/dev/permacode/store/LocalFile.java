@@ -215,10 +215,12 @@ public record LocalFile(Path path, Path spelling) implements Location {
       throws IOException {
     try (FileChannel channel = LocalPermissions.create(file, audience)) {
       if (durable) {
-FlushingOutput out = new FlushingOutput(channel);
-contents.writeTo(out);
-out.finish();
-} else { contents.writeTo(Channels.newOutputStream(channel)); }
+        FlushingOutput out = new FlushingOutput(channel);
+        contents.writeTo(out);
+        out.finish();
+      } else {
+        contents.writeTo(Channels.newOutputStream(channel));
+      }
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(file);
       throw e;

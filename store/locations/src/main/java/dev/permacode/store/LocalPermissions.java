@@ -25,9 +25,9 @@ final class LocalPermissions {
   private static final int STICKY = 01000;
 
   /** A folder takes one new file at a time, and in the kernel the others would spin. */
-private static final Object[] TURNS = Stream.generate(Object::new).limit(256).toArray();
+  private static final Object[] TURNS = Stream.generate(Object::new).limit(256).toArray();
 
-private LocalPermissions() {}
+  private LocalPermissions() {}
 
   static Audience of(Path file) throws IOException {
     Map<String, Object> found = Files.readAttributes(file, "unix:mode,gid");
@@ -45,8 +45,11 @@ private LocalPermissions() {}
             .filter(permission -> (safe & bitOf(permission)) != 0)
             .collect(Collectors.toSet());
     FileChannel channel;
-synchronized (TURNS[Math.floorMod(Objects.hashCode(file.getParent()), TURNS.length)]) {
-channel = FileChannel.open(file, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(permissions)); }
+    synchronized (TURNS[Math.floorMod(Objects.hashCode(file.getParent()), TURNS.length)]) {
+      channel =
+          FileChannel.open(
+              file, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(permissions));
+    }
     try {
       if (modeIn(audience, file) != safe) {
         Files.setAttribute(file, MODE, audience.mode() & ~umask());

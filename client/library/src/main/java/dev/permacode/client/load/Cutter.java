@@ -159,19 +159,29 @@ final class Cutter {
   /** Once every group is cut: lets go of the keys, and keeps the way from strings back to rows. */
   WayBack keepWayBack(Spool spool) {
     lanes.forEach(Lane::giveBackKeys);
+    lanes.forEach(lane -> lane.rows.keep(lane.slotLimit(), spool));
+    WayBack.Page[] pages = new WayBack.Page[numbers.length()];
     scheduler.parallel(
-        lanes.size(),
+        pages.length,
         Wave.threadsFor(scheduler, positions),
-        lane -> lanes.get(lane).rows.keep(partitions.positionsOfBlocks(lane), spool));
+        page -> pages[page] = keepPage(page, spool));
     return new WayBack(
         geometry,
         numbered.get(),
         positions,
-        pagesOfNumbers().stream().map(spool::keep).toList(),
+        List.of(pages),
         lanes.stream().map(lane -> lane.rows).toList());
   }
 
-  /** In place of that, if no codes are wanted. */
+  private WayBack.Page keepPage(int page, Spool spool) {
+    int first = page << geometry.pageBits();
+    int end = Math.min(positions, first + geometry.pageLength());
+    return new WayBack.Page(
+        spool.keep(numbers.get(page)),
+        spool.keep(partitions.blocksBetween(Math.max(1, first), end)));
+  }
+
+  /** In place of {@link #keepWayBack}, if no codes are wanted. */
   void giveBackAll() {
     lanes.forEach(Lane::giveBackKeys);
     lanes.forEach(lane -> lane.rows.giveBack());

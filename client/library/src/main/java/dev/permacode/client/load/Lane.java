@@ -275,6 +275,11 @@ final class Lane {
     return WORDS * (slot & ((1 << slotBits) - 1));
   }
 
+  /** Above the number of every slot. */
+  int slotLimit() {
+    return nextBlock << geometry.blockBits();
+  }
+
   int blocksIn(int partition) {
     return blockCounts[partition];
   }

@@ -3,7 +3,9 @@ package dev.permacode.client.load;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.PackedCodes;
+import dev.permacode.core.strings.Slots;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -13,6 +15,7 @@ import java.util.function.Supplier;
 final class LaneRows {
   private static final long[][] NO_CODES = {};
   private static final int ROWS_TO_FIND_A_NEW_BLOCK = 64;
+  private static final int CODES_PER_LINE = 8;
 
   private final Geometry geometry;
   private final List<Chunk> chunks = new ArrayList<>();
@@ -23,11 +26,10 @@ final class LaneRows {
   private List<Supplier<int[]>> slots = List.of();
   private List<Supplier<byte[]>> storedCodes = List.of();
 
-  private Supplier<int[]> positionsOfBlocks = () -> new int[0];
+  private int slotLimit;
   private long[][] codesOfSlots = NO_CODES;
   private AtomicIntegerArray unreadRows = new AtomicIntegerArray(0);
   private final AtomicInteger unreadPages = new AtomicInteger();
-  private Runnable whenRead = () -> {};
 
   LaneRows(Geometry geometry) {
     this.geometry = geometry;
@@ -68,22 +70,27 @@ final class LaneRows {
     filling.clear();
   }
 
-  void keep(int[] blockPositions, Spool spool) {
-    positionsOfBlocks = spool.keep(blockPositions);
+  void keep(int limitOfSlots, Spool spool) {
+    slotLimit = limitOfSlots;
     slots = filling.stream().map(spool::keep).toList();
     filling.clear();
   }
 
-  /** Takes the codes by the slots' positions, and says when it has no more use for them. */
-  void useCodes(long[][] codes, Runnable whenAllRead) {
-    int[] positions = positionsOfBlocks.get();
-    positionsOfBlocks = () -> positions;
+  /** Pages for a code for each slot. */
+  long[][] makeRoomForCodes() {
+    long[][] codes = new long[geometry.pagesFor(slotLimit)][];
+    Arrays.setAll(codes, page -> Pages.LONGS.take(geometry.pageLength()));
+    codes[0][Lane.NO_SLOT] = Codes.NONE;
+    return codes;
+  }
+
+  void useCodes(long[][] codes) {
     unreadRows = new AtomicIntegerArray(slots.size());
     for (int page = 0; page < slots.size(); page++) {
       unreadRows.set(page, rowsIn(page));
     }
     unreadPages.set(slots.size());
-    whenRead = whenAllRead;
+
     codesOfSlots = codes;
   }
 
@@ -120,41 +127,33 @@ final class LaneRows {
     storedCodes = stored;
   }
 
-  /** In two loops: the fewer instructions the second has, the more of its misses overlap. */
   private void gather(int[] slotOfRow, int first, int rows, long[] into) {
-    int[] positions = positionsOfBlocks.get();
-    int blockBits = geometry.blockBits();
-    fetchNewBlocks(slotOfRow, first, rows, into);
-    for (int i = 0; i < rows; i++) {
-      int slot = slotOfRow[first + i];
-      into[i] = positions[slot >>> blockBits] + (slot & ((1L << blockBits) - 1));
-    }
+    into[0] = fetchNewBlocks(slotOfRow, first, rows);
     long[][] codes = codesOfSlots;
     int pageBits = geometry.pageBits();
     for (int i = 0; i < rows; i++) {
-      int position = (int) into[i];
-      into[i] = codes[position >>> pageBits][position & ((1 << pageBits) - 1)];
+      int slot = slotOfRow[first + i];
+      into[i] = codes[slot >>> pageBits][slot & ((1 << pageBits) - 1)];
     }
   }
 
   /** Brings the codes of the blocks that these rows began into the cache. The sum means nothing. */
-  private void fetchNewBlocks(int[] slotOfRow, int first, int rows, long[] sink) {
-    int oldest = 0;
+  private long fetchNewBlocks(int[] slotOfRow, int first, int rows) {
     int newest = 0;
-    for (int i = 0; i < Math.min(rows, ROWS_TO_FIND_A_NEW_BLOCK); i++) {
-      oldest = Math.max(oldest, slotOfRow[first + i] >>> geometry.blockBits());
-      newest = Math.max(newest, slotOfRow[first + rows - 1 - i] >>> geometry.blockBits());
+    for (int i = Math.max(0, rows - ROWS_TO_FIND_A_NEW_BLOCK); i < rows; i++) {
+      newest = Math.max(newest, slotOfRow[first + i]);
     }
-    int[] positions = positionsOfBlocks.get();
+    // The last third of the numbers in a page of keys belong to no slot.
+    int inPage = geometry.pageLength() / 2 - 1;
+    int slotsInPage = geometry.pageLength() / Slots.WORDS;
     long sum = 0;
-    for (int block = Math.max(oldest, newest - rows / 8); block < newest; block++) {
-      long[] page = codesOfSlots[positions[block] >>> geometry.pageBits()];
-      int at = positions[block];
-      int last = page.length - 1;
-      sum += page[at & last] + page[(at + 8) & last] + page[(at + 16) & last];
-      sum += page[(at + 24) & last] + page[(at + 31) & last];
+    for (int slot = newest, left = rows; left > 0 && slot >= 0; left -= CODES_PER_LINE) {
+      slot = Math.min(slot, (slot & ~inPage) + slotsInPage);
+      long[] page = codesOfSlots[slot >>> geometry.pageBits()];
+      sum += page[slot & (page.length - 1)];
+      slot -= CODES_PER_LINE;
     }
-    sink[0] = sum;
+    return sum;
   }
 
   int rowsLeftInPage(int row) {
@@ -191,12 +190,9 @@ final class LaneRows {
   private void endPage(int[] slotOfRow) {
     Pages.INTS.giveBack(List.of(slotOfRow));
     if (unreadPages.decrementAndGet() == 0) {
-      Runnable last = whenRead;
-      whenRead = () -> {};
+      Pages.LONGS.giveBack(Arrays.asList(codesOfSlots));
       codesOfSlots = NO_CODES;
       slots = List.of();
-      positionsOfBlocks = () -> new int[0];
-      last.run();
     }
   }
 }

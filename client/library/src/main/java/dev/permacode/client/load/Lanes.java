@@ -10,9 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The wave that is filling. No more streams add to it at once than it may have lanes. */
 final class Lanes {
-/** With more, a partition outgrows the cache, and fresh memory costs more than the repeats. */
-private static final long MOST_SLOT_BYTES = 3200L << 20;
-
+  /** With more, a partition outgrows the cache, and fresh memory costs more than the repeats. */
+  private static final long MOST_SLOT_BYTES = 3200L << 20;
 
   private final Geometry geometry;
   private final int most;
@@ -21,7 +20,7 @@ private static final long MOST_SLOT_BYTES = 3200L << 20;
   private final List<Lane> idle = new ArrayList<>();
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicLong slotBytes = new AtomicLong();
-private final AtomicLong rows = new AtomicLong();
+  private final AtomicLong rows = new AtomicLong();
 
   Lanes(Geometry geometry, int most, long waveBytes) {
     this.geometry = geometry;
@@ -56,14 +55,14 @@ private final AtomicLong rows = new AtomicLong();
       chunks.add(last);
     }
     int row = from;
-long slotsBefore = lane.bytes() - lane.longKeyBytes();
-do {
+    long slotsBefore = lane.bytes() - lane.longKeyBytes();
+    do {
       long before = lane.rows.count() == 0 ? 0 : lane.bytes();
       row = lane.add(batch, row);
       bytes.addAndGet(lane.bytes() - before);
     } while (row < batch.count() && !isFull());
     slotBytes.addAndGet(lane.bytes() - lane.longKeyBytes() - slotsBefore);
-last.grow(row - from);
+    last.grow(row - from);
     rows.addAndGet(row - from);
     // Not after a failure, which may have left it half changed.
     giveBack(lane);
@@ -111,7 +110,7 @@ last.grow(row - from);
     all.clear();
     idle.clear();
     bytes.set(0);
-slotBytes.set(0);
+    slotBytes.set(0);
     return taken;
   }
 }

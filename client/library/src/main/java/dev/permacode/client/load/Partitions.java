@@ -27,8 +27,6 @@ final class Partitions {
   /** Each block's first slot, lane, and count of slots. */
   private final long[] blocks;
 
-  private final int[][] positionsOfBlocks;
-
   Partitions(Scheduler scheduler, Geometry geometry, List<Lane> filled) {
     this.geometry = geometry;
     this.lanes = filled.toArray(Lane[]::new);
@@ -36,12 +34,12 @@ final class Partitions {
     int partitions = geometry.partitions();
     firstPositions = new int[partitions + 1];
     firstBlocks = new int[partitions + 1];
-    int[][] nextPositions = new int[lanes.length][partitions];
+
     int[][] nextBlocks = new int[lanes.length][partitions];
     firstPositions[0] = 1;
     for (int partition = 0, position = 1, block = 0; partition < partitions; partition++) {
       for (int lane = 0; lane < lanes.length; lane++) {
-        nextPositions[lane][partition] = position;
+
         nextBlocks[lane][partition] = block;
         position += lanes[lane].slotsIn(partition);
         block += lanes[lane].blocksIn(partition);
@@ -50,36 +48,61 @@ final class Partitions {
       firstBlocks[partition + 1] = block;
     }
     blocks = new long[firstBlocks[partitions]];
-    positionsOfBlocks = new int[lanes.length][];
+
     scheduler.parallel(
         lanes.length,
         Wave.threadsFor(scheduler, blocks.length),
-        lane -> positionsOfBlocks[lane] = place(lane, nextPositions[lane], nextBlocks[lane]));
+        lane -> place(lane, nextBlocks[lane]));
   }
 
-  private int[] place(int lane, int[] nextPositions, int[] nextBlocks) {
-    int[] ends = new int[nextPositions.length];
-    for (int partition = 0; partition < ends.length; partition++) {
-      ends[partition] = nextPositions[partition] + lanes[lane].slotsIn(partition);
-    }
+  private void place(int lane, int[] nextBlocks) {
+    int[] slotsLeft = new int[nextBlocks.length];
+    Arrays.setAll(slotsLeft, lanes[lane]::slotsIn);
     int[] ofBlocks = lanes[lane].partitionsOfBlocks();
     int bits = geometry.blockBits();
     for (int block = 0; block < ofBlocks.length; block++) {
       int partition = ofBlocks[block];
-      ofBlocks[block] = partition < 0 ? 0 : nextPositions[partition];
       if (partition >= 0) {
-        int count = Math.min(1 << bits, ends[partition] - nextPositions[partition]);
-        nextPositions[partition] += count;
+        int count = Math.min(1 << bits, slotsLeft[partition]);
+        slotsLeft[partition] -= count;
         blocks[nextBlocks[partition]++] =
             (long) block << (32 + bits) | (long) lane << COUNT_BITS | count;
       }
     }
-    return ofBlocks;
   }
 
-  /** The position of the first slot of each of a lane's blocks. */
-  int[] positionsOfBlocks(int lane) {
-    return positionsOfBlocks[lane];
+  /** The blocks that a range of positions lies in, cut to it. */
+  long[] blocksBetween(int from, int to) {
+    int found = Arrays.binarySearch(firstPositions, from);
+    int partition = found >= 0 ? found : -found - 2;
+    int first = firstBlocks[partition];
+    int start = firstPositions[partition];
+    while (from < to && start + slotsIn(blocks[first]) <= from) {
+      start += slotsIn(blocks[first++]);
+    }
+    int limit = first;
+    int end = start;
+    while (end < to) {
+      end += slotsIn(blocks[limit++]);
+    }
+    long[] between = Arrays.copyOfRange(blocks, first, limit);
+    if (limit > first) {
+      between[0] += ((long) (from - start) << 32) - (from - start);
+      between[between.length - 1] -= end - to;
+    }
+    return between;
+  }
+
+  static int laneOf(long block) {
+    return (int) block >>> COUNT_BITS;
+  }
+
+  static int firstSlotOf(long block) {
+    return (int) (block >>> 32);
+  }
+
+  static int slotsIn(long block) {
+    return (int) block & ((1 << COUNT_BITS) - 1);
   }
 
   int firstPosition(int partition) {
@@ -122,14 +145,14 @@ final class Partitions {
   }
 
   private long[] pageOf(long block) {
-    return lanes[(int) block >>> COUNT_BITS].pageOf((int) (block >>> 32));
+    return lanes[laneOf(block)].pageOf(firstSlotOf(block));
   }
 
   private int startOf(long block) {
-    return lanes[0].startOf((int) (block >>> 32));
+    return lanes[0].startOf(firstSlotOf(block));
   }
 
   private static int wordsIn(long block) {
-    return WORDS * ((int) block & ((1 << COUNT_BITS) - 1));
+    return WORDS * slotsIn(block);
   }
 }

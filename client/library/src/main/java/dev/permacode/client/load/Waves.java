@@ -1,7 +1,5 @@
 package dev.permacode.client.load;
 
-import java.util.function.BooleanSupplier;
-
 import dev.permacode.client.routing.Router;
 import dev.permacode.client.routing.ShardMap;
 import dev.permacode.core.PermacodeException;
@@ -19,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -5,7 +5,6 @@ import dev.permacode.core.env.Spool;
 import dev.permacode.core.strings.Codes;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -14,23 +13,21 @@ import java.util.function.Supplier;
  * use.
  */
 final class WayBack {
+  /** For a page of positions: the numbers of their strings, and the blocks of their slots. */
+  record Page(Supplier<int[]> strings, Supplier<long[]> blocks) {}
+
   private final Geometry geometry;
   private final int positions;
-  private final List<Supplier<int[]>> numbers;
+  private final List<Page> pages;
   private final List<LaneRows> lanes;
 
   /** In pages, by the strings' numbers. */
   private final long[][] ofStrings;
 
-  WayBack(
-      Geometry geometry,
-      int strings,
-      int positions,
-      List<Supplier<int[]>> numbers,
-      List<LaneRows> lanes) {
+  WayBack(Geometry geometry, int strings, int positions, List<Page> pages, List<LaneRows> lanes) {
     this.geometry = geometry;
     this.positions = positions;
-    this.numbers = numbers;
+    this.pages = pages;
     this.lanes = lanes;
     this.ofStrings = new long[geometry.pagesFor(strings)][];
   }
@@ -58,23 +55,19 @@ final class WayBack {
 
   /** Once all codes are set. Only one wave's may stay in memory (R12). */
   void handOut(Scheduler scheduler, Spool spool, boolean hasMisses, boolean keepInMemory) {
-    long[][] ofSlots = new long[numbers.size()][];
-    scheduler.parallel(ofSlots.length, threads(scheduler), page -> ofSlots[page] = spread(page));
+    long[][][] ofSlots = new long[lanes.size()][][];
+    scheduler.parallel(
+        lanes.size(), threads(scheduler), i -> ofSlots[i] = lanes.get(i).makeRoomForCodes());
+    scheduler.parallel(pages.size(), threads(scheduler), page -> spread(page, ofSlots));
     Pages.LONGS.giveBack(Arrays.asList(ofStrings));
     Arrays.fill(ofStrings, null);
-    AtomicInteger readers = new AtomicInteger(lanes.size());
-    Runnable whenRead =
-        () -> {
-          if (readers.decrementAndGet() == 0) {
-            Pages.LONGS.giveBack(Arrays.asList(ofSlots));
-          }
-        };
+
     scheduler.parallel(
         lanes.size(),
         hasMisses || !keepInMemory ? scheduler.parallelism() : 1,
         i -> {
           LaneRows lane = lanes.get(i);
-          lane.useCodes(ofSlots, whenRead);
+          lane.useCodes(ofSlots[i]);
           if (hasMisses) {
             lane.findMisses();
           }
@@ -84,14 +77,18 @@ final class WayBack {
         });
   }
 
-  private long[] spread(int page) {
-    int[] strings = numbers.get(page).get();
-    long[] codes = Pages.LONGS.take(strings.length);
+  private void spread(int page, long[][][] ofSlots) {
+    int[] strings = pages.get(page).strings.get();
     int bits = geometry.pageBits();
-    for (int i = 0, count = Math.min(codes.length, positions - (page << bits)); i < count; i++) {
-      codes[i] = ofStrings[strings[i] >>> bits][strings[i] & (codes.length - 1)];
+    int last = strings.length - 1;
+    int at = page == 0 ? 1 : 0;
+    for (long block : pages.get(page).blocks.get()) {
+      int slot = Partitions.firstSlotOf(block);
+      long[] codes = ofSlots[Partitions.laneOf(block)][slot >>> bits];
+      for (int end = slot + Partitions.slotsIn(block); slot < end; slot++, at++) {
+        codes[slot & last] = ofStrings[strings[at] >>> bits][strings[at] & last];
+      }
     }
     Pages.INTS.giveBack(List.of(strings));
-    return codes;
   }
 }

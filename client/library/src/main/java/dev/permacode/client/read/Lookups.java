@@ -150,12 +150,14 @@ public final class Lookups {
 
   private Distinct distinct(long[] codes, int from, int to) {
     int rising = from;
-for (long last = Codes.NONE; rising < to && codes[rising] > last; rising++) { last = codes[rising]; }
-if (rising == to) {
-  int[] ranks = Stretch.places(List.of(new Stretch(0, 0, to - from)));
-  return new Distinct(Arrays.copyOfRange(codes, from, to), to - from, ranks);
-}
-long[] keys = new long[to - from];
+    for (long last = Codes.NONE; rising < to && codes[rising] > last; rising++) {
+      last = codes[rising];
+    }
+    if (rising == to) {
+      int[] ranks = Stretch.places(List.of(new Stretch(0, 0, to - from)));
+      return new Distinct(Arrays.copyOfRange(codes, from, to), to - from, ranks);
+    }
+    long[] keys = new long[to - from];
     int count = 0;
     for (int row = from; row < to; row++) {
       if (codes[row] != Codes.NONE) {
@@ -272,12 +274,20 @@ long[] keys = new long[to - from];
     }
     Strings values = new Strings(indexOfRow.length, (int) Math.min(MAX_RESERVED_BYTES, bytes));
     for (int row = 0, run; row < indexOfRow.length; row += run) {
-  int index = indexOfRow[row];
-  run = 1;
-  while (index >= 0 && row + run < indexOfRow.length && indexOfRow[row + run] == index + run) { run++; }
-  if (index < 0) { values.addNull(); } else if (run == 1) { values.add(found, index); } else { values.addAll(found, index, index + run); }
-}
-return values;
+      int index = indexOfRow[row];
+      run = 1;
+      while (index >= 0 && row + run < indexOfRow.length && indexOfRow[row + run] == index + run) {
+        run++;
+      }
+      if (index < 0) {
+        values.addNull();
+      } else if (run == 1) {
+        values.add(found, index);
+      } else {
+        values.addAll(found, index, index + run);
+      }
+    }
+    return values;
   }
 
   private Router.Errand<Stretch> decoding(

@@ -1,9 +1,9 @@
 package dev.permacode.pipeline.columns;
 
+import dev.permacode.core.Bytes;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.ByteWriter;
-import dev.permacode.core.Bytes;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.permacode.pipeline.input;
 
-
 import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.ManifestName;
@@ -87,8 +86,11 @@ final class Outputs {
           var _ = waysTo(parent);
         }
       }
-      aliases.putAll(ManyFiles.ask(search.files.stream().map(Search.Found::location).toList(), Location::aliases));
-for (Search.Found file : search.files) { files.addAll(aliasesOf(file.location()));
+      aliases.putAll(
+          ManyFiles.ask(
+              search.files.stream().map(Search.Found::location).toList(), Location::aliases));
+      for (Search.Found file : search.files) {
+        files.addAll(aliasesOf(file.location()));
       }
     }
     for (Location file : files) {

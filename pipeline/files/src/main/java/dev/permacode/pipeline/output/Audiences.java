@@ -1,19 +1,17 @@
 package dev.permacode.pipeline.output;
 
-import java.util.LinkedHashSet;
-import java.util.stream.Stream;
-
 import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import dev.permacode.store.ManyFiles;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Who may read each of a run's files: the strictest mode of those that it is made from. */
 final class Audiences {
@@ -25,19 +23,22 @@ final class Audiences {
 
   Audiences(Plan plan) throws IOException {
     this.plan = plan;
-Set<Location> inputs = new LinkedHashSet<>();
-for (Plan.File file : plan.files()) {
-  if (byInputs.put(file.from(), Audience.EVERYONE) == null) { realOf(file.from()).forEach(inputs::add); }
-}
-byInput = ManyFiles.ask(inputs, Location::audience);
-byInputs.replaceAll((from, all) -> realOf(from).map(byInput::get).reduce(all, Audience::and));
-}
+    Set<Location> inputs = new LinkedHashSet<>();
+    for (Plan.File file : plan.files()) {
+      if (byInputs.put(file.from(), Audience.EVERYONE) == null) {
+        realOf(file.from()).forEach(inputs::add);
+      }
+    }
+    byInput = ManyFiles.ask(inputs, Location::audience);
+    byInputs.replaceAll((from, all) -> realOf(from).map(byInput::get).reduce(all, Audience::and));
+  }
 
-private static Stream<Location> realOf(List<InputFile> inputs) {
- return inputs.stream().flatMap(input -> Stream.ofNullable(input.real()));
-}
+  private static Stream<Location> realOf(List<InputFile> inputs) {
+    return inputs.stream().flatMap(input -> Stream.ofNullable(input.real()));
+  }
 
-Audience of(int file) { return Objects.requireNonNull(byInputs.get(plan.files().get(file).from()));
+  Audience of(int file) {
+    return Objects.requireNonNull(byInputs.get(plan.files().get(file).from()));
   }
 
   /** For what tells of all the files. */

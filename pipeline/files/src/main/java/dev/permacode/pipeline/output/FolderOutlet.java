@@ -201,8 +201,11 @@ public final class FolderOutlet implements Outlet, Closeable {
     checkOutside(inputs);
     Set<@Nullable Location> sources = new HashSet<>();
     inputs.files().forEach(file -> sources.add(file.real()));
-    Map<String, Location> realTargets = ManyFiles.ask(inputs.files().stream().map(InputFile::name).toList(), name -> top.location().resolve(name).real());
-Map<String, InputFile> byName = new HashMap<>();
+    Map<String, Location> realTargets =
+        ManyFiles.ask(
+            inputs.files().stream().map(InputFile::name).toList(),
+            name -> top.location().resolve(name).real());
+    Map<String, InputFile> byName = new HashMap<>();
     for (InputFile file : inputs.files()) {
       String source = file.source().name();
       Location target = top.location().resolve(file.name());

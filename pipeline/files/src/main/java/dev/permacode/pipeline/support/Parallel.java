@@ -1,9 +1,5 @@
 package dev.permacode.pipeline.support;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-
 import dev.permacode.core.PermacodeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +13,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 
 /** Runs work on all cores. The first failure stops the rest, and is thrown as it was. */
 public final class Parallel {
@@ -82,29 +81,39 @@ public final class Parallel {
   public static <T, R> List<R> map(List<T> items, int leastThreads, Mapping<T, R> mapping)
       throws IOException, InterruptedException {
     List<T> all = new ArrayList<>(items);
-AtomicReferenceArray<R> results = new AtomicReferenceArray<>(all.size());
-AtomicInteger next = new AtomicInteger();
-int most = Math.max(Math.max(2, leastThreads), Runtime.getRuntime().availableProcessors());
-ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
-try {
-  CompletionService<Boolean> finished = new ExecutorCompletionService<>(threads);
-  int started = 0;
-  // Quick items may all be taken before every thread has been started.
-  for (; started < Math.min(most, all.size()) && next.get() < all.size(); started++) {
-    var _ = finished.submit(() -> {
-      try {
-        for (int i; (i = next.getAndIncrement()) < all.size(); ) { results.set(i, mapping.apply(all.get(i))); }
-        return true;
-      } finally { next.set(all.size()); }
-    });
+    AtomicReferenceArray<R> results = new AtomicReferenceArray<>(all.size());
+    AtomicInteger next = new AtomicInteger();
+    int most = Math.max(Math.max(2, leastThreads), Runtime.getRuntime().availableProcessors());
+    ExecutorService threads =
+        Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
+    try {
+      CompletionService<Boolean> finished = new ExecutorCompletionService<>(threads);
+      int started = 0;
+      // Quick items may all be taken before every thread has been started.
+      for (; started < Math.min(most, all.size()) && next.get() < all.size(); started++) {
+        var _ =
+            finished.submit(
+                () -> {
+                  try {
+                    for (int i; (i = next.getAndIncrement()) < all.size(); ) {
+                      results.set(i, mapping.apply(all.get(i)));
+                    }
+                    return true;
+                  } finally {
+                    next.set(all.size());
+                  }
+                });
+      }
+      for (; started > 0; started--) {
+        var _ = resultOf(finished.take());
+      }
+      return IntStream.range(0, all.size()).mapToObj(results::get).toList();
+    } finally {
+      next.set(all.size());
+      threads.shutdownNow();
+      threads.awaitTermination(WIND_DOWN_SECONDS, TimeUnit.SECONDS);
+    }
   }
-  for (; started > 0; started--) { var _ = resultOf(finished.take()); }
-  return IntStream.range(0, all.size()).mapToObj(results::get).toList();
-} finally {
-  next.set(all.size());
-  threads.shutdownNow();
-  threads.awaitTermination(WIND_DOWN_SECONDS, TimeUnit.SECONDS);
-} }
 
   /** Waits for it, and throws its failure as it was. */
   public static <R> R resultOf(Future<R> work) throws IOException, InterruptedException {

@@ -1,6 +1,5 @@
 package dev.permacode.pipeline.tasks;
 
-
 import dev.permacode.client.BulkEncoder;
 import dev.permacode.client.Crew;
 import dev.permacode.client.Load;
@@ -113,9 +112,14 @@ public final class LocalCoder implements Coder {
   @Override
   public void decode(Output out, List<Snapshot> snapshots, boolean assumeSame)
       throws IOException, InterruptedException {
-try (Spool spool = means.spoolOf(0)) { decode(out, snapshots, assumeSame, spool); } }
+    try (Spool spool = means.spoolOf(0)) {
+      decode(out, snapshots, assumeSame, spool);
+    }
+  }
 
-private void decode(Output out, List<Snapshot> snapshots, boolean assumeSame, Spool spool) throws IOException, InterruptedException { List<Column> first = work.columns().getFirst();
+  private void decode(Output out, List<Snapshot> snapshots, boolean assumeSame, Spool spool)
+      throws IOException, InterruptedException {
+    List<Column> first = work.columns().getFirst();
     means.progress().show("Decoding", () -> Column.bytesRead(first), Column.totalBytes(first));
     List<@Nullable ValueTable> values = new ArrayList<>();
     for (Snapshot snapshot : snapshots) {

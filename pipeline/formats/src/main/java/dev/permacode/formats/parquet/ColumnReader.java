@@ -1,6 +1,5 @@
 package dev.permacode.formats.parquet;
 
-
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.Source;
 import java.util.Iterator;
@@ -191,7 +190,8 @@ final class ColumnReader implements AutoCloseable {
     Values entries = Values.of(column, Encoding.PLAIN, page.fork(), null);
     dictionary =
         Values.Dictionary.read(column, page, required(header.dictionary_page_header).num_values);
-    entriesAreInBounds = bounds != null && !hasChecksum && bounds.holdFor(entries, dictionary.entries().length);
+    entriesAreInBounds =
+        bounds != null && !hasChecksum && bounds.holdFor(entries, dictionary.entries().length);
   }
 
   private void startPage(DataPageHeader header, Slice stored, int size) {

@@ -1,6 +1,5 @@
 package dev.permacode.formats.parquet;
 
-
 import dev.permacode.core.env.InOrder;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
@@ -102,14 +101,16 @@ final class ParquetRewrite implements Rewrite {
     }
     // Pages that are made ahead must be copied and kept, which pays only if a core is idle.
     SpareCores cores = to.cores();
-List<SectionPages> ahead = allPages.size() > 1 ? allPages : List.of();
+    List<SectionPages> ahead = allPages.size() > 1 ? allPages : List.of();
     try (var _ = cores.occupy();
         RangeReader file = new RangeReader(source, true);
         InOrder<SectionPages> inOrder =
             cores.inOrder(InOrder.each(ahead, pages -> pages.workAhead(cores::areIdle)))) {
       for (List<RowGroup> groups : sections) {
         List<SectionPages> pages =
-            ahead.isEmpty() ? allPages : added.stream().map(_ -> Objects.requireNonNull(inOrder.next())).toList();
+            ahead.isEmpty()
+                ? allPages
+                : added.stream().map(_ -> Objects.requireNonNull(inOrder.next())).toList();
         for (RowGroup group : groups) {
           writeRowGroup(table, added, group, copies ? file : null, pages);
         }

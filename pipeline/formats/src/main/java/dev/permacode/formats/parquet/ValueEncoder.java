@@ -5,7 +5,6 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.ByteWriter;
 import dev.permacode.formats.Batches;
-import dev.permacode.formats.Cursor;
 import dev.permacode.formats.Utf8;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +27,9 @@ final class ValueEncoder implements PageEncoder {
   private static final int LONG_LITERAL = 63 << 2;
 
   private final Batches<Strings> batches;
-private Strings batch = new Strings(0, 0);
-private int batchRows;
-private int batchRow;
+  private Strings batch = new Strings(0, 0);
+  private int batchRows;
+  private int batchRow;
   private final NullFlags flags = new NullFlags();
   private final Buffer content = new Buffer();
   private final Buffer compressed = new Buffer();
@@ -54,7 +53,9 @@ private int batchRow;
     end = NullFlags.MOST_BYTES;
     text = true;
     rows = 0;
-    while (rows < limit && end < FULL_BYTES && hasRow()) { addRows(page, Math.min(limit - rows, Batches.STRIDE)); }
+    while (rows < limit && end < FULL_BYTES && hasRow()) {
+      addRows(page, Math.min(limit - rows, Batches.STRIDE));
+    }
     if (rows == 0) {
       return null;
     }
@@ -66,40 +67,42 @@ private int batchRow;
   }
 
   private boolean hasRow() {
-  while (batchRow == batchRows) {
-    Strings next = batches.next();
-    if (next == null) { return false; }
-    batch = next;
-    batchRows = next.count();
-    batchRow = 0;
+    while (batchRow == batchRows) {
+      Strings next = batches.next();
+      if (next == null) {
+        return false;
+      }
+      batch = next;
+      batchRows = next.count();
+      batchRow = 0;
+    }
+    return true;
   }
-  return true;
-}
 
-/** Adds a null, or else values up to the next one. */
-private void addRows(byte[] page, int most) {
-  int first = batchRow;
-  int stop = Math.min(first + most, batch.nextNull(first));
-  if (stop == first) {
-    flags.setNull(rows++);
-    batchRow++;
-    return;
+  /** Adds a null, or else values up to the next one. */
+  private void addRows(byte[] page, int most) {
+    int first = batchRow;
+    int stop = Math.min(first + most, batch.nextNull(first));
+    if (stop == first) {
+      flags.setNull(rows++);
+      batchRow++;
+      return;
+    }
+    byte[] bytes = batch.bytes();
+    int[] offsets = batch.offsets();
+    int at = end;
+    int row = first;
+    for (; row < stop && at < FULL_BYTES; row++) {
+      int length = offsets[row + 1] - offsets[row];
+      Bytes.setInt(page, at, length);
+      Bytes.copy(bytes, offsets[row], page, at + Integer.BYTES, length);
+      at += Integer.BYTES + length;
+    }
+    text = text && Utf8.areValid(batch, first, row);
+    end = at;
+    rows += row - first;
+    batchRow = row;
   }
-  byte[] bytes = batch.bytes();
-  int[] offsets = batch.offsets();
-  int at = end;
-  int row = first;
-  for (; row < stop && at < FULL_BYTES; row++) {
-    int length = offsets[row + 1] - offsets[row];
-    Bytes.setInt(page, at, length);
-    Bytes.copy(bytes, offsets[row], page, at + Integer.BYTES, length);
-    at += Integer.BYTES + length;
-  }
-  text = text && Utf8.areValid(batch, first, row);
-  end = at;
-  rows += row - first;
-  batchRow = row;
-}
 
   private Slice store(byte[] page, int start, int length) {
     if (length > SAMPLE_BYTES && pagesUntilTry-- == 0) {
@@ -116,7 +119,8 @@ private void addRows(byte[] page, int most) {
     header.writeInt(length - 1);
     byte[] first = header.toArray();
     System.arraycopy(first, 0, page, start - first.length, first.length);
-return new Slice(page, start - first.length, first.length + length); }
+    return new Slice(page, start - first.length, first.length + length);
+  }
 
   static Slice compress(byte[] page, int start, int length, Buffer room) {
     byte[] stored = room.atLeast(Snappy.maxCompressedLength(length));

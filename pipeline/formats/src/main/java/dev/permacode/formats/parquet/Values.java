@@ -143,8 +143,10 @@ abstract sealed class Values {
       long[] entries = new long[count];
       Strides.over(count, (from, to) -> note(values, integers, entries, from, to));
       int longest = 0;
-for (long entry : entries) { longest = Math.max(longest, (int) entry); }
-return new Dictionary(page.bytes(), entries, longest);
+      for (long entry : entries) {
+        longest = Math.max(longest, (int) entry);
+      }
+      return new Dictionary(page.bytes(), entries, longest);
     }
 
     private static void note(Values values, boolean integers, long[] entries, int from, int to) {
@@ -158,13 +160,14 @@ return new Dictionary(page.bytes(), entries, longest);
   static final class FromDictionary extends Values {
     private final HybridDecoder positions;
     private final long[] entries;
-private final int longest;
-private int[] chosen = {};
+    private final int longest;
+    private int[] chosen = {};
 
-FromDictionary(Slice data, Dictionary dictionary) {
+    FromDictionary(Slice data, Dictionary dictionary) {
       super(dictionary.bytes());
       positions = new HybridDecoder(data, data.takeByte());
-      entries = dictionary.entries(); longest = dictionary.longest();
+      entries = dictionary.entries();
+      longest = dictionary.longest();
     }
 
     @Override
@@ -173,30 +176,36 @@ FromDictionary(Slice data, Dictionary dictionary) {
     }
 
     /** Short strings have a loop of their own. */
-@Override
-void addTo(Strings batch, ValueText text, int count) {
-  if (text.type() != ValueType.BYTES || (long) count * longest > Batches.BYTES || longest > Strings.MAX_VALUE_BYTES) {
-    super.addTo(batch, text, count);
-    return;
-  }
-  chosen = chosen.length < count ? new int[count] : chosen;
-  positions.read(chosen, 0, count);
-  batch.reserve(count, count * longest);
-  byte[] target = batch.bytes();
-  int[] ends = batch.offsets();
-  int first = batch.count();
-  int added = 0;
-  for (int end = ends[first]; added < count && Integer.compareUnsigned(chosen[added], entries.length) < 0; added++) {
-    long entry = entries[chosen[added]];
-    System.arraycopy(bytes, (int) (entry >>> Integer.SIZE), target, end, (int) entry);
-    end += (int) entry;
-    ends[first + added + 1] = end;
-  }
-  batch.countAdded(added);
-  if (added < count) { moveTo(chosen[added]); }
-}
+    @Override
+    void addTo(Strings batch, ValueText text, int count) {
+      if (text.type() != ValueType.BYTES
+          || (long) count * longest > Batches.BYTES
+          || longest > Strings.MAX_VALUE_BYTES) {
+        super.addTo(batch, text, count);
+        return;
+      }
+      chosen = chosen.length < count ? new int[count] : chosen;
+      positions.read(chosen, 0, count);
+      batch.reserve(count, count * longest);
+      byte[] target = batch.bytes();
+      int[] ends = batch.offsets();
+      int first = batch.count();
+      int added = 0;
+      for (int end = ends[first];
+          added < count && Integer.compareUnsigned(chosen[added], entries.length) < 0;
+          added++) {
+        long entry = entries[chosen[added]];
+        System.arraycopy(bytes, (int) (entry >>> Integer.SIZE), target, end, (int) entry);
+        end += (int) entry;
+        ends[first + added + 1] = end;
+      }
+      batch.countAdded(added);
+      if (added < count) {
+        moveTo(chosen[added]);
+      }
+    }
 
-/** Gives the next values' positions in the dictionary, unchecked, and passes over them. */
+    /** Gives the next values' positions in the dictionary, unchecked, and passes over them. */
     void readPositions(int[] into, int from, int to) {
       positions.read(into, from, to);
     }

@@ -46,7 +46,7 @@ final class JsonPattern {
       }
       gaps.add(Arrays.copyOfRange(bytes, at, value));
       at = afterValue(bytes, value, end);
-if (at == NO_MATCH || ", }".indexOf(bytes[at]) < 0) {
+      if (at == NO_MATCH || ", }".indexOf(bytes[at]) < 0) {
         return null;
       }
     }

@@ -39,18 +39,18 @@ final class JsonRows extends JsonLines {
 
   private static final int ROWS_BETWEEN_PATTERNS = 64;
 
-private final Predicate<String> isWanted;
+  private final Predicate<String> isWanted;
   private final String path;
   private final ReadOptions options;
   private final CharsetEncoder encoder = UTF_8.newEncoder();
   private final LineFeeder feeder = new LineFeeder();
   private final List<String> otherFields = new ArrayList<>();
   private List<String> shownFields = otherFields;
-private int fieldsBeforeColumn;
-private int rowsParsed;
-private @Nullable JsonPattern pattern;
-private List<String> patternFields = List.of();
-private @Nullable JsonParser parser;
+  private int fieldsBeforeColumn;
+  private int rowsParsed;
+  private @Nullable JsonPattern pattern;
+  private List<String> patternFields = List.of();
+  private @Nullable JsonParser parser;
   private boolean found;
   private @Nullable String valueOnPath;
 
@@ -59,8 +59,9 @@ private @Nullable JsonParser parser;
   private ByteBuffer encoded = ByteBuffer.wrap(OutputStyle.NOTHING);
 
   /**
-   * The test sees the name of each field, unless an earlier row had just the same, and may refuse the row. Inside the objects
-   * that lead to a column such as {@code user.id}, it sees names of that form.
+   * The test sees the name of each field, unless an earlier row had just the same, and may refuse
+   * the row. Inside the objects that lead to a column such as {@code user.id}, it sees names of
+   * that form.
    */
   JsonRows(
       Window window, ReadOptions options, @Nullable String column, Predicate<String> isWanted) {
@@ -73,14 +74,14 @@ private @Nullable JsonParser parser;
 
   @Override
   boolean next() {
-  if (pattern != null && pattern.read(this)) {
-    shownFields = patternFields;
-    found = true;
-    valueOnPath = null;
-    return true;
-  }
-  shownFields = otherFields;
-  otherFields.clear();
+    if (pattern != null && pattern.read(this)) {
+      shownFields = patternFields;
+      found = true;
+      valueOnPath = null;
+      return true;
+    }
+    shownFields = otherFields;
+    otherFields.clear();
     found = false;
     valueOnPath = null;
     if (!super.next()) {
@@ -98,12 +99,14 @@ private @Nullable JsonParser parser;
     } catch (StreamConstraintsException e) {
       throw new BadRow("its JSON is nested too deeply, or has too long a name or number.");
     } catch (JacksonException e) {
-      throw notOneObject(); }
-if (found && path.isEmpty() && rowsParsed++ % ROWS_BETWEEN_PATTERNS == 0) {
-  pattern = JsonPattern.of(this, fieldsBeforeColumn);
-  patternFields = new ArrayList<>(otherFields);
-}
-return true; }
+      throw notOneObject();
+    }
+    if (found && path.isEmpty() && rowsParsed++ % ROWS_BETWEEN_PATTERNS == 0) {
+      pattern = JsonPattern.of(this, fieldsBeforeColumn);
+      patternFields = new ArrayList<>(otherFields);
+    }
+    return true;
+  }
 
   /** Whether the current row has the wanted field, even as a null. */
   boolean hasColumn() {
@@ -166,7 +169,9 @@ return true; }
       } else if (found) {
         throw new BadRow("the field " + Columns.show(name) + " appears twice. Remove one.");
       } else {
-        found = true; fieldsBeforeColumn = otherFields.size(); takeValue(json, token, name);
+        found = true;
+        fieldsBeforeColumn = otherFields.size();
+        takeValue(json, token, name);
       }
     }
   }
@@ -211,9 +216,11 @@ return true; }
       characters = CharBuffer.wrap(text);
     }
     // No character takes more bytes in UTF-8 than it did in the row.
-    if (encoded.capacity() < rowEnd - rowStart) { encoded = ByteBuffer.allocate(2 * (rowEnd - rowStart)); }
-value = encoded.array();
-valueStart = 0;
+    if (encoded.capacity() < rowEnd - rowStart) {
+      encoded = ByteBuffer.allocate(2 * (rowEnd - rowStart));
+    }
+    value = encoded.array();
+    valueStart = 0;
     characters.limit(start + length).position(start);
     if (encoder.reset().encode(characters, encoded.clear(), true).isError()) {
       throw new BadRow("the value holds half of a surrogate pair, which UTF-8 can't spell.");

@@ -1,7 +1,6 @@
 package dev.permacode.formats.text;
 
 import dev.permacode.core.Bytes;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -14,7 +13,7 @@ final class Sink {
   private static final int CHUNK_BYTES = 256 << 10;
 
   private static final int MOST_DIGITS = 19;
-private static final long EIGHT_DIGITS = 100_000_000;
+  private static final long EIGHT_DIGITS = 100_000_000;
 
   /** With room for the row that fills a chunk, unless that is a long one. */
   private static final int POOLED_BYTES = CHUNK_BYTES + CHUNK_BYTES / 16;
@@ -101,8 +100,13 @@ private static final long EIGHT_DIGITS = 100_000_000;
   }
 
   /** Most are punctuation, which is not worth a bulk copy. */
-void add(byte[] source) {
- if (source.length == 1) { add(source[0]); } else if (source.length > 1) { add(source, 0, source.length); } }
+  void add(byte[] source) {
+    if (source.length == 1) {
+      add(source[0]);
+    } else if (source.length > 1) {
+      add(source, 0, source.length);
+    }
+  }
 
   void add(byte[] source, int start, int end) {
     reserve(end - start);
@@ -112,21 +116,26 @@ void add(byte[] source) {
 
   void addDecimal(long positive) {
     reserve(MOST_DIGITS + Long.BYTES);
-long upper = positive / EIGHT_DIGITS;
-long digits = digitsOf(positive - upper * EIGHT_DIGITS);
-int zeros = 0;
-if (upper > 0) { addDecimal(upper); } else { zeros = Long.numberOfTrailingZeros(digits | 1L << 56) / Byte.SIZE; }
-Bytes.setLong(bytes, size, (digits | 0x3030_3030_3030_3030L) >>> (zeros * Byte.SIZE));
-size += Long.BYTES - zeros; }
+    long upper = positive / EIGHT_DIGITS;
+    long digits = digitsOf(positive - upper * EIGHT_DIGITS);
+    int zeros = 0;
+    if (upper > 0) {
+      addDecimal(upper);
+    } else {
+      zeros = Long.numberOfTrailingZeros(digits | 1L << 56) / Byte.SIZE;
+    }
+    Bytes.setLong(bytes, size, (digits | 0x3030_3030_3030_3030L) >>> (zeros * Byte.SIZE));
+    size += Long.BYTES - zeros;
+  }
 
-/** Eight digits, the first in the lowest byte. Each step halves all groups of digits at once. */
-private static long digitsOf(long number) {
-  long fours = number / 10_000 | (number % 10_000) << 32;
-  long hundreds = (fours * 10_486 >>> 20) & 0x7F_0000_007FL;
-  long twos = hundreds | (fours - 100 * hundreds) << 16;
-  long tens = (twos * 103 >>> 10) & 0x000F_000F_000F_000FL;
-  return tens | (twos - 10 * tens) << 8;
-}
+  /** Eight digits, the first in the lowest byte. Each step halves all groups of digits at once. */
+  private static long digitsOf(long number) {
+    long fours = number / 10_000 | (number % 10_000) << 32;
+    long hundreds = (fours * 10_486 >>> 20) & 0x7F_0000_007FL;
+    long twos = hundreds | (fours - 100 * hundreds) << 16;
+    long tens = (twos * 103 >>> 10) & 0x000F_000F_000F_000FL;
+    return tens | (twos - 10 * tens) << 8;
+  }
 
   void reserve(int more) {
     if (more > bytes.length - size) {

@@ -97,28 +97,46 @@ class FuzzTest extends TextTestBase {
   }
 
   /** The first line of a section is the library's, and gives the pattern for the next. */
-@Test
-void jsonLinesAfterALikeOneAreReadAsTheLibraryDoes() throws IOException {
-  List<String> cells = list("\"a\"", "\"\"", "\"}{\"", "\"\\n\"", "\"\303\251\"", "7", "0", "-12", "1.5", "2e3", "null", "true", "[1]");
-  List<String> pieces = list("{", "}", ",", ":", "\"", "\\", " ", "\t", "\r", "0", "1", ".", "-", "e", "\377");
-  List<String> forms = list("{\"id\":%s,\"n\":%s}", " { \"n\": %s , \"id\" : %s }\r");
-  int accepted = 0;
-  for (int seed = 0; seed < 6000; seed++) {
-    Random random = new Random(seed);
-    String form = forms.get(seed % 2);
-    String first = form.formatted(random.ints(2, 0, cells.size()).mapToObj(cells::get).toArray()) + "\n";
-    StringBuilder line = new StringBuilder(form.formatted(random.ints(2, 0, cells.size()).mapToObj(cells::get).toArray()));
-    int at = random.nextInt(line.length());
-    line.replace(at, at + random.nextInt(2), randomText(random, pieces, 1));
-    String text = first + line + "\n" + first;
-    List<String> expected = valuesOrNull(".jsonl", text, 1);
-    assertThat(valuesOrNull(".jsonl", text, 1000)).as("seed %d", seed).isEqualTo(expected);
-    accepted += expected == null ? 0 : 1;
+  @Test
+  void jsonLinesAfterALikeOneAreReadAsTheLibraryDoes() throws IOException {
+    List<String> cells =
+        list(
+            "\"a\"",
+            "\"\"",
+            "\"}{\"",
+            "\"\\n\"",
+            "\"\303\251\"",
+            "7",
+            "0",
+            "-12",
+            "1.5",
+            "2e3",
+            "null",
+            "true",
+            "[1]");
+    List<String> pieces =
+        list("{", "}", ",", ":", "\"", "\\", " ", "\t", "\r", "0", "1", ".", "-", "e", "\377");
+    List<String> forms = list("{\"id\":%s,\"n\":%s}", " { \"n\": %s , \"id\" : %s }\r");
+    int accepted = 0;
+    for (int seed = 0; seed < 6000; seed++) {
+      Random random = new Random(seed);
+      String form = forms.get(seed % 2);
+      String first =
+          form.formatted(random.ints(2, 0, cells.size()).mapToObj(cells::get).toArray()) + "\n";
+      StringBuilder line =
+          new StringBuilder(
+              form.formatted(random.ints(2, 0, cells.size()).mapToObj(cells::get).toArray()));
+      int at = random.nextInt(line.length());
+      line.replace(at, at + random.nextInt(2), randomText(random, pieces, 1));
+      String text = first + line + "\n" + first;
+      List<String> expected = valuesOrNull(".jsonl", text, 1);
+      assertThat(valuesOrNull(".jsonl", text, 1000)).as("seed %d", seed).isEqualTo(expected);
+      accepted += expected == null ? 0 : 1;
+    }
+    assertThat(accepted).isBetween(600, 5000);
   }
-  assertThat(accepted).isBetween(600, 5000);
-}
 
-private static String randomText(Random random, List<String> pieces, int mostPieces) {
+  private static String randomText(Random random, List<String> pieces, int mostPieces) {
     int count = random.nextInt(mostPieces + 1);
     return String.join("", random.ints(count, 0, pieces.size()).mapToObj(pieces::get).toList());
   }

@@ -8,9 +8,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
-import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.PackedCodes;
-import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Chain;
 import dev.permacode.storage.Decoded;
@@ -20,15 +18,11 @@ import dev.permacode.storage.Holdings;
 import dev.permacode.storage.Labels;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** Encodes and decodes in one dictionary's shards on this node. */
 final class Lookups {
   /** Bounds the reply: a few bytes can stand for a whole block of equal strings. */
   private static final int MAX_STRINGS_TO_ENCODE = 1 << 22;
-
-  
 
   /** Gives a shard's chain only if it is whole through the version (R4). */
   interface Proof {
@@ -120,9 +114,14 @@ final class Lookups {
     long[] codes = decode.codes();
     Chain[] chains = chainsOf(decode.shards(), codes, decode.at());
     Erased erased = holdings.erased();
-Decoded strings = new Decoded(erased.isEmpty() ? null : i -> erased.has(decode.shards()[i], decode.codes()[i]));
-if (!holdings.newFinder().decode(chains, codes, strings)) { throw Labels.notInShard(); }
-return new Reply.Blocks(strings.blocks()); }
+    Decoded strings =
+        new Decoded(
+            erased.isEmpty() ? null : i -> erased.has(decode.shards()[i], decode.codes()[i]));
+    if (!holdings.newFinder().decode(chains, codes, strings)) {
+      throw Labels.notInShard();
+    }
+    return new Reply.Blocks(strings.blocks());
+  }
 
   Reply.Blocks readLabels(NodeRequest.ReadLabels read) {
     Chain[] chains = chainsOf(read.shards(), read.codes(), read.at());

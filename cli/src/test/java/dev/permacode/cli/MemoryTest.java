@@ -16,6 +16,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,6 +107,34 @@ final class MemoryTest extends Workbench {
     run("decode", "set", "--out", "members", LEAST).succeeded();
     List<String> members = lines("members/" + dataFilesIn("members").getFirst());
     assertThat(members.stream().sorted().toList().equals(values)).isTrue();
+  }
+
+  /** With no room for the waves, it goes batch by batch. */
+  @Test
+  void valuesOfSeveralWavesAreDecodedInRowOrder() throws Exception {
+    List<String> rows =
+        new Random(1)
+            .ints(700_000, 0, 600_000)
+            .mapToObj(id -> id % 50 == 0 ? "" : "visitor/".repeat(7 + id % 2) + id)
+            .toList();
+    run(
+            "load",
+            write("a.txt", rows),
+            write("b.txt", rows.subList(1, 900)),
+            "--out",
+            "codes",
+            "--exact")
+        .succeeded();
+    Path noFolder = Files.createFile(folder.resolve("no-folder"));
+
+    run("decode", "codes", "--out", "in-waves", LEAST).succeeded();
+    cli = cli.with("TMPDIR", noFolder);
+    run("decode", "codes", "--out", "in-batches", LEAST).succeeded();
+
+    for (String file : List.of("a.txt", "b.txt")) {
+      assertThat(folder.resolve("in-waves/" + file)).hasSameBinaryContentAs(folder.resolve(file));
+      assertThat(folder.resolve("in-batches/" + file)).hasSameBinaryContentAs(folder.resolve(file));
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.permacode.client.load;
 import static dev.permacode.core.strings.Slots.WORDS;
 
 import dev.permacode.core.env.Scheduler;
+import java.util.Arrays;
 import java.util.List;
 
 /**

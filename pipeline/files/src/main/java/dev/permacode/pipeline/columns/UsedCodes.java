@@ -55,7 +55,7 @@ final class UsedCodes {
   Codes withRanks(int firstRank, int count) {
     int word = 0;
     for (int step = Integer.highestOneBit(words.length()); step > 0; step >>= 1) {
-      word += word + step < words.length() && firstRankIn(word + step) <= firstRank ? step : 0;
+      word += (word + step < words.length() && firstRankIn(word + step) <= firstRank) ? step : 0;
     }
     long[] codes = new long[count];
     for (int next = firstRankIn(word) - firstRank; next < count; word++) {

@@ -43,7 +43,7 @@ final class SpilledValues {
     }
   }
 
-  final class Reader {
+  final class Replay {
     private final Iterator<Supplier<byte[]>> rest = chunks.iterator();
     private byte[] chunk = {};
     private int at;

@@ -191,14 +191,14 @@ public final class ValueTable {
 
   /** For all of one section's rows, in order. */
   final class Reader {
-    private final List<SpilledValues.Reader> waves;
+    private final List<SpilledValues.Replay> waves;
     private final Strings values = new Strings();
     private final int[] ranks = new int[STEP_ROWS];
     private final int[] starts = new int[STEP_ROWS];
     private final int[] ends = new int[STEP_ROWS + 1];
 
     private Reader(List<SpilledValues> earlier) {
-      waves = earlier.stream().map(wave -> wave.new Reader()).toList();
+      waves = earlier.stream().map(wave -> wave.new Replay()).toList();
     }
 
     /** A batch of the values from one row on, which the next call overwrites. */

@@ -3,6 +3,7 @@ package dev.permacode.storage;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.RunScan;
 import java.util.List;
 
@@ -44,7 +45,7 @@ final class ChainCheck {
                 .runs()
                 .forEach(RunScan::check));
     ChainCheck check = new ChainCheck(holdings, ranks, holding.shard(), size);
-    ranks.scan(spec.hash(), 0, count, check::encode);
+    ranks.scan(spec.hash(), 0, count, Priority.UPKEEP, check::encode);
     long wrong = check.misencodedRank;
     if (wrong >= 0) {
       holding.index.dropFrom(0);

@@ -3,6 +3,7 @@ package dev.permacode.storage;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.storage.cache.Priority;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -95,12 +96,21 @@ final class Ranks {
 
   /** Shows the strings of the ranks {@code from} to {@code to} in order, a block at a time. */
   void scan(KeyedHash hash, long from, long to, Visitor visitor) {
+    scan(hash, from, to, Priority.LOAD, visitor);
+  }
+
+  void scan(KeyedHash hash, long from, long to, Priority priority, Visitor visitor) {
     for (long rank = from, end; rank < to; rank = end) {
       int link = linkOf(rank);
       end = Math.min(to, starts[link + 1]);
       int last = ordinalOf(link, end - 1);
       SlabScan.range(
-          links.get(link).slab(), hash, ordinalOf(link, rank), last + 1, ranking(link, visitor));
+          links.get(link).slab(),
+          hash,
+          ordinalOf(link, rank),
+          last + 1,
+          priority,
+          ranking(link, visitor));
     }
   }
 

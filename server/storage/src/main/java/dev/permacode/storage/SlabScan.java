@@ -38,11 +38,17 @@ final class SlabScan {
   }
 
   static void all(Slab slab, KeyedHash hash, Visitor visitor) {
-    range(slab, hash, 0, slab.header().count(), visitor);
+    range(slab, hash, 0, slab.header().count(), Priority.LOAD, visitor);
   }
 
-  static void range(Slab slab, KeyedHash hash, int fromOrdinal, int toOrdinal, Visitor visitor) {
-    SlabScan scan = new SlabScan(slab, hash, fromOrdinal, toOrdinal, Priority.LOAD);
+  static void range(
+      Slab slab,
+      KeyedHash hash,
+      int fromOrdinal,
+      int toOrdinal,
+      Priority priority,
+      Visitor visitor) {
+    SlabScan scan = new SlabScan(slab, hash, fromOrdinal, toOrdinal, priority);
     while (scan.next()) {
       scan.show(visitor);
     }

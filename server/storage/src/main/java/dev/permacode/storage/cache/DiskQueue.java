@@ -46,6 +46,10 @@ final class DiskQueue {
     Lane(int depth) {
       this.depth = depth;
     }
+
+    boolean keepsDiskBusy() {
+      return !batches.isEmpty() || running >= BACKGROUND_DEPTH;
+    }
   }
 
   private final Scheduler scheduler;
@@ -159,7 +163,7 @@ final class DiskQueue {
 
   private synchronized @Nullable Job next() {
     Lane chosen = null;
-    // A lower priority may start only where no higher one waits, or when its turn is overdue.
+    // A lower priority may start only where no higher one is busy, or when its turn is overdue.
     for (Lane lane : lanes.values()) {
       chosen = !lane.batches.isEmpty() && mayStart(lane) ? lane : chosen;
     }
@@ -181,7 +185,7 @@ final class DiskQueue {
     for (Lane higher : lanes.values()) {
       if (higher == lane) {
         break;
-      } else if (!higher.batches.isEmpty() && lane.passedOver < MOST_PASSED_OVER) {
+      } else if (higher.keepsDiskBusy() && lane.passedOver < MOST_PASSED_OVER) {
         return false;
       } else if (higher.running > 0 || !higher.batches.isEmpty()) {
         limit = 1;

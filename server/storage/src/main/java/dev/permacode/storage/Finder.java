@@ -4,7 +4,6 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
-import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.index.HeldPages;
 import dev.permacode.storage.index.Run;
 import java.util.ArrayList;

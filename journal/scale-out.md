@@ -313,7 +313,7 @@ passed the check.
 
 The machines were virtual: AMD EPYC, 4 GiB a core, on shared hosts. Their speeds differ by up to a factor of 2, and their network
 runs through tunnels that take a tenth of the processor time. They ran [these commands](../docs/benchmarks.md#on-many-machines), with
-`--insecure` and default settings; [TLS costs more](../docs/security.md#what-tls-costs). A time runs from the second at which all writers
+`--insecure` and default settings; [TLS costs more](security.md#the-cost). A time runs from the second at which all writers
 start until the last one exits. Every code of every hour was checked, and none was wrong.
 
 ### 4 to 32 machines

@@ -33,8 +33,10 @@
     <module>connectors/sql</module>
     <module>connectors/spark</module>
     <module>connectors/trino</module>
+    <module>connectors/flink</module>
     <module>bench/scenarios</module>
     <module>bench/spark</module>
+    <module>verification/lifetime</module>
     <module>verification/simulator</module>
     <module>verification/faults</module>
     <module>verification/release</module>

@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.permacode</groupId>
+      <artifactId>permacode-lifetime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.permacode</groupId>
       <artifactId>permacode-client</artifactId>
       <version>${project.version}</version>
     </dependency>

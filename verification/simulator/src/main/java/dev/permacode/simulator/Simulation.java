@@ -120,6 +120,7 @@ final class Simulation {
       chance.pick(workloads).startImports(span);
       chance.pick(workloads).startErasure(span);
       workloads.forEach(each -> each.startBackup(span));
+      workload.startLifetime(span);
     }
     nemesis.startStorm(span);
     boolean lasts = cluster.hosts().size() > cluster.settings.replicas() && chance.oneIn(6);

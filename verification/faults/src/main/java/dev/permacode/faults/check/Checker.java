@@ -64,7 +64,7 @@ public final class Checker {
           history == 0 ? 0 : rules.checkRestore(restores.get(history - 1), ledgers.getLast());
       rules.checkResumptions(only(Resumed.class, operations), inherited);
       var earliestCommits =
-          new LoadRules(ledger, findings)
+          new LoadRules(ledger, findings, only(Event.Assigned.class, operations))
               .check(only(Load.class, operations), only(Altering.class, operations), inherited);
       operations.forEach(new ReadRules(ledger, findings)::check);
       new TimeRules(ledger, findings).check(operations, earliestCommits);

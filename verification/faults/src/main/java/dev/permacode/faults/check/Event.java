@@ -48,6 +48,15 @@ public sealed interface Event {
       String message)
       implements Operation {}
 
+  /** A get-or-assign call. Its version is -1 unless it was answered. */
+  record Assigned(
+      Call call,
+      List<@Nullable String> values,
+      Outcome outcome,
+      long version,
+      List<@Nullable Long> codes)
+      implements Operation {}
+
   /** A reader pinned itself to a version: the latest, or one that it named. */
   record Pinned(Call call, boolean latest, long version, long size) implements Operation {}
 

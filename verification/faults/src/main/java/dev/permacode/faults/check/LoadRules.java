@@ -21,9 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class LoadRules {
   private final Ledger ledger;
   private final Findings findings;
+  private final List<Event.Assigned> assigns;
   private final Map<Long, Long> earliestCommitMicros = new HashMap<>();
 
-  LoadRules(Ledger ledger, Findings findings) {
+  LoadRules(Ledger ledger, Findings findings, List<Event.Assigned> assigns) {
+    this.assigns = assigns;
     this.ledger = ledger;
     this.findings = findings;
   }
@@ -94,7 +96,7 @@ final class LoadRules {
 
   private void checkContents(Version version, List<Load> runs) {
     if (runs.isEmpty()) {
-      findings.add(Rule.WHOLE, "nobody sent", version);
+      checkJoined(version);
       return;
     }
     List<List<Load>> candidates = new ArrayList<>();
@@ -113,6 +115,24 @@ final class LoadRules {
     }
     if (!isMadeOf(version, candidates, Set.of())) {
       findings.add(Rule.WHOLE, version, "is not the new strings of one run of each part");
+    }
+  }
+
+  /** A version that no writer named must be made of whole get-or-assign calls. */
+  private void checkJoined(Version version) {
+    List<Event.Assigned> calls =
+        assigns.stream()
+            .filter(it -> it.version() == version.number() || it.outcome() == Outcome.UNKNOWN)
+            .filter(it -> ledger.holdsAll(it.values(), version.number()))
+            .toList();
+    Set<String> added = Set.of();
+    for (Event.Assigned call : calls) {
+      added = withNew(added, call.values(), version);
+    }
+    if (calls.isEmpty()) {
+      findings.add(Rule.WHOLE, "nobody sent", version);
+    } else if (added.size() != version.added()) {
+      findings.add(Rule.WHOLE, version, "is not the new strings of calls that may have committed");
     }
   }
 

@@ -18,6 +18,7 @@ record ReadRules(Ledger ledger, Findings findings) {
     return switch (operation) {
       case Pinned read -> read.version();
       case Encoded read -> read.version();
+      case Event.Assigned read -> read.version();
       case Decoded read -> read.version();
       case Listed read -> read.versions().size();
       default -> -1;
@@ -39,6 +40,10 @@ record ReadRules(Ledger ledger, Findings findings) {
               "the list of versions changed afterwards";
           case Encoded read -> ledger.difference(read.values(), read.codes(), version);
           case Decoded read -> difference(read);
+          case Event.Assigned read when version >= 0 ->
+              ledger.holdsAll(read.values(), version)
+                  ? ledger.difference(read.values(), read.codes(), version)
+                  : "assigned strings are not in version " + version;
           default -> null;
         };
     if (difference != null) {

@@ -1,5 +1,6 @@
 package dev.permacode.faults.clients;
 
+import dev.permacode.client.Assigned;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
@@ -46,7 +47,7 @@ public final class Library implements Loader {
   Dictionary open(Subject subject) {
     Dictionary known = opened.get(subject.name);
     if (known == null) {
-      known = permacode.dictionary(subject.name);
+      known = permacode.dictionary(subject.name).fixed();
       opened.put(subject.name, known);
     }
     return known;
@@ -81,6 +82,23 @@ public final class Library implements Loader {
             return commit.apply(load);
           }
         });
+  }
+
+  void getOrAssign(Subject subject, List<@Nullable String> values) {
+    long start = recorder.now();
+    try {
+      Assigned got = open(subject).getOrAssign(Strings.of(values));
+      long version = got.mark().version();
+      recorder.add(
+          new Event.Assigned(
+              call(subject, start), values, Event.Outcome.COMMITTED, version, list(got.codes())));
+      subject.saw(version);
+    } catch (PermacodeException e) {
+      recorder.checkExcuse(e);
+      Event.Outcome outcome =
+          e.kind() == Kind.OUTCOME_UNKNOWN ? Event.Outcome.UNKNOWN : Event.Outcome.REFUSED;
+      recorder.add(new Event.Assigned(call(subject, start), values, outcome, -1, List.of()));
+    }
   }
 
   static RowStream fill(RowStream stream, List<@Nullable String> values) {

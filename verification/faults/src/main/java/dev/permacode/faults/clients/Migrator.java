@@ -95,15 +95,7 @@ final class Migrator {
     }
 
     boolean attempt(Runnable stage) {
-      return recorder
-          .attempt(
-              subject,
-              "migrator",
-              () -> {
-                stage.run();
-                return true;
-              })
-          .isPresent();
+      return recorder.attemptStep(subject, "migrator", stage);
     }
 
     private void create() {

@@ -111,6 +111,18 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
+  /** The same for a step that gives no answer. Returns whether it was done. */
+  boolean attemptStep(Subject subject, String client, Runnable step) {
+    return attempt(
+            subject,
+            client,
+            () -> {
+              step.run();
+              return true;
+            })
+        .isPresent();
+  }
+
   void checkExcuse(PermacodeException e) {
     expect("an error is one that a fault explains", EXCUSES.contains(e.kind()), words(e));
   }

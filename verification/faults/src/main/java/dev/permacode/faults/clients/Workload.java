@@ -15,11 +15,14 @@ import java.util.stream.Stream;
 public final class Workload {
   private static final int WRITERS = 3;
   private static final int STEADY_WRITERS = 8;
+  private static final int ASSIGNERS = 6;
+  private static final int MANY_DICTIONARIES = 20;
 
   public final Audit audit;
 
   private final Recorder recorder;
   private final List<Migrator> migrators = new ArrayList<>();
+  private final List<Housekeeper> housekeepers = new ArrayList<>();
   private final Library probe;
   private final CommandLine commandLine;
   private final long seed;
@@ -46,6 +49,12 @@ public final class Workload {
     create("plain", usual);
     create("colliding", usual.withShards(7).withHashBits(10));
     create("wide", usual.withShards(3).withFirstCode((1L << 32) - 500));
+  }
+
+  public void createMany() {
+    for (int number = 0; number < MANY_DICTIONARIES; number++) {
+      create("many" + number, DictionaryOptions.defaults().withKind(ValueKind.BYTES).withShards(4));
+    }
   }
 
   private void create(String kind, DictionaryOptions options) {
@@ -188,6 +197,35 @@ public final class Workload {
     Migrator migrator = new Migrator(library, recorder, own);
     migrators.add(migrator);
     repeat(own, 600, migrator::step);
+  }
+
+  /** Adds callers that share one client, and so its loads. */
+  public void addAssigners(Library library) {
+    for (int i = 0; i < ASSIGNERS; i++) {
+      SplittableRandom own = random.split();
+      repeat(
+          own,
+          200,
+          () -> {
+            Subject subject = busySubject(own);
+            library.getOrAssign(subject, subject.newLoad(own.nextInt(20), own).values());
+          });
+    }
+  }
+
+  /** Each client is the operator of some dictionaries, and a user of those and of the others'. */
+  public void addLifetimes(List<Library> libraries, Path folder) {
+    for (Library operator : libraries) {
+      SplittableRandom own = random.split();
+      Housekeeper keeper = new Housekeeper(operator, recorder, folder, own);
+      housekeepers.add(keeper);
+      repeat(own, 300, keeper::step);
+      libraries.forEach(user -> repeat(random.split(), 200, keeper.newUser(user, random.split())));
+    }
+  }
+
+  public void awaitLifetimes() {
+    housekeepers.forEach(Housekeeper::awaitEveryRestore);
   }
 
   public void awaitImports() {

@@ -21,6 +21,12 @@ public enum Feature {
   SPELLINGS,
   /** Tables are imported into new dictionaries, and some of their values erased. */
   IMPORTS,
+  /** Many small callers get or assign codes, so that their loads are joined. */
+  JOINED_LOADS,
+  /** Twenty more dictionaries are loaded and read. */
+  MANY_DICTIONARIES,
+  /** Dictionaries are backed up, renamed, dropped, restored and rolled forward, while in use. */
+  LIFETIMES,
   /** SIGTERM is among the random faults. */
   STOPS,
   /** The network knows messages apart, and so can hold some back. */

@@ -52,7 +52,16 @@ public record Plan(
                 new Plan("workers", 3, NEVER, Nemesis.of(100), Feature.WORKERS),
                 new Plan("backups", 4, NEVER, Restores.of(Loss.DROPPED), GATEWAY),
                 new Plan("moving-in", 4, HASTY, Nemesis.of(100), Feature.IMPORTS),
-                new Plan("s3", 3, NEVER, Nemesis.of(100), Feature.S3, Feature.WORKERS, OUTPUTS)))
+                new Plan("s3", 3, NEVER, Nemesis.of(100), Feature.S3, Feature.WORKERS, OUTPUTS),
+                new Plan(
+                    "joined-loads",
+                    4,
+                    HASTY,
+                    Nemesis.of(100),
+                    Feature.JOINED_LOADS,
+                    Feature.MANY_DICTIONARIES),
+                new Plan(
+                    "lifetimes", 4, HASTY, Nemesis.of(100), Feature.LIFETIMES, Feature.IMPORTS)))
         .flatMap(plans -> plans)
         .toList();
   }

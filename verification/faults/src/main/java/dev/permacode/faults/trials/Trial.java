@@ -93,6 +93,9 @@ public final class Trial {
         "the cluster starts",
         status -> status.nodes().stream().filter(NodeStatus::up).count() == cluster.nodes.size());
     workload.createDictionaries();
+    if (cluster.has(Feature.MANY_DICTIONARIES)) {
+      workload.createMany();
+    }
     audit.awaitProgress();
     startClients();
   }
@@ -136,6 +139,12 @@ public final class Trial {
     if (cluster.has(Feature.SPELLINGS)) {
       workload.addSpellings(clients(ClientOptions.defaults()));
     }
+    if (cluster.has(Feature.JOINED_LOADS)) {
+      clients(ClientOptions.defaults()).forEach(workload::addAssigners);
+    }
+    if (cluster.has(Feature.LIFETIMES)) {
+      workload.addLifetimes(clients(ClientOptions.defaults()), cluster.files());
+    }
     if (cluster.has(Feature.IMPORTS)) {
       clients(ClientOptions.defaults()).forEach(workload::addImports);
     }
@@ -160,6 +169,7 @@ public final class Trial {
       workload.awaitOutputRead();
     }
     workload.awaitImports();
+    workload.awaitLifetimes();
     for (Daemon worker : cluster.workers) {
       recorder.expectSoon(
           "every worker gets work",

@@ -125,6 +125,33 @@ class CheckerTest {
     assertPasses(rightRecord(), folder);
   }
 
+  /** Version 1 is two calls joined, of which one got no answer. */
+  private static Map<String, Event> joinedRecord() {
+    Map<String, Event> events = rightRecord();
+    events.put("one", new Event.Assigned(at(10), strings("a-"), COMMITTED, 1, codes("1-")));
+    events.put("joined", new Event.Assigned(at(10), strings("ab"), UNKNOWN, -1, List.of()));
+    return events;
+  }
+
+  static Stream<Plant> plantsInJoinedLoads() {
+    return Stream.of(
+        new Plant(
+            PINNED, "one", new Event.Assigned(at(10), strings("a"), COMMITTED, 1, codes("2"))),
+        new Plant(
+            PINNED, "one", new Event.Assigned(at(10), strings("ax"), COMMITTED, 1, codes("1-"))),
+        new Plant(
+            WHOLE, "joined", new Event.Assigned(at(10), strings("bx"), UNKNOWN, -1, List.of())),
+        new Plant(
+            WHOLE, "joined", new Event.Assigned(at(10), strings("ab"), REFUSED, -1, List.of())));
+  }
+
+  @ParameterizedTest
+  @MethodSource("plantsInJoinedLoads")
+  void catchesInJoinedLoads(Plant plant, @TempDir Path folder) throws IOException {
+    assertPasses(joinedRecord(), folder);
+    plant.assertCaughtIn(joinedRecord());
+  }
+
   @Test
   void usesNoCodeFromOutsideItsPackage() throws Exception {
     Path classes =

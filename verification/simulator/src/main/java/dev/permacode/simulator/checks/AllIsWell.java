@@ -80,12 +80,17 @@ public final class AllIsWell extends Check {
   private String audit(Permacode client) {
     Map<Ledger, Integer> versions = new LinkedHashMap<>();
     cluster.truth.ledgers().forEach(each -> versions.put(each, each.latest()));
+    // Some dictionaries have no ledger.
+    Map<String, Long> heads = new LinkedHashMap<>();
+    for (Layout each : cluster.truth.catalog().topology().layouts()) {
+      heads.put(each.spec().name(), cluster.truth.catalog().head(each.spec().id()).version());
+    }
     int harms = cluster.harms();
     long revision = cluster.truth.catalog().topology().revision();
     ClusterStatus status;
     try {
-      for (Map.Entry<Ledger, Integer> each : versions.entrySet()) {
-        Verification found = client.dictionary(each.getKey().dictionary).verify(each.getValue());
+      for (Map.Entry<String, Long> each : heads.entrySet()) {
+        Verification found = client.dictionary(each.getKey()).verify(each.getValue());
         long replicas = (long) cluster.settings.shards() * cluster.settings.replicas();
         if (!found.problems().isEmpty() || found.replicasChecked() != replicas) {
           return "verify says " + found;

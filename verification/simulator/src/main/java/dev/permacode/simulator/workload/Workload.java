@@ -7,6 +7,7 @@ import dev.permacode.client.RowStream;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
+import dev.permacode.lifetime.Lifetime;
 import dev.permacode.simulator.checks.Checks;
 import dev.permacode.simulator.cluster.Case;
 import dev.permacode.simulator.cluster.Cluster;
@@ -15,6 +16,7 @@ import dev.permacode.simulator.cluster.Settings;
 import dev.permacode.simulator.world.Chance;
 import dev.permacode.simulator.world.MemoryLocation;
 import dev.permacode.simulator.world.SimProcess;
+import dev.permacode.simulator.world.Violation;
 import dev.permacode.store.Location;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +60,7 @@ public final class Workload {
   }
 
   public void createDictionary() {
-    Settings settings = cluster.settings;
+
     checks
         .recovery()
         .await(
@@ -71,14 +73,7 @@ public final class Workload {
     operator.execute(
         () -> {
           try (Permacode client = cluster.connect(operator, ClientOptions.defaults())) {
-            client.create(
-                ledger.dictionary,
-                DictionaryOptions.defaults()
-                    .withShards(settings.shards())
-                    .withReplicas(settings.replicas())
-                    .withSeed(settings.hashSeed())
-                    .withHashBits(settings.hashBits())
-                    .withFirstCode(settings.firstCode()));
+            client.create(ledger.dictionary, options());
           }
           operator.kill();
         });
@@ -118,6 +113,33 @@ public final class Workload {
   /** The last one must have finished. */
   public void startBackup(Duration span) {
     start(new BackupJob(this, backup), span);
+  }
+
+  private DictionaryOptions options() {
+    Settings settings = cluster.settings;
+    return DictionaryOptions.defaults()
+        .withShards(settings.shards())
+        .withReplicas(settings.replicas())
+        .withSeed(settings.hashSeed())
+        .withHashBits(settings.hashBits())
+        .withFirstCode(settings.firstCode());
+  }
+
+  /** Starts the life of a further dictionary, which no ledger follows. */
+  public void startLifetime(Duration span) {
+    Lifetime lifetime =
+        new Lifetime(
+            "life" + operations.size(),
+            options(),
+            new MemoryLocation(),
+            (what, met, detail) -> {
+              if (!met) {
+                throw new Violation("Lifetime", "it is not so that " + what + ": " + detail);
+              }
+            });
+    List.of(true, false, false)
+        .forEach(
+            isOperator -> start(new LifetimeJob(this, lifetime, isOperator), span.dividedBy(4)));
   }
 
   private void start(OperatorJob job, Duration span) {

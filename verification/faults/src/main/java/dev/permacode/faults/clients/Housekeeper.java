@@ -1,0 +1,69 @@
+package dev.permacode.faults.clients;
+
+import dev.permacode.client.DictionaryOptions;
+import dev.permacode.lifetime.Lifetime;
+import dev.permacode.store.LocalFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Takes one dictionary after another through a {@link Lifetime}, which judges its own answers. */
+final class Housekeeper {
+  private final Subject subject = new Subject("life", 1, new Traffic("life", false));
+  private final Library library;
+  private final Recorder recorder;
+  private final Path folder;
+  private final SplittableRandom random;
+  private final List<Lifetime> over = new CopyOnWriteArrayList<>();
+  private volatile Lifetime current;
+
+  Housekeeper(Library library, Recorder recorder, Path folder, SplittableRandom random) {
+    this.library = library;
+    this.recorder = recorder;
+    this.folder = folder;
+    this.random = random;
+    this.current = newLifetime();
+  }
+
+  private Lifetime newLifetime() {
+    String name = "life-" + Long.toHexString(random.nextLong());
+    return new Lifetime(
+        name,
+        DictionaryOptions.defaults().withShards(3),
+        new LocalFile(folder.resolve(name)),
+        recorder::expect);
+  }
+
+  void step() {
+    attempt(() -> current.advance(library.permacode));
+    if (current.isOver()) {
+      over.add(current);
+      current = newLifetime();
+    }
+  }
+
+  /** Each run makes a few calls through one kept dictionary. */
+  Runnable newUser(Library client, SplittableRandom own) {
+    return () -> {
+      Lifetime.User user = current.new User(client.permacode, own.nextLong());
+      for (int calls = 0; calls < 20 && attempt(user::step); calls++) {
+        Waits.sleep(own.nextInt(200));
+      }
+    };
+  }
+
+  void awaitEveryRestore() {
+    recorder.expectSoon(
+        "a dictionary is dropped and restored", () -> over.isEmpty() ? "None is." : "");
+    for (Lifetime each : over) {
+      recorder.expectSoon(
+          "a restored dictionary can be read",
+          () -> attempt(() -> each.readBack(library.permacode)) ? "" : "One can't.");
+    }
+  }
+
+  private boolean attempt(Runnable step) {
+    return recorder.attemptStep(subject, "housekeeper", step);
+  }
+}

@@ -1,0 +1,33 @@
+package dev.permacode.simulator.workload;
+
+import dev.permacode.client.Permacode;
+import dev.permacode.lifetime.Lifetime;
+import dev.permacode.simulator.cluster.Case;
+import dev.permacode.simulator.world.SimProcess;
+
+/** The operator of a {@link Lifetime}, with renames, a drop and a restore; or one of its users. */
+final class LifetimeJob extends OperatorJob {
+  private final Lifetime lifetime;
+  private final boolean isOperator;
+
+  LifetimeJob(Workload workload, Lifetime lifetime, boolean isOperator) {
+    super(workload);
+    this.lifetime = lifetime;
+    this.isOperator = isOperator;
+  }
+
+  @Override
+  boolean attempt(SimProcess process, Permacode client) {
+    Lifetime.User user = lifetime.new User(client, chance.anyLong());
+    while (!lifetime.isOver()) {
+      if (isOperator) {
+        lifetime.advance(client);
+      } else {
+        user.step();
+      }
+      process.sleep(isOperator ? chance.millis(1, 100) : chance.millis(10, 1_000));
+    }
+    cluster.coverage.reach(Case.DROPPED_AND_RESTORED);
+    return true;
+  }
+}

@@ -9,13 +9,14 @@ import dev.permacode.core.env.WorkQueue;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.values.Reading;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -33,6 +34,7 @@ public final class Assigner {
   private static final int MOST_WAITING_BYTES = 256 << 20;
   private static final int BYTES_PER_ROW = 16;
   private static final int BYTES_PER_CALL = 512;
+  private static final int SAMPLED_ROWS = 16;
 
   private record Call(Strings cells, CompletableFuture<Assigned> answer) {}
 
@@ -55,10 +57,10 @@ public final class Assigner {
     this.reading = reading;
     this.roomBytes = (int) Math.min(MOST_WAITING_BYTES, context.options().memoryBytes() / 4);
     this.room = new Permits(scheduler, roomBytes);
-    this.lookups = new Batcher<>(scheduler, this::lookUpOrFail);
-    this.sharedLoads = new Batcher<>(scheduler, this::loadOrSplit);
+    this.lookups = new Batcher<>(scheduler, 0, this::lookUpOrFail);
+    this.sharedLoads = new Batcher<>(scheduler, 0.25, this::loadOrSplit);
     this.ownLoads =
-        new Batcher<>(scheduler, calls -> loadInTurn(calls.stream().map(List::of).toList()));
+        new Batcher<>(scheduler, 0, calls -> loadInTurn(calls.stream().map(List::of).toList()));
     this.answers = new WorkQueue(scheduler, scheduler.parallelism());
   }
 
@@ -99,30 +101,56 @@ public final class Assigner {
     }
   }
 
+  /** A load looks its rows up anyway, so a few of each call's show first whether it needs one. */
   private void lookUp(List<Call> calls) {
     Snapshot latest = dictionary.latest().reading(reading);
-    Mark mark = latest.mark();
-    Strings all = new Strings();
-    BitSet invalid = new BitSet();
+    Map<Call, Strings> values = new LinkedHashMap<>();
     for (Call call : calls) {
-      int first = all.count();
-      all.addAll(latest.values(call.cells, row -> invalid.set(first + row)), 0, call.cells.count());
-    }
-    Codes found = latest.findValues(all);
-    List<Call> unanswered = new ArrayList<>();
-    int from = 0;
-    for (Call call : calls) {
-      int to = from + call.cells.count();
-      if (IntStream.range(from, to)
-          .allMatch(row -> found.has(row) || (all.isNull(row) && !invalid.get(row)))) {
-        Codes codes = new Codes(Arrays.copyOfRange(found.array(), from, to));
-        call.answer.complete(new Assigned(codes, 0, mark));
-      } else {
-        unanswered.add(call);
+      BitSet invalid = new BitSet();
+      Strings read = latest.values(call.cells, invalid::set);
+      if (invalid.isEmpty()) {
+        values.put(call, read);
       }
-      from = to;
     }
-    sharedLoads.add(unanswered);
+    if (values.values().stream().anyMatch(rows -> rows.count() > SAMPLED_ROWS)) {
+      values.keySet().retainAll(allKnown(latest, values, Assigner::sample).keySet());
+    }
+    Map<Call, Codes> known = allKnown(latest, values, rows -> rows);
+    Mark mark = latest.mark();
+    known.forEach((call, codes) -> call.answer.complete(new Assigned(codes, 0, mark)));
+    sharedLoads.add(calls.stream().filter(call -> !known.containsKey(call)).toList());
+  }
+
+  private static Strings sample(Strings rows) {
+    Strings some = new Strings();
+    for (int row = 0; row < rows.count(); row += 1 + rows.count() / SAMPLED_ROWS) {
+      some.addAll(rows, row, row + 1);
+    }
+    return some;
+  }
+
+  /** The codes of the chosen rows, for each call that has no new value among them. */
+  private static Map<Call, Codes> allKnown(
+      Snapshot latest, Map<Call, Strings> values, UnaryOperator<Strings> choice) {
+    Strings all = new Strings();
+    Map<Call, Integer> ends = new LinkedHashMap<>();
+    values.forEach(
+        (call, rows) -> {
+          Strings chosen = choice.apply(rows);
+          all.addAll(chosen, 0, chosen.count());
+          ends.put(call, all.count());
+        });
+    Codes found = latest.findValues(all);
+    Map<Call, Codes> known = new LinkedHashMap<>();
+    int from = 0;
+    for (Map.Entry<Call, Integer> end : ends.entrySet()) {
+      if (IntStream.range(from, end.getValue())
+          .allMatch(row -> found.has(row) || all.isNull(row))) {
+        known.put(end.getKey(), new Codes(Arrays.copyOfRange(found.array(), from, end.getValue())));
+      }
+      from = end.getValue();
+    }
+    return known;
   }
 
   /** Answers every call, or passes it on. Returns a failure that is not about their rows. */

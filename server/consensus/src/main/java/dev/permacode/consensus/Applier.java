@@ -21,6 +21,7 @@ final class Applier {
   private static final System.Logger LOG = System.getLogger(Applier.class.getName());
   private static final Duration LOOK_FOR_DAMAGE_EVERY = Duration.ofMillis(500);
   private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
+  private static final long WORTH_A_SNAPSHOT_BYTES = 2 << 20;
   private static final byte[] NO_RESULT = {};
 
   private final Voter voter;
@@ -228,8 +229,17 @@ final class Applier {
     return entries >= 0
         && (snapshotWanted
             || entries >= voter.setup.snapshotEveryEntries()
-            || bytesSinceSnapshot >= voter.setup.snapshotEveryBytes())
+            || bytesSinceSnapshot >= bytesBetweenSnapshots())
         && snapshotPause.passed();
+  }
+
+  /**
+   * Entries stay in memory until a snapshot, so one is taken as soon as it costs less than they
+   * did.
+   */
+  private long bytesBetweenSnapshots() {
+    return Math.min(
+        voter.setup.snapshotEveryBytes(), Math.max(WORTH_A_SNAPSHOT_BYTES, log.snapshot().bytes()));
   }
 
   private void takeSnapshot() throws IOException {

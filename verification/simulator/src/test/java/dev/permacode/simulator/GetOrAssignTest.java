@@ -66,6 +66,15 @@ class GetOrAssignTest extends ScriptedCluster {
   }
 
   @Test
+  void oneNewValueAmongManyKnownOnesGetsItsCode() {
+    assertThat(together(List.of(numbers(0, 999))).getFirst().resultNow().mark().version())
+        .isEqualTo(1);
+    var answers = together(List.of(numbers(0, 999), numbers(0, 1000)));
+    assertThat(answers.get(0).resultNow().mark().version()).isEqualTo(1);
+    assertThat(answers.get(1).resultNow().codes().get(999)).isEqualTo(1000);
+  }
+
+  @Test
   void othersRowsDiluteNoCallsInvalidOnes() {
     client.call(
         _ -> ids.alter(it -> it.withKind(ValueKind.INTEGER).withMaxInvalid(Fraction.parse("25%"))));

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -81,7 +82,9 @@ public final class Gateway extends Scenario {
     }
     report.addSpread("java", java);
     report.addSpread("flight", flight);
-    latencies.forEach((name, times) -> report.add(name + " of " + smallRows, times.figures()));
+    latencies.forEach(
+        (name, times) ->
+            report.add(String.format(Locale.ROOT, "%s of %,d", name, smallRows), times.figures()));
     return RoundTrip.CALLS.stream()
         .map(call -> call + " " + show(median(java, call) / median(flight, call)))
         .collect(joining(", ", "Flight's share of the Java client's rate: ", ""));

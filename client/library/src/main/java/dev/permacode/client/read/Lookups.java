@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Encodes and decodes batches: each distinct key is asked about once, in one request a node. */
 public final class Lookups {
@@ -87,7 +86,7 @@ public final class Lookups {
   }
 
   private static Strings withoutNulls(Strings values, int from, int to) {
-    if (to - from == values.count() && IntStream.range(from, to).noneMatch(values::isNull)) {
+    if (to - from == values.count() && values.nullCount() == 0) {
       return values;
     }
     Strings strings = new Strings(to - from, values.start(to) - values.start(from));

@@ -18,11 +18,13 @@ import dev.permacode.gateway.service.Turns;
 import dev.permacode.web.Route;
 import dev.permacode.web.WebRequest;
 import dev.permacode.web.WebResponse;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Load, encode and decode of a few rows, each in one request and one answer. */
@@ -51,8 +53,7 @@ public final class JsonCalls {
         route("decode", Role.READ, (fields, _) -> decode(fields)).behind(turns));
   }
 
-  private Route route(
-      String op, Role role, BiFunction<Fields, WebRequest, Map<String, Object>> call) {
+  private Route route(String op, Role role, BiFunction<Fields, WebRequest, WebResponse> call) {
     return Route.post(
         "/v1/" + op,
         role,
@@ -61,38 +62,43 @@ public final class JsonCalls {
             meter.measure(
                 "json_" + op,
                 () ->
-                    line(
-                        call.apply(
-                            new Fields(request.body()).within(request.limits(), op), request))));
+                    call.apply(new Fields(request.body()).within(request.limits(), op), request)));
   }
 
-  private static WebResponse line(Map<String, Object> answer) {
-    byte[] json = JsonMapper.shared().writeValueAsBytes(answer);
-    byte[] line = Arrays.copyOf(json, json.length + 1);
-    line[json.length] = '\n';
-    return WebResponse.json(line);
+  private static WebResponse line(Map<String, Object> report, Consumer<JsonGenerator> rows) {
+    ByteArrayBuilder bytes = new ByteArrayBuilder();
+    try (JsonGenerator answer = JsonMapper.shared().createGenerator(bytes)) {
+      answer.writeStartObject();
+      report.forEach(answer::writePOJOProperty);
+      rows.accept(answer);
+      answer.writeEndObject().writeRaw('\n');
+    }
+    return WebResponse.json(bytes.toByteArray());
   }
 
-  private Map<String, Object> load(Fields fields) {
-    Strings values = JsonRows.values(fields.requiredArray("values"), fields.binary());
+  private static Strings values(Fields fields) {
+    return fields.requiredArray("values", array -> JsonRows.values(array, fields.binary()));
+  }
+
+  private WebResponse load(Fields fields) {
+    Strings values = values(fields);
     Request.Load request = fields.whole(Request.Load::of);
     Loaded loaded = dictionaries.named(request.dictionary()).load(request.options(), values);
-    Map<String, Object> answer = dictionaries.report(request, loaded.result());
-    answer.put("codes", JsonRows.of(loaded.codes()));
-    return answer;
+    return line(
+        dictionaries.report(request, loaded.result()),
+        answer -> JsonRows.write(loaded.codes(), answer));
   }
 
-  private Map<String, Object> getOrAssign(Fields fields, WebRequest call) {
-    Strings values = JsonRows.values(fields.requiredArray("values"), fields.binary());
+  private WebResponse getOrAssign(Fields fields, WebRequest call) {
+    Strings values = values(fields);
     Request.Assign request = fields.whole(Request.Assign::of);
     Assigned assigned = assigners.getOrAssign(call.caller(), request, values, call.pass());
-    Map<String, Object> answer = dictionaries.report(request, assigned);
-    answer.put("codes", JsonRows.of(assigned.codes()));
-    return answer;
+    return line(
+        dictionaries.report(request, assigned), answer -> JsonRows.write(assigned.codes(), answer));
   }
 
-  private Map<String, Object> encode(Fields fields) {
-    Strings values = JsonRows.values(fields.requiredArray("values"), fields.binary());
+  private WebResponse encode(Fields fields) {
+    Strings values = values(fields);
     Request.Encode request = fields.whole(Request.Encode::of);
     Snapshot snapshot = dictionaries.at(request);
     LongAdder invalid = new LongAdder();
@@ -100,21 +106,21 @@ public final class JsonCalls {
         request.missesAreNull()
             ? snapshot.find(snapshot.values(values, _ -> invalid.increment()))
             : snapshot.encode(values, Rules.places(0), Rules.MISSING_ADVICE);
-    Map<String, Object> answer = dictionaries.report(request, snapshot, invalid.sum());
-    answer.put("codes", JsonRows.of(codes));
-    return answer;
+    return line(
+        dictionaries.report(request, snapshot, invalid.sum()),
+        answer -> JsonRows.write(codes, answer));
   }
 
-  private Map<String, Object> decode(Fields fields) {
-    Codes codes = JsonRows.codes(fields.requiredArray("codes"));
+  private WebResponse decode(Fields fields) {
+    Codes codes = fields.requiredArray("codes", JsonRows::codes);
     Request.Decode request = fields.whole(Request.Decode::of);
     Snapshot snapshot = dictionaries.at(request.pin());
     request.pin().mark().ifPresent(mark -> mark.checkVouchesFor(codes, "the request", TO_VOUCH));
     Strings values =
         snapshot.decodeWithin(codes, MOST_DECODED_BYTES).orElseThrow(JsonCalls::tooLong);
-    Map<String, Object> answer = dictionaries.report(request.pin(), snapshot);
-    answer.put("values", JsonRows.of(values, request.binary()));
-    return answer;
+    return line(
+        dictionaries.report(request.pin(), snapshot),
+        answer -> JsonRows.write(values, request.binary(), answer));
   }
 
   private static PermacodeException tooLong() {

@@ -6,34 +6,42 @@ import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Decimals;
 import dev.permacode.gateway.service.Rules;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Base64;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.JsonNodeFactory;
+import java.util.stream.LongStream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
-/** Values and codes as JSON arrays. No number passes through a double. */
+/** Values and codes as JSON arrays. No number passes through a double, and no row is an object. */
 final class JsonRows {
   private JsonRows() {}
 
-  static Strings values(JsonNode array, boolean binary) {
+  static Strings values(JsonParser array, boolean binary) {
     Strings values = new Strings();
     try {
-      array.forEach(value -> add(value, binary, values));
+      while (array.nextToken() != JsonToken.END_ARRAY) {
+        add(array, binary, values);
+      }
     } catch (PermacodeException e) {
       throw Rules.atIndex(values.count(), e);
     }
     return values;
   }
 
-  private static void add(JsonNode value, boolean binary, Strings values) {
-    if (value.isNull()) {
+  private static boolean isTextOrWhole(JsonParser value) {
+    return value.hasToken(JsonToken.VALUE_STRING) || value.hasToken(JsonToken.VALUE_NUMBER_INT);
+  }
+
+  private static void add(JsonParser value, boolean binary, Strings values) {
+    if (value.hasToken(JsonToken.VALUE_NULL)) {
       values.addNull();
     } else if (binary) {
       byte[] bytes = fromBase64(value);
       values.add(bytes, 0, bytes.length);
-    } else if (value.isString() || value.isIntegralNumber()) {
-      values.add(value.asString());
+    } else if (value.hasToken(JsonToken.VALUE_STRING)) {
+      addText(value, values);
+    } else if (value.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      values.add(value.getNumberValue().toString());
     } else {
       throw PermacodeException.invalid(
           "A value must be a string, a whole number or null. A floating-point number may have lost"
@@ -41,52 +49,84 @@ final class JsonRows {
     }
   }
 
-  private static byte[] fromBase64(JsonNode value) {
+  private static void addText(JsonParser value, Strings values) {
+    char[] text = value.getStringCharacters();
+    int from = value.getStringOffset();
+    int length = value.getStringLength();
+    int bits = 0;
+    for (int i = 0; i < length; i++) {
+      bits |= text[from + i];
+    }
+    if (bits > Byte.MAX_VALUE) {
+      values.add(value.getString());
+      return;
+    }
+    int start = values.append(length);
+    byte[] ascii = values.bytes();
+    for (int i = 0; i < length; i++) {
+      ascii[start + i] = (byte) text[from + i];
+    }
+  }
+
+  private static byte[] fromBase64(JsonParser value) {
     try {
-      return Base64.getDecoder()
-          .decode(value.stringValueOpt().orElseThrow(IllegalArgumentException::new));
+      if (!value.hasToken(JsonToken.VALUE_STRING)) {
+        throw new IllegalArgumentException();
+      }
+      return Base64.getDecoder().decode(value.getString());
     } catch (IllegalArgumentException e) {
       throw PermacodeException.invalid("With \"binary\", a value must be Base64 or null.");
     }
   }
 
   /** A code may be in quotes, as a language without 64-bit integers would keep it. */
-  static Codes codes(JsonNode array) {
-    long[] codes = new long[array.size()];
-    for (int row = 0; row < codes.length; row++) {
-      JsonNode code = array.get(row);
-      if (code.isInt() || code.isLong()) {
-        codes[row] = Rules.code(row, code.longValue());
-      } else if (code.isString() || code.isIntegralNumber()) {
-        byte[] digits = code.asString().getBytes(StandardCharsets.UTF_8);
-        codes[row] = Rules.code(row, Decimals.parseCode(digits, 0, digits.length));
-      } else if (!code.isNull()) {
-        throw Rules.notACode(row);
+  static Codes codes(JsonParser array) {
+    LongStream.Builder codes = LongStream.builder();
+    for (int row = 0; array.nextToken() != JsonToken.END_ARRAY; row++) {
+      codes.add(code(array, row));
+    }
+    return new Codes(codes.build().toArray());
+  }
+
+  private static long code(JsonParser code, int row) {
+    if (code.hasToken(JsonToken.VALUE_NUMBER_INT)
+        && code.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+      return Rules.code(row, code.getLongValue());
+    } else if (isTextOrWhole(code)) {
+      byte[] digits = code.getString().getBytes(StandardCharsets.UTF_8);
+      return Rules.code(row, Decimals.parseCode(digits, 0, digits.length));
+    } else if (code.hasToken(JsonToken.VALUE_NULL)) {
+      return Codes.NONE;
+    }
+    throw Rules.notACode(row);
+  }
+
+  static void write(Codes codes, JsonGenerator answer) {
+    answer.writeArrayPropertyStart("codes");
+    for (int row = 0; row < codes.count(); row++) {
+      if (codes.has(row)) {
+        answer.writeNumber(codes.get(row));
+      } else {
+        answer.writeNull();
       }
     }
-    return new Codes(codes);
+    answer.writeEndArray();
   }
 
-  static ArrayNode of(Codes codes) {
-    ArrayNode array = JsonNodeFactory.instance.arrayNode(codes.count());
-    for (int row = 0; row < codes.count(); row++) {
-      array.add(codes.has(row) ? Long.valueOf(codes.get(row)) : null);
-    }
-    return array;
-  }
-
-  static ArrayNode of(Strings values, boolean binary) {
+  static void write(Strings values, boolean binary, JsonGenerator answer) {
     if (!binary) {
       Rules.checkText(0, values);
     }
-    ArrayNode array = JsonNodeFactory.instance.arrayNode(values.count());
+    answer.writeArrayPropertyStart("values");
     for (int row = 0; row < values.count(); row++) {
-      if (binary && !values.isNull(row)) {
-        array.add(Arrays.copyOfRange(values.bytes(), values.start(row), values.start(row + 1)));
+      if (values.isNull(row)) {
+        answer.writeNull();
+      } else if (binary) {
+        answer.writeBinary(values.bytes(), values.start(row), values.length(row));
       } else {
-        array.add(values.text(row));
+        answer.writeUTF8String(values.bytes(), values.start(row), values.length(row));
       }
     }
-    return array;
+    answer.writeEndArray();
   }
 }

@@ -10,23 +10,29 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A request's JSON object. Nothing is coerced, and a field that is null counts as left out. */
 public final class Fields {
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder(
-              JsonFactory.builder()
-                  .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
-                  .build())
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .build();
+  private static final ObjectReader ONE_VALUE =
+      JsonMapper.shared().reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-  private final JsonNode object;
+  private final byte[] json;
+
+  /** Its arrays are left empty, since a tree of rows costs more than looking them up does. */
+  private final ObjectNode object = JsonNodeFactory.instance.objectNode();
+
   private final Set<String> asked = new LinkedHashSet<>();
 
   public Fields(byte[] json) {
@@ -35,22 +41,61 @@ public final class Fields {
       throw PermacodeException.invalid(
           "The request is not UTF-8. Send other bytes as Base64, with \"binary\": true.");
     }
-    try {
-      object = MAPPER.readTree(json);
+    this.json = json;
+    try (JsonParser parser = open()) {
+      for (String name; (name = parser.nextName()) != null; ) {
+        if (parser.nextToken() == JsonToken.START_ARRAY) {
+          object.putArray(name);
+          parser.skipChildren();
+        } else {
+          object.set(name, ONE_VALUE.readTree(parser));
+        }
+      }
+      if (parser.nextToken() != null) {
+        throw PermacodeException.invalid("The request is not JSON: more follows its object.");
+      }
     } catch (JacksonException e) {
-      throw PermacodeException.invalid("The request is not JSON: " + e.getOriginalMessage());
+      throw notJson(e);
     }
-    if (!object.isObject()) {
+  }
+
+  /** From a factory of its own, since one keeps every field's name that its parsers have seen. */
+  private JsonParser open() {
+    JsonParser parser =
+        JsonFactory.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .disable(TokenStreamFactory.Feature.INTERN_PROPERTY_NAMES)
+            .build()
+            .createParser(ObjectReadContext.empty(), json);
+    if (parser.nextToken() != JsonToken.START_OBJECT) {
       throw PermacodeException.invalid("The request must be a JSON object.");
     }
+    return parser;
   }
 
   public String requiredText(String name) {
     return text(name).orElseThrow(() -> absent(name));
   }
 
-  public JsonNode requiredArray(String name) {
-    return field(name, JsonNode::isArray, "an array").orElseThrow(() -> absent(name));
+  /** Gives the reader a parser that is at the array's start. */
+  public <T> T requiredArray(String name, Function<JsonParser, T> reader) {
+    if (field(name, JsonNode::isArray, "an array").isEmpty()) {
+      throw absent(name);
+    }
+    try (JsonParser parser = open()) {
+      while (!name.equals(parser.nextName())) {
+        parser.nextToken();
+        parser.skipChildren();
+      }
+      parser.nextToken();
+      return reader.apply(parser);
+    } catch (JacksonException e) {
+      throw notJson(e);
+    }
+  }
+
+  private static PermacodeException notJson(JacksonException why) {
+    return PermacodeException.invalid("The request is not JSON: " + why.getOriginalMessage());
   }
 
   Optional<String> text(String name) {

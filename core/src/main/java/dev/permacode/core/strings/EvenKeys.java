@@ -49,6 +49,13 @@ record EvenKeys(Shapes table, byte[] block, int start, int count) {
     }
   }
 
+  byte[] toBlock() {
+    byte[] whole = Packer.emptyUniform(table, 0, count);
+    int length = count * shape().packedLength;
+    System.arraycopy(block, start, whole, whole.length - PackedBlock.PADDING - length, length);
+    return whole;
+  }
+
   /** A block of the strings {@code chosen[from]} to {@code chosen[to - 1]}. */
   byte[] select(int[] chosen, int from, int to) {
     byte[] selected = Packer.emptyUniform(table, 0, to - from);

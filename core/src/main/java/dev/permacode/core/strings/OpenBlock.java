@@ -3,6 +3,7 @@ package dev.permacode.core.strings;
 import dev.permacode.core.Bytes;
 import dev.permacode.core.Digests;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +41,21 @@ public final class OpenBlock {
     return new OpenBlock(new byte[0], null, null, strings);
   }
 
+  static OpenBlock of(EvenKeys keys) {
+    return new OpenBlock(new byte[0], keys, null, new Strings());
+  }
+
   /** It clears both lists, and uses them for as long as it is used. */
   public static OpenBlock of(byte[] block, Strings forKeys, Strings forStrings) {
     forStrings.clear();
     EvenKeys even = PackedBlock.evenKeysOf(block);
     Keys keys = even == null ? PackedBlock.unpack(block, forKeys, forStrings) : null;
     return new OpenBlock(block, even, keys, forStrings);
+  }
+
+  /** The same strings in less memory, but nothing may be selected from them. */
+  public OpenBlock withoutKeys() {
+    return even != null ? this : of(plain);
   }
 
   public int count() {
@@ -67,11 +77,29 @@ public final class OpenBlock {
 
   /** Adds all of the strings to a list. */
   public void unpack(Strings into) {
+    unpack(0, count(), into);
+  }
+
+  void unpack(int from, int to, Strings into) {
     if (even != null) {
-      even.unpack(0, even.count(), into);
+      even.unpack(from, to, into);
     } else {
-      into.addAll(plain, 0, plain.count());
+      into.addAll(plain, from, to);
     }
+  }
+
+  @Nullable EvenKeys even() {
+    return even;
+  }
+
+  /** All of its strings as one block, if they fit and need no packing for that. */
+  public Optional<byte[]> packed() {
+    return Optional.ofNullable(even)
+        .filter(
+            it ->
+                it.count() <= PackedBlock.MAX_COUNT
+                    && it.count() * it.shape().length <= PackedBlock.TARGET_BYTES)
+        .map(EvenKeys::toBlock);
   }
 
   /** Makes one string the only one of a list, and returns that. */
@@ -130,7 +158,8 @@ public final class OpenBlock {
     if (even != null) {
       int length = even.shape().length;
       int taken = Math.min(limit - from, (maxBytes - 1) / Math.max(1, length) + 1);
-      byte[] selected = taken == count() ? block : even.select(chosen, from, from + taken);
+      byte[] selected =
+          taken == count() && block.length > 0 ? block : even.select(chosen, from, from + taken);
       return new Selection(selected, from + taken, taken * length, true);
     }
     Packer packer = new Packer(Objects.requireNonNull(keys), chosen, from, limit, maxBytes);

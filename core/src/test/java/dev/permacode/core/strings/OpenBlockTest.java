@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,33 @@ class OpenBlockTest {
         assertThat(some.plainBytes()).isEqualTo(strings.totalBytes());
       }
       assertThat(selected).isEqualTo(IntStream.of(chosen).mapToObj(values::get).toList());
+    }
+  }
+
+  @Test
+  void aUnionHasEachStringOnceInSegmentOrderWhateverTheShapes() {
+    KeyedHash hash = new KeyedHash(1, 12);
+    BlockUnion union = new BlockUnion(1);
+    for (String prefixes : List.of("a", "aa", "aab", "aba")) {
+      union.clear();
+      List<String> added = new ArrayList<>();
+      for (String prefix : prefixes.split("", prefixes.length())) {
+        OpenBlock block = open(numbered(prefix));
+        int from = added.size() / 2;
+        union.add(block, block.hashes(hash), from, from + 3000);
+        added.addAll(numbered(prefix).subList(from, from + 3000));
+      }
+      BlockUnion.Distinct distinct = union.distinct();
+      Strings sorted = new Strings();
+      distinct.strings().unpack(sorted);
+      long[] hashes = distinct.hashes();
+      assertThat(hashes).isEqualTo(hash.ofAll(sorted));
+      assertThat(IntStream.range(1, hashes.length))
+          .allMatch(i -> KeyedHash.compare(hashes[i - 1], sorted, i - 1, hashes[i], sorted, i) < 0);
+      assertThat(IntStream.range(0, added.size()).mapToObj(i -> sorted.text(distinct.ranks()[i])))
+          .isEqualTo(added);
+      assertThat(distinct.strings().packed().map(it -> Samples.toList(PackedBlock.unpack(it))))
+          .isEqualTo(Optional.of(Samples.toList(sorted)).filter(it -> !prefixes.contains("b")));
     }
   }
 

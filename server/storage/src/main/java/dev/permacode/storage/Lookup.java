@@ -24,6 +24,15 @@ final class Lookup {
   /** Strings that are no further apart than this are asked for as one range. */
   private static final int NEAR_RANKS = 32;
 
+  /** That distance is judged over so many strings, if they have it on average. */
+  private static final int NEIGHBOURS = 8;
+
+  /** So many keys' pages are pulled into the processor's cache together. */
+  private static final int KEYS_IN_A_STEP = 64;
+
+  /** The processor sees longer ranges coming by itself. */
+  private static final int LONGEST_PREFETCHED = 3 * Pages.STORED_BYTES;
+
   /** The wanted {@code from} to {@code to}, which are at least one, and where to look for them. */
   record Probe(Ranks ranks, Run run, int from, int to) {}
 
@@ -48,6 +57,8 @@ final class Lookup {
 
   private final Pairs matches = new Pairs();
   private final List<Group> groups = new ArrayList<>();
+  private int fetched;
+  private int prefetched;
 
   Lookup(PackHoldings holdings, KeyedHash hash, Run.Copy copy, HeldPages held) {
     this.shards = holdings.spec().shards();
@@ -73,13 +84,23 @@ final class Lookup {
 
   /** Adds a match for each entry that has a key's fingerprint. */
   void probe(List<Probe> probes) {
-    for (Probe probe : probes) {
+    int[] ends = new int[probes.size()];
+    for (int i = 0; i < ends.length; i++) {
+      Probe probe = probes.get(i);
       index.want(probe.run, wanted, probe.from, probe.to, ranges);
+      ends[i] = ranges.count();
     }
-    cache.fetch(ranges, Priority.LOAD);
-    for (Probe probe : probes) {
+    fetch();
+    for (int i = 0; i < probes.size(); i++) {
+      Probe probe = probes.get(i);
       int before = matches.count();
-      index.probe(probe.run, wanted, probe.from, probe.to, matches);
+      // A probe has one range for all of its keys, or about one for each.
+      int first = i == 0 ? 0 : ends[i - 1];
+      int step = ends[i] - first > 1 ? KEYS_IN_A_STEP : probe.to - probe.from;
+      for (int from = probe.from; from < probe.to; from += step) {
+        prefetchThrough(Math.min(ends[i], first + from + step - probe.from));
+        index.probe(probe.run, wanted, from, Math.min(probe.to, from + step), matches);
+      }
       if (matches.count() > before) {
         matches.sortFrom(before);
         groups.add(new Group(probe.ranks, probe.run, before, matches.count()));
@@ -102,6 +123,20 @@ final class Lookup {
     wanted.sortFrom(first);
   }
 
+  private void fetch() {
+    fetched = ranges.count();
+    prefetched = 0;
+    cache.fetch(ranges, Priority.LOAD);
+  }
+
+  private void prefetchThrough(int range) {
+    if (range > prefetched) {
+      int end = Math.min(fetched, Math.max(range, prefetched + KEYS_IN_A_STEP));
+      ranges.prefetch(prefetched, end, LONGEST_PREFETCHED);
+      prefetched = end;
+    }
+  }
+
   int matchCount() {
     return matches.count();
   }
@@ -118,7 +153,7 @@ final class Lookup {
         wantCells(group, hashes);
       }
     }
-    cache.fetch(ranges, Priority.LOAD);
+    fetch();
     for (Group group : groups) {
       if (group.run.isExact()) {
         compareRanks(group, strings, outcome);
@@ -132,6 +167,11 @@ final class Lookup {
     for (int match = group.from; match < group.to; ) {
       long from = rankOf(group, match);
       long last = from;
+      while (match + NEIGHBOURS <= group.to
+          && rankOf(group, match + NEIGHBOURS - 1) - last <= NEIGHBOURS * NEAR_RANKS) {
+        match += NEIGHBOURS;
+        last = rankOf(group, match - 1);
+      }
       for (; match < group.to && rankOf(group, match) - last <= NEAR_RANKS; match++) {
         last = rankOf(group, match);
       }
@@ -146,9 +186,11 @@ final class Lookup {
       end--;
     }
     for (int from = group.from; from < end; ) {
+      int to = Math.min(end, from + KEYS_IN_A_STEP);
+      prefetchThrough((int) ((long) fetched * to / matches.count()));
       from =
           stored.compare(
-              group.ranks, group.run.firstRank(), matches.array(), from, end, strings, outcome);
+              group.ranks, group.run.firstRank(), matches.array(), from, to, strings, outcome);
     }
   }
 

@@ -3,13 +3,17 @@ package dev.permacode.storage;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.KeyedHash;
-import dev.permacode.core.strings.Strings;
+import dev.permacode.core.strings.OpenBlock;
+import java.util.Optional;
 
 /**
  * Stages one shard's candidates, which come distinct and in segment order. Other replicas copy the
  * segment as it is, so it is read back and checked first (R4).
  */
 public final class SegmentWriter {
+  /** Fewer strings are packed again with their neighbours, to share a block's header. */
+  public static final int LEAST_OWN_BLOCK = 1024;
+
   /** Smaller segments share their runs. */
   private static final int LEAST_DRAFTED = 1 << 10;
 
@@ -32,14 +36,14 @@ public final class SegmentWriter {
     this.slab = new SlabWriter(pack, shard);
   }
 
-  /** Adds the first {@code count} chosen strings, and returns the first one's ordinal. */
-  public int addChosen(Strings strings, long[] hashes, int[] chosen, int count) {
+  /** Adds strings that have these hashes, and returns the first one's ordinal. */
+  public int add(OpenBlock strings, long[] hashes) {
     int first = slab.count();
-    for (int i = 0; i < count; i++) {
-      int index = chosen[i];
-      slab.add(strings, index);
-      digest += hash.digestTerm(strings, index, hashes[index]);
+    for (int i = 0; i < hashes.length; i++) {
+      digest += strings.digestTerm(hash, i, hashes[i]);
     }
+    Optional<byte[]> packed = hashes.length < LEAST_OWN_BLOCK ? Optional.empty() : strings.packed();
+    packed.ifPresentOrElse(block -> slab.addBlock(block, hashes.length), () -> slab.add(strings));
     return first;
   }
 

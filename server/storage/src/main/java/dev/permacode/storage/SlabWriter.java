@@ -1,6 +1,7 @@
 package dev.permacode.storage;
 
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
@@ -44,6 +45,17 @@ final class SlabWriter {
 
   void add(Strings strings, int index) {
     unwritten.add(strings, index);
+    flushIfFull();
+  }
+
+  void add(OpenBlock strings) {
+    for (int i = 0; i < strings.count(); i++) {
+      strings.unpack(i, unwritten);
+      flushIfFull();
+    }
+  }
+
+  private void flushIfFull() {
     if (PackedBlock.isFull(unwritten)) {
       flushStrings();
     }

@@ -124,8 +124,7 @@ class FlippedBitTest {
   private StagedSegment build(PackWriter pack, List<String> values) {
     Strings strings = Reference.toStrings(reference.byShard(values).getFirst());
     SegmentWriter writer = new SegmentWriter(pack, 0);
-    int[] all = IntStream.range(0, strings.count()).toArray();
-    writer.addChosen(strings, spec.hash().ofAll(strings), all, all.length);
+    writer.add(OpenBlock.of(strings), spec.hash().ofAll(strings));
     return writer.finish(reference.begin(List.of()).id(), new Finder.Checked(0, 0));
   }
 

@@ -182,7 +182,7 @@ final class ShardBenchmark {
     StagingId id = new StagingId(head.version(), 1);
     try (StagingFile file = holdings.newStagingFile(id)) {
       SegmentWriter writer = file.newSegment(0);
-      writer.addChosen(batch.strings, batch.hashes, IntStream.range(0, count).toArray(), count);
+      writer.add(OpenBlock.of(batch.strings), batch.hashes);
       StagedSegment staged = file.finish(writer, new Finder.Checked(parent.size(), parent.size()));
       file.seal();
       file.publish(List.of(staged));

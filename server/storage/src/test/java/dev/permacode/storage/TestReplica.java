@@ -66,10 +66,9 @@ final class TestReplica {
           Strings strings = Reference.toStrings(load.candidates().get(holding.shard()));
           long[] hashes = spec.hash().ofAll(strings);
           SegmentWriter writer = new SegmentWriter(pack, holding.shard());
-          int[] all = IntStream.range(0, hashes.length).toArray();
-          writer.addChosen(strings, hashes, all, all.length);
+          writer.add(OpenBlock.of(strings), hashes);
           Finder.Found found = server.findNew(holding.shard(), load.base(), strings);
-          assertThat(found.missCount).isEqualTo(all.length);
+          assertThat(found.missCount).isEqualTo(hashes.length);
           segments.add(writer.finish(load.id(), found.checked));
         }
       }

@@ -3,7 +3,7 @@ package dev.permacode.server.replica;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.NodeRequest;
-import dev.permacode.core.strings.Deduplicator;
+import dev.permacode.core.strings.BlockUnion;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.PackedCodes;
@@ -29,7 +29,7 @@ final class GroupSearch {
   private final DictionarySpec spec;
   private final KeyedHash hash;
   private final Finder finder;
-  private final Deduplicator deduplicator = new Deduplicator();
+  private final BlockUnion all;
   private final Strings strings = new Strings();
   private final Strings keyBuffer = new Strings();
 
@@ -39,12 +39,13 @@ final class GroupSearch {
     this.proof = proof;
     this.spec = shards.spec;
     this.hash = hash;
+    this.all = new BlockUnion(spec.shards());
     this.finder = holdings.newFinder();
   }
 
   /** A piece that is at fault fails alone. */
   void answer(List<Waiting> group) {
-    Strings all = new Strings(0, 0);
+    all.clear();
     List<Opened> together = new ArrayList<>();
     // One run's pieces seldom share a string or a page, so only small ones gain by merging.
     boolean oneRun = group.stream().allMatch(offer -> offer.run() == group.getFirst().run());
@@ -59,7 +60,7 @@ final class GroupSearch {
         if (alone || piece.strings.hasLabels()) {
           finish(piece, search(offer.target(), piece.strings, piece.hashes));
         } else {
-          piece.strings.unpack(all);
+          all.add(piece.strings, piece.hashes, 0, piece.hashes.length);
           together.add(piece);
         }
       } catch (PermacodeException failure) {
@@ -67,7 +68,7 @@ final class GroupSearch {
       }
     }
     if (!together.isEmpty()) {
-      searchTogether(together, all);
+      searchTogether(together);
     }
   }
 
@@ -83,24 +84,14 @@ final class GroupSearch {
     return new Opened(offer, block, hashes, from);
   }
 
-  private void searchTogether(List<Opened> pieces, Strings all) {
-    long[] hashes = new long[all.count()];
-    pieces.forEach(it -> System.arraycopy(it.hashes, 0, hashes, it.from, it.hashes.length));
-    int[] places = new int[hashes.length];
-    Arrays.setAll(places, i -> (int) KeyedHash.placeInRange(hashes[i], spec.shards()));
-    int count =
-        deduplicator.run(
-            all, places, (a, b) -> KeyedHash.compare(hashes[a], all, a, hashes[b], all, b));
-    int[] chosen = deduplicator.distinct();
-    long[] distinctHashes = new long[count];
-    Arrays.setAll(distinctHashes, i -> hashes[chosen[i]]);
-    strings.clear();
-    strings.addChosen(all, chosen, 0, count);
+  private void searchTogether(List<Opened> pieces) {
+    BlockUnion.Distinct distinct = all.distinct();
     Finder.Found found =
-        search(pieces.getFirst().offer.target(), OpenBlock.of(strings), distinctHashes);
+        search(pieces.getFirst().offer.target(), distinct.strings(), distinct.hashes());
+
     for (Opened piece : pieces) {
       int end = piece.from + piece.hashes.length;
-      finish(piece, found.select(Arrays.copyOfRange(deduplicator.ranks(), piece.from, end)));
+      finish(piece, found.select(Arrays.copyOfRange(distinct.ranks(), piece.from, end)));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.StagingId;
+import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Finder;
 import dev.permacode.storage.Holdings;
@@ -110,7 +111,7 @@ class CheckLogTest {
         StagingFile staging = holdings.newStagingFile(new StagingId(1, 1))) {
       Strings apple = Strings.of(List.of("apple"));
       SegmentWriter writer = staging.newSegment(0);
-      writer.addChosen(apple, SPEC.hash().ofAll(apple), new int[] {0}, 1);
+      writer.add(OpenBlock.of(apple), SPEC.hash().ofAll(apple));
       StagedSegment segment = staging.finish(writer, new Finder.Checked(0, 0));
       staging.seal();
       staging.publish(List.of(segment));

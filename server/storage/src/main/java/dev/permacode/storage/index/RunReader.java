@@ -42,8 +42,8 @@ public final class RunReader {
     this.copy = copy;
   }
 
-  /** Adds the pages that {@link #probe} will read. Returns whether they are scattered. */
-  public boolean want(Run run, Pairs wanted, int from, int to, Ranges ranges) {
+  /** Adds the pages that {@link #probe} will read. */
+  public void want(Run run, Pairs wanted, int from, int to, Ranges ranges) {
     long lowest = Pairs.first(wanted.get(from));
     long highest = Pairs.first(wanted.get(to - 1));
     Outline outline = run.outline(copy);
@@ -52,7 +52,7 @@ public final class RunReader {
             < (long) DENSE_PAGES * (to - from - 1)) {
       int first = outline.pageOf(lowest);
       run.want(ranges, first, outline.pageOf(highest) + 1 - first);
-      return false;
+      return;
     }
     for (int i = from; i < to; i++) {
       int number = outline.pageOf(Pairs.first(wanted.get(i)));
@@ -60,7 +60,6 @@ public final class RunReader {
         run.want(ranges, number, 1);
       }
     }
-    return true;
   }
 
   /** Adds a pair of value and key for each entry that has one of the fingerprints. */

@@ -169,3 +169,49 @@ entries and the snapshot's content unchanged, then replaces `voters`, and then d
 Up to 0.4.0 a manifest had format 1 and no revision, lay in `DIR`, and named the files below that too. The first release's has no field of the second table, so its files are known by their sizes, and its codes are in era 0.
 One with `replaced_by` or `removed_by` is a tombstone, and `withdrawn` and `withdrawn_empty` name the files that it lost; with `version` 0 it vouches for no part. `standing` has the `name`, which is the id if one was given, and the `manner`, with its `options`.
 An unfinished run left `.permacode-RUN.claim`, with its `job`, the `files` that it writes and `removes`, and whether it `failed`. If it `sought` PATHs and was `passed_over`, it counts only once an `absent` one holds something.
+
+Format 2 kept only a kind of value, in `StoredSpec`. It reads as the rule of every version, with bytes as a kind that was never given, and no string surveyed. Formats 1 and 2 have no `checkedCount` and no `seal`.
+
+## Commands
+
+| Command | Condition | Effect |
+|---|---|---|
+| `Found` | the cluster has no id | gives it one, and its first format level |
+| `Upgrade` | the level is higher | raises the format level |
+| `Admit` | the members with that id or address are those of its `premise`, if it has one | puts a node at an address; node -1 takes the id of the member there, or else a new one |
+| `Drain` | | marks a member as leaving |
+| `Create` | the name and id are free; with `unlessDraining`, no holder is draining | adds a dictionary, with its first rule for values |
+| `Rename` | the name is free, and the dictionary has had just `renames` | renames it |
+| `Drop` | | removes a dictionary, and gives up its lost versions up to the code `highestLost` |
+| `BeginRestore`, `AddVersions`, `FinishRestore` | each record follows the head | add a dictionary that can't be used yet; add its versions; open it, with loads held |
+| `NoteBackup` | | records a dictionary's last backup |
+| `Witness` | | adopts the witness of this identity, or with 0 none |
+| `ListWorker`, `UnlistWorker` | | change the list of workers |
+| `SetRule` | the rule is at `revision`, and the head is `checked` if that is given | takes the rule to revision `next`, and if `numbered` adds one to its `number`. A rule with another id holds for the versions after the head, and closes the dictionary's attempts |
+| `Survey` | `version` is in this history | adds spellings. If `from` is at most `surveyed`, that rises to the version's count of strings |
+| `Alter`, of format 2 | the head is `checked` | gives all versions a rule with that kind, and closes the dictionary's attempts |
+| `Begin` | the load id is neither open nor committed | opens attempt `lastAttempt + 1` |
+| `Abort` | | closes the attempt |
+| `Commit` | the attempt is open, the head is the parent, the epoch is `epoch`, the rule has the id in `values`, and the dictionary is not closed | closes the attempt, and appends a `VersionRecord` in `era` for the shards that gained strings. If its values were `spelled`, it is also a `Survey` of them |
+| `Place` | the topology is at `revision`, and the head is the one proved if any holder changes | replaces a layout |
+| `HoldLoads` | any `plan` is for the head | closes the dictionary's attempts, and lets none open but the plan's, until a `Resume` that `endsHold`. That one commits only with the plan's parent, count and digest |
+| `Erase` | `at` is in this history, the dictionary is not closed, and no version has just these `places` | appends a version with them, whose `rebase` is their digest |
+| `Halt` | | closes every dictionary |
+| `Close` | the dictionary has not been resumed after `highestCode` | closes it |
+| `RuleLost` | the rule's `number` is above that of the closure's `lostRule`; or with none, at least that of the dictionary's rule, from which it differs | closes the dictionary, with that `lostRule` |
+| `Resume` | `after` is at least the closure's `highestCode`, and unless `oldRule`, the rule has the `options` of any `lostRule`; or, for an open dictionary, it has not been resumed after that | opens it with a version that retires the codes up to `after`, closes its attempts, moves attempt ids and the revision far ahead, and the rule's `number` past the `lostRule`'s. Its `at` becomes the snapshot's `lastResumeAt` |
+
+A release that finds spellings differently raises `Spelling.SCAN_EDITION`, and the next load then reads the strings again.
+
+## Adding a stored cluster
+
+Each `cli/src/test/stored/format-*` is three stopped nodes. It has merged and staged slabs, rebases with drops,
+colliding hashes, codes above 2^32, a snapshot and a log tail; a table with codes from both dictionaries, and its bitmaps; and
+`answers.json`, whose codes come from the tests' model. From format 2 on, there are also altered dictionaries with retired codes.
+`format-3-0.4.0` adds `outputs/jobs`: finished, restated, appended, partitioned, shared and unfinished folders, with their inputs.
+`StoredClusterTest` copies every `format-*` there, starts it on free ports, reads
+each version both ways, verifies every replica, and loads more. Never change one. To add one, with ports 64210 to 64212 free:
+
+```sh
+./mvnw -pl cli -am package -Dtest=MakeStoredCluster -Dsurefire.failIfNoSpecifiedTests=false -Dformat=4
+```

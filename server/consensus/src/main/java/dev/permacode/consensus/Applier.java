@@ -89,7 +89,9 @@ final class Applier {
     while (!voter.isClosed()) {
       voter.await(
           () -> needsRestore() || applied.index() < log.commit() || isSnapshotDue(),
-          voter.read(log::isEmpty) ? Scheduler.FOREVER : LOOK_FOR_DAMAGE_EVERY);
+          voter.read(log::isEmpty)
+              ? Scheduler.FOREVER
+              : LOOK_FOR_DAMAGE_EVERY.multipliedBy(voter.isResting() ? 8 : 1));
       try {
         step();
       } catch (IOException | RuntimeException failure) {

@@ -66,13 +66,14 @@ final class Elections {
         () -> (voter.isAskedToStand() || log.roster().isQuorum(id -> id == voter.id())) && isFit();
     // Even after a long silence it waits a little, so that two voters rarely stand together.
     Duration left = Collections.max(List.of(timeout.minus(voter.silence()), chance));
-    while (!voter.await(atOnce, Collections.min(List.of(left, timeout)))) {
+    while (left.isPositive() && !voter.isClosed() && !voter.read(atOnce::getAsBoolean)) {
+      boolean rested = voter.isResting();
+      voter.await(
+          () -> atOnce.getAsBoolean() || (rested && !voter.isResting()),
+          rested ? left : Collections.min(List.of(left, timeout)));
       left = timeout.minus(voter.silence());
-      if (voter.isClosed() || !left.isPositive()) {
-        return !voter.isClosed();
-      }
     }
-    return true;
+    return !voter.isClosed();
   }
 
   /** Keeps a voter that can't win, or only can't hear the leader, from ending the leader's term. */

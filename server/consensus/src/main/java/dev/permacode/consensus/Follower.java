@@ -61,7 +61,8 @@ final class Follower {
   }
 
   boolean isAbsent() {
-    return voter.read(() -> refused) || silence().compareTo(FIRST_TIMEOUT) > 0;
+    Duration excused = voter.isResting() ? Heartbeats.RESTING_INTERVAL : Duration.ZERO;
+    return voter.read(() -> refused) || silence().compareTo(FIRST_TIMEOUT.plus(excused)) > 0;
   }
 
   /** Whether it follows, and says that its own calls don't reach the leader. */

@@ -19,6 +19,10 @@ import java.util.concurrent.CompletableFuture;
  * that there was no later leader when it began, which is what a barrier needs.
  */
 final class Heartbeats {
+  /** Less than a node that has just started listens for a leader's call. */
+  static final Duration RESTING_INTERVAL = Duration.ofMillis(800);
+
+  private static final Duration REST_AFTER = Duration.ofSeconds(30);
   private static final Duration INTERVAL = Duration.ofMillis(100);
   private static final Duration PULSE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration HUNG_DISK = Duration.ofSeconds(3);
@@ -35,6 +39,7 @@ final class Heartbeats {
   private final Leadership leadership;
   private final Voter voter;
   private final Signal wake;
+  private final Deadline quiet;
   private final Map<Long, Deque<Unanswered>> unanswered = new LinkedHashMap<>();
 
   // Guarded by the voter.
@@ -46,14 +51,23 @@ final class Heartbeats {
     this.leadership = leadership;
     this.voter = leadership.voter;
     this.wake = new Signal(voter.scheduler);
+    this.quiet = new Deadline(voter.scheduler, REST_AFTER);
   }
 
   /** Asks for a round soon, and returns its number. */
   long hurry() {
     synchronized (voter) {
       wanted = true;
+      quiet.restart();
       wake.raise();
       return round + 1;
+    }
+  }
+
+  void wake() {
+    quiet.restart();
+    if (voter.isResting()) {
+      hurry();
     }
   }
 
@@ -74,8 +88,9 @@ final class Heartbeats {
     long savedBefore = 0;
     long confirmed = 0;
     for (int missed = 0; leadership.isHeld(); ) {
-      Deadline next = new Deadline(voter.scheduler, INTERVAL);
       long sent = sendRound();
+      Duration interval = voter.isResting() ? RESTING_INTERVAL : INTERVAL;
+      Deadline next = new Deadline(voter.scheduler, interval);
       wake.await(() -> isConfirmed(sent), INTERVAL);
       releaseBarriers();
       long before = confirmed;
@@ -99,7 +114,9 @@ final class Heartbeats {
         port.restart();
       }
       savedBefore = saved;
-      wake.await(() -> voter.read(() -> wanted), Collections.min(List.of(next.left(), INTERVAL)));
+      wake.await(
+          () -> voter.read(() -> wanted),
+          Collections.min(List.of(next.left(), missed > 0 ? INTERVAL : interval)));
     }
     unanswered.values().forEach(all -> all.forEach(it -> it.sent().future().cancel(false)));
   }
@@ -129,10 +146,18 @@ final class Heartbeats {
     synchronized (voter) {
       number = ++round;
       wanted = false;
-      pulse = new Request.Pulse(leadership.term, voter.log.position(voter.log.commit()));
       if (!leadership.isHeld()) {
         return number;
       }
+      if (leadership.followers().stream().anyMatch(it -> it.isAbsent() || it.cannotCall())) {
+        quiet.restart();
+      }
+      voter.setResting(
+          quiet.passed()
+              && leadership.followers().stream().allMatch(it -> it.round() == number - 1));
+      pulse =
+          new Request.Pulse(
+              leadership.term, voter.log.position(voter.log.commit()), voter.isResting());
     }
     for (Follower follower : leadership.followers()) {
       Deque<Unanswered> open = unanswered.computeIfAbsent(follower.id, _ -> new ArrayDeque<>());

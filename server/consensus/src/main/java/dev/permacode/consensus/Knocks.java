@@ -38,7 +38,7 @@ final class Knocks {
   }
 
   private Optional<Address> otherLeader() {
-    return voter.leader().filter(_ -> voter.leadership().isEmpty());
+    return voter.leader().filter(_ -> voter.leadership().isEmpty() && !voter.isResting());
   }
 
   /** Otherwise the fault may be its own, and it could not take over. */

@@ -99,7 +99,11 @@ final class Post {
 
   /** Makes itself known at the address, and does not wait. */
   void greet(Address address) {
-    Sent sent = send(new Peer(0, address), new Request.Ask(0));
+    tell(new Peer(0, address), new Request.Ask(0));
+  }
+
+  void tell(Peer to, Request request) {
+    Sent sent = send(to, request);
     voter.spawn(
         () -> {
           voter.scheduler.await(sent.future(), Duration.ofSeconds(1));

@@ -143,7 +143,8 @@ class SeenVersionsTest {
                   trusted.join(),
                   false,
                   new int[0],
-                  new int[0]));
+                  new int[0],
+                  false));
           return heeded.isDone();
         });
 

@@ -97,6 +97,10 @@ final class Simulation {
       workloads.add(workload.inAnotherDictionary());
     }
     for (int storms = chance.between(1, 3); storms > 0; storms--) {
+      if (chance.oneIn(8)) {
+        // Long enough for the heartbeats to stretch.
+        world.runFor(chance.millis(35_000, 50_000));
+      }
       storm();
       heal();
     }

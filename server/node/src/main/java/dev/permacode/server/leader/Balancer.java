@@ -27,7 +27,7 @@ final class Balancer {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
   /** A node's last word on its segments, and when its count of them last changed. */
-  private record Building(Reply.Staged word, long changedAtNanos) {}
+  private record Building(Reply.Staged word, long changedAtNanos, long heardAtNanos) {}
 
   private final Office office;
   private final Attempt attempt;
@@ -58,7 +58,7 @@ final class Balancer {
         last != null && last.word.toBuild() == word.toBuild()
             ? last.changedAtNanos
             : office.scheduler.nanoTime();
-    building.put(node, new Building(word, changedAt));
+    building.put(node, new Building(word, changedAt, office.scheduler.nanoTime()));
   }
 
   synchronized Work buildsOf(int node) {
@@ -67,7 +67,8 @@ final class Balancer {
       return Work.NONE;
     }
     Reply.Staged word = last.word;
-    long end = word.toBuild() == 0 ? last.changedAtNanos : office.scheduler.nanoTime();
+    // Time for which its next word has been held up, at a relay or here, is not its own.
+    long end = word.toBuild() == 0 ? last.changedAtNanos : last.heardAtNanos;
     return new Work(
         word.toBuild() - word.building(),
         word.building(),

@@ -30,6 +30,7 @@ final class Office {
   final Catalog catalog;
   final Consensus consensus;
   final Relays relays;
+  final Rest rest;
   final Displacements displacements;
 
   /** The id of the era of every version that is committed from this office. */
@@ -56,6 +57,7 @@ final class Office {
     this.catalog = catalog;
     this.consensus = consensus;
     this.term = term;
+    this.rest = new Rest(scheduler);
     this.era = scheduler.randomLong() | 1;
     this.settling = new Deadline(scheduler, Duration.ofSeconds(5));
     this.relays = new Relays(scheduler, fanOut);
@@ -72,6 +74,7 @@ final class Office {
 
   void leave() {
     left = true;
+    rest.end();
   }
 
   /**
@@ -102,6 +105,7 @@ final class Office {
   }
 
   byte[] encode(Command command) {
+    rest.end();
     FormatLevel.requireAllowed(Command.class, command, catalog.topology().level());
     return Catalog.encode(command);
   }

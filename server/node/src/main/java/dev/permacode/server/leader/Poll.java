@@ -75,6 +75,10 @@ final class Poll<R extends Reply> implements AutoCloseable {
     }
   }
 
+  boolean hasOpenQuestions() {
+    return !open.isEmpty();
+  }
+
   /** Whether the node has an open question, and has had less than this long to answer it. */
   boolean isAwaited(int node, Duration patience) {
     Question<R> question = open.get(node);

@@ -79,7 +79,9 @@ final class WitnessKeeper {
       Deadline pause =
           new Deadline(office.scheduler, last.state() == WitnessState.UP ? LONGEST_IDLE : TICK);
       while (office.isHeld()
-          && !news.await(() -> requests.get() > request || isBehind() || pause.passed(), TICK)) {}
+          && !news.await(() -> requests.get() > request || isBehind() || pause.passed(), TICK)) {
+        office.rest.await();
+      }
     }
   }
 
@@ -130,6 +132,7 @@ final class WitnessKeeper {
 
   /** Sets about recording what has just been committed. */
   void hurry() {
+    office.rest.end();
     news.raise();
   }
 

@@ -57,12 +57,17 @@ final class Follower {
   }
 
   Duration silence() {
-    return voter.read(() -> voter.scheduler.since(heardAtNanos));
+    return voter.read(
+        () -> voter.isResting() ? Duration.ZERO : voter.scheduler.since(heardAtNanos));
+  }
+
+  /** Its silence during a rest says nothing. */
+  void endRest() {
+    heardAtNanos = voter.scheduler.nanoTime();
   }
 
   boolean isAbsent() {
-    Duration excused = voter.isResting() ? Heartbeats.RESTING_INTERVAL : Duration.ZERO;
-    return voter.read(() -> refused) || silence().compareTo(FIRST_TIMEOUT.plus(excused)) > 0;
+    return voter.read(() -> refused) || silence().compareTo(FIRST_TIMEOUT) > 0;
   }
 
   /** Whether it follows, and says that its own calls don't reach the leader. */

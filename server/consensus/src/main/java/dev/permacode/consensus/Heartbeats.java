@@ -19,8 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * that there was no later leader when it began, which is what a barrier needs.
  */
 final class Heartbeats {
-  /** Less than a node that has just started listens for a leader's call. */
-  static final Duration RESTING_INTERVAL = Duration.ofMillis(800);
+  static final Duration RESTING_INTERVAL = Duration.ofSeconds(3);
 
   private static final Duration REST_AFTER = Duration.ofSeconds(30);
   private static final Duration INTERVAL = Duration.ofMillis(100);

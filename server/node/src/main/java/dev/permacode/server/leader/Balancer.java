@@ -13,7 +13,9 @@ import dev.permacode.records.Attempt;
 import dev.permacode.server.leader.Stragglers.Counts;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class Balancer {
   private final IntFunction<Optional<Work>> searches;
   private final Deadline nextLook;
   private final Map<Integer, Building> building = new HashMap<>();
+  private final Map<Integer, Deque<Work>> pastSearches = new HashMap<>();
   private Optional<Long> deliveredAtNanos = Optional.empty();
 
   /** {@code searches} has nothing for a node that is down. */
@@ -86,7 +89,10 @@ final class Balancer {
     Routing routing = roster.routing(topology.layout(attempt.dictionary()));
     Map<Integer, Counts> counts = new TreeMap<>();
     for (int node : routing.layout().nodes()) {
-      searches.apply(node).ifPresent(work -> counts.put(node, new Counts(work, buildsOf(node))));
+      searches
+          .apply(node)
+          .ifPresent(
+              work -> counts.put(node, new Counts(work, buildsOf(node), halfwayTo(node, work))));
     }
     Stragglers.find(routing, counts, roster.isReading())
         .ifPresent(
@@ -106,6 +112,15 @@ final class Balancer {
             office.scheduler.execute(() -> forget(call));
           }
         });
+  }
+
+  private synchronized Work halfwayTo(int node, Work now) {
+    Deque<Work> past =
+        pastSearches.computeIfAbsent(node, _ -> new ArrayDeque<>(List.of(Work.NONE)));
+    if (now.busyNanos() > past.getLast().busyNanos() / 8 * 9) {
+      past.add(now);
+    }
+    return past.stream().takeWhile(it -> it.busyNanos() <= now.busyNanos() / 2).toList().getLast();
   }
 
   private void forget(Call<?> call) {

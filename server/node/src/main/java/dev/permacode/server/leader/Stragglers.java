@@ -26,9 +26,13 @@ final class Stragglers {
   /** A count that has stood still for so long has stopped, even with nothing to compare it with. */
   private static final long STOPPED_NANOS = Duration.ofSeconds(20).toNanos();
 
-  /** One node's counts for a load: of strings to search for, and of segments to build. */
-  record Counts(Work searches, Work builds) {
-    private static final Counts NONE = new Counts(Work.NONE, Work.NONE);
+  /**
+   * One node's counts for a load: of strings to search for, and of segments to build.
+   *
+   * @param halfway its searches when they had taken half as long
+   */
+  record Counts(Work searches, Work builds, Work halfway) {
+    private static final Counts NONE = new Counts(Work.NONE, Work.NONE, Work.NONE);
 
     boolean isIdle() {
       return searches.isIdle() && builds.isIdle();
@@ -120,7 +124,8 @@ final class Stragglers {
     Work builds = of(node).builds;
     double toCome =
         Math.max(0, stringsPerShard * shardsOf(node).size() - (double) searches.total());
-    return (toCome + left(searches)) * nanosEach(searches) + left(builds) * nanosEach(builds);
+    return (toCome + left(searches)) * Math.max(nanosEach(searches), nanosEachLately(of(node)))
+        + left(builds) * nanosEach(builds);
   }
 
   /** What one more shard would cost the node. */
@@ -137,6 +142,18 @@ final class Stragglers {
   private static double nanosEach(Work work) {
     double done = (double) work.total() - left(work);
     return done == 0 ? 0 : (double) work.busyNanos() / done;
+  }
+
+  /**
+   * A mean since the start would hide that the disk has since slowed, or the cached shards are
+   * done.
+   */
+  private static double nanosEachLately(Counts node) {
+    double done =
+        Math.max(
+            (double) (node.searches.done() - node.halfway.done()),
+            (double) node.searches.running() / 2);
+    return done <= 0 ? 0 : (double) (node.searches.busyNanos() - node.halfway.busyNanos()) / done;
   }
 
   private Counts of(int node) {

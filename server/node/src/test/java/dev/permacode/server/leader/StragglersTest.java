@@ -10,6 +10,7 @@ import dev.permacode.core.protocol.Work;
 import dev.permacode.server.leader.Stragglers.Counts;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -34,7 +35,7 @@ class StragglersTest {
 
   private void searching(int node, int waiting, int running, int done, int busy, int still) {
     Work work = new Work(waiting, running, done, busy * SECOND, still * SECOND);
-    counts.put(node, new Counts(work, Work.NONE));
+    counts.put(node, new Counts(work, Work.NONE, Work.NONE));
   }
 
   private Optional<Integer> straggler(boolean reading) {
@@ -46,6 +47,15 @@ class StragglersTest {
     searching(5, 700, 100, 800, 5, 1);
     assertThat(straggler(false)).isEmpty();
     searching(5, 1340, 100, 160, 5, 1);
+    assertThat(straggler(false)).contains(5);
+  }
+
+  @Test
+  void aNodeThatHasSlowedIsJudgedByItsLaterPace() {
+    searching(5, 700, 100, 800, 5, 1);
+    Work halfway = new Work(800, 100, 700, 2 * SECOND, 0);
+    counts.compute(
+        5, (_, its) -> new Counts(Objects.requireNonNull(its).searches(), Work.NONE, halfway));
     assertThat(straggler(false)).contains(5);
   }
 

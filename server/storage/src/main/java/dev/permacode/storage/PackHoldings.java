@@ -1,8 +1,6 @@
 package dev.permacode.storage;
 
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.PermacodeException.Kind;
-import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
@@ -11,8 +9,6 @@ import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
-import java.lang.System.Logger.Level;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -24,7 +20,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -33,12 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** One dictionary's pack files on this node, and the shards that they make up. */
+/** Gives the slabs of one dictionary's pack files to its shards, and tells which are needed. */
 final class PackHoldings implements Holdings {
-  private static final System.Logger LOG = System.getLogger(PackHoldings.class.getName());
-
-  /** A deleted file stays open at least this long, for replicas that are still copying its load. */
-  private static final Duration LINGER = Duration.ofSeconds(5);
 
   final Readers readers = new Readers();
 
@@ -53,25 +44,16 @@ final class PackHoldings implements Holdings {
   private final KeyedHash secondHash;
   private final Indexes indexes;
   private final IndexUpkeep indexUpkeep;
-  private final List<PackFile> files = new ArrayList<>();
-  private final Set<String> unreadable = new TreeSet<>();
-  private final List<Retired> retired = new ArrayList<>();
+  private final PackFiles files;
+  private final DepartedShards departed;
 
   private final List<Slab> unconfirmed = new ArrayList<>();
-
-  /** By shard, the slabs of those that have left this node and are not yet released. */
-  private final Map<Integer, List<Slab>> departed = new TreeMap<>();
-
-  /** See {@link #retrace}. */
-  private final Map<Integer, ShardHolding> retraced = new TreeMap<>();
 
   private volatile Map<Integer, ShardHolding> shards = Map.of();
 
   private volatile Erased erased = Erased.NONE;
   private volatile RecentStrings recent;
   private boolean closed;
-
-  private record Retired(PackFile file, long number, Deadline linger) {}
 
   /** Slabs with the same start can stand in for each other. */
   private record Start(int shard, Object stagingOrDigest) {
@@ -90,6 +72,8 @@ final class PackHoldings implements Holdings {
     this.cache = cache;
     this.disk = cache.disk();
     this.spec = spec;
+    this.files = new PackFiles(scheduler, cache, spec, readers);
+    this.departed = new DepartedShards(spec);
     this.hash = spec.hash();
     this.secondHash = spec.hash();
     this.recent = new RecentStrings(cache.pairs(), erased);
@@ -99,11 +83,11 @@ final class PackHoldings implements Holdings {
     try {
       List<String> names = disk.list();
       for (String name : names) {
-        if (isPack(name)) {
-          open(name).ifPresentOrElse(files::add, () -> noteUnreadable(name));
+        if (files.isOwn(name)) {
+          files.open(name).ifPresentOrElse(files::add, () -> noteUnreadable(name));
         }
       }
-      List<Slab> found = files.stream().flatMap(file -> file.slabs().stream()).toList();
+      List<Slab> found = files.slabs();
       checkAlternatives(found);
       takeInSlabs(found);
       indexes.open(names);
@@ -117,13 +101,13 @@ final class PackHoldings implements Holdings {
   public void retryUnreadable() {
     for (String name : unreadable()) {
       if (disk.list().contains(name)) {
-        open(name).ifPresent(this::takeInReadable);
+        files.open(name).ifPresent(this::takeInReadable);
       }
     }
   }
 
   private synchronized void takeInReadable(PackFile file) {
-    if (unreadable.remove(file.name())) {
+    if (files.forgetUnreadable(file.name())) {
       files.add(file);
       takeInSlabs(file.slabs());
     } else {
@@ -132,22 +116,8 @@ final class PackHoldings implements Holdings {
     }
   }
 
-  private Optional<PackFile> open(String name) {
-    try {
-      return Optional.of(PackFile.open(scheduler, cache, name, spec));
-    } catch (PermacodeException e) {
-      if (e.kind() != Kind.DAMAGED && e.kind() != Kind.UNAVAILABLE) {
-        throw e;
-      }
-      if (!unreadable().contains(name)) {
-        LOG.log(Level.WARNING, "{0} Its strings will be copied from other nodes.", e.getMessage());
-      }
-      return Optional.empty();
-    }
-  }
-
   private void noteUnreadable(String name) {
-    unreadable.add(name);
+    files.noteUnreadable(name);
     // It may hold any shard that was ever here.
     IntStream.range(0, spec.shards()).forEach(this::noteIfDeparted);
   }
@@ -167,7 +137,7 @@ final class PackHoldings implements Holdings {
   }
 
   private synchronized Optional<List<Slab>> leftByReturned(int shard) {
-    return find(shard).map(_ -> departed.get(shard)).map(List::copyOf);
+    return find(shard).flatMap(_ -> departed.slabsOf(shard));
   }
 
   private Collection<List<Slab>> placedByStart(List<Slab> found) {
@@ -221,77 +191,57 @@ final class PackHoldings implements Holdings {
     before.forEach(this::keepIfDeparted);
     keepLeftoversOf(
         next.keySet().stream()
-            .filter(shard -> !held.contains(shard) && !departed.containsKey(shard))
+            .filter(shard -> !held.contains(shard) && departed.slabsOf(shard).isEmpty())
             .collect(Collectors.toSet()));
-    if (!unreadable.isEmpty()) {
+    if (files.hasUnreadable()) {
       held.forEach(this::noteIfDeparted);
     }
   }
 
   /** A shard that returns takes back even what it had released, if that is still in a file. */
   private void keepLeftoversOf(Set<Integer> arrived) {
-    for (PackFile file : files) {
-      for (Slab slab : file.slabs()) {
-        if (arrived.contains(slab.header().shard())) {
-          departed.computeIfAbsent(slab.header().shard(), _ -> new ArrayList<>()).add(slab);
-        }
-      }
-    }
+    files.slabs().stream()
+        .filter(slab -> arrived.contains(slab.header().shard()))
+        .forEach(departed::keep);
   }
 
   private void noteIfDeparted(int shard) {
     if (!shards.containsKey(shard)) {
-      departed.putIfAbsent(shard, new ArrayList<>());
+      departed.note(shard);
     }
   }
 
   private void keepIfDeparted(Slab slab) {
     if (!shards.containsKey(slab.header().shard())) {
-      departed.computeIfAbsent(slab.header().shard(), _ -> new ArrayList<>()).add(slab);
-      retraced.remove(slab.header().shard());
+      departed.keep(slab);
     }
   }
 
   @Override
   public synchronized List<Integer> departed() {
-    return List.copyOf(departed.keySet());
+    return departed.all();
   }
 
   @Override
   public synchronized List<Integer> departedKeepingFiles() {
-    if (departed.isEmpty() || !unreadable.isEmpty()) {
+    if (departed.isEmpty() || files.hasUnreadable()) {
       return departed();
     }
     Set<PackFile> needed =
         Stream.concat(slabsInUse().stream(), unconfirmed.stream())
             .map(Slab::file)
             .collect(Collectors.toSet());
-    return departed.entrySet().stream()
-        .filter(left -> left.getValue().stream().anyMatch(slab -> !needed.contains(slab.file())))
-        .map(Map.Entry::getKey)
-        .toList();
+    return departed.withSlabsOutside(needed);
   }
 
   @Override
   public synchronized void release(int shard) {
-    departed.remove(shard);
-    retraced.remove(shard);
+    departed.release(shard);
   }
 
   @Override
   public synchronized ShardHolding retrace(int shard) {
-    return retraced.computeIfAbsent(shard, this::holdingOfDeparted);
-  }
-
-  private ShardHolding holdingOfDeparted(int shard) {
-    ShardHolding holding = new ShardHolding(shard, spec.emptyHead());
-    for (Slab slab : departed.getOrDefault(shard, List.of())) {
-      switch (slab.header().origin()) {
-        case SlabHeader.Staged _ -> holding.addStaged(StagedSegment.of(spec, slab));
-        case SlabHeader.Merged _ -> holding.add(Link.merged(slab));
-      }
-    }
-    return holding;
+    return departed.retrace(shard);
   }
 
   @Override
@@ -337,12 +287,9 @@ final class PackHoldings implements Holdings {
 
   /** Slabs that the catalog has not vouched for, and those of a shard that has left. */
   synchronized List<Link> unconfirmedOf(int shard) {
-    Stream<Link> staged =
-        Optional.ofNullable(retraced.get(shard)).stream()
-            .flatMap(holding -> holding.committed().stream())
-            .filter(link -> link.adopted() != null);
+    Stream<Link> staged = departed.adoptedBy(shard);
     Stream<Link> merged =
-        Stream.concat(unconfirmed.stream(), departed.getOrDefault(shard, List.of()).stream())
+        Stream.concat(unconfirmed.stream(), departed.slabsOf(shard).orElse(List.of()).stream())
             .filter(slab -> slab.header().shard() == shard)
             .filter(slab -> slab.header().origin() instanceof SlabHeader.Merged)
             .map(Link::merged);
@@ -376,40 +323,24 @@ final class PackHoldings implements Holdings {
   }
 
   private synchronized List<String> retireUnused(Progress progress, long lastAttemptFound) {
-    closeRetired();
+    files.closeRetired(merging);
     List<String> unused = new ArrayList<>();
     if (!unconfirmed.isEmpty()) {
       return unused;
     }
     if (shards().stream().filter(shard -> shard.prune(progress)).count() == shards.size()
-        && !unreadable.isEmpty()
+        && files.hasUnreadable()
         && departed.isEmpty()
         && progress.isClosedThrough(lastAttemptFound)
         && shards().stream().filter(ShardHolding::hasBeenRead).count() == shards.size()) {
       unused.addAll(takeUnreadable(unreadable(), shards.keySet()));
     }
     Set<PackFile> used =
-        Stream.concat(slabsInUse().stream(), departed.values().stream().flatMap(List::stream))
+        Stream.concat(slabsInUse().stream(), departed.slabs())
             .map(Slab::file)
             .collect(Collectors.toSet());
-    for (PackFile file : files) {
-      if (!used.contains(file)) {
-        unused.add(file.name());
-        retired.add(new Retired(file, readers.retire(), new Deadline(scheduler, LINGER)));
-      }
-    }
-    files.retainAll(used);
+    unused.addAll(files.retireAllBut(used));
     return unused;
-  }
-
-  private void closeRetired() {
-    List<Retired> done =
-        retired.stream()
-            .filter(old -> old.linger().passed() && !readers.mayRead(old.file(), old.number()))
-            .filter(old -> !merging.contains(old.file()))
-            .toList();
-    retired.removeAll(new HashSet<>(done));
-    done.forEach(old -> old.file().close());
   }
 
   Cache cache() {
@@ -421,7 +352,7 @@ final class PackHoldings implements Holdings {
   }
 
   synchronized List<String> unreadable() {
-    return List.copyOf(unreadable);
+    return files.unreadable();
   }
 
   /** Deletes files that can't be read, unless they may hold other shards than these. */
@@ -431,7 +362,7 @@ final class PackHoldings implements Holdings {
 
   private synchronized List<String> takeUnreadable(List<String> names, Set<Integer> proved) {
     return departed.isEmpty() && proved.containsAll(shards.keySet())
-        ? names.stream().filter(unreadable::remove).toList()
+        ? names.stream().filter(files::forgetUnreadable).toList()
         : List.of();
   }
 
@@ -516,17 +447,13 @@ final class PackHoldings implements Holdings {
     Set<String> names = clean.stream().map(PackFile::name).collect(Collectors.toSet());
     OptionalLong bytes =
         disk.list().stream()
-            .filter(name -> isPack(name) && !names.contains(name))
+            .filter(name -> files.isOwn(name) && !names.contains(name))
             .mapToLong(name -> disk.size(name).orElse(0))
             .reduce(Long::sum);
     if (bytes.isEmpty()) {
       disk.syncDirectory();
     }
     return bytes;
-  }
-
-  private boolean isPack(String name) {
-    return name.startsWith(spec.identity()) && name.endsWith(PackFile.SUFFIX);
   }
 
   @Override
@@ -549,7 +476,7 @@ final class PackHoldings implements Holdings {
 
   @Override
   public synchronized List<PackFile> files() {
-    return List.copyOf(files);
+    return files.inUse();
   }
 
   @Override
@@ -571,7 +498,6 @@ final class PackHoldings implements Holdings {
     closed = true;
     recent.close();
     indexes.close();
-    files.forEach(PackFile::close);
-    retired.forEach(file -> file.file().close());
+    files.close();
   }
 }

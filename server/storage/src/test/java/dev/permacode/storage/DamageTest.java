@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage is an error and a repair, and never a miss or a wrong code (R4, R9). */
 class DamageTest {
-  private static final Logger LOG = Logger.getLogger(PackHoldings.class.getName());
+  private static final Logger LOG = Logger.getLogger(PackFiles.class.getName());
 
   private Reference reference = new Reference(1, 64, 1);
 

@@ -185,7 +185,7 @@ public final class Lab implements Closeable {
   /** Starts a new cluster and times its first load. Like DuckDB's build, it writes no codes. */
   public void build(Input base, Report report) throws IOException {
     cluster.start();
-    create();
+    create(DICTIONARY);
     List<Object> memory =
         options.buildMemory == null ? List.of() : List.of("--memory", options.buildMemory);
     List<Object> out = options.buildWithCodes ? codesOut(base) : List.of();
@@ -198,20 +198,30 @@ public final class Lab implements Closeable {
     check(base, load.result());
   }
 
-  private void create() throws IOException {
+  private void create(String name) throws IOException {
     cluster.run(
         "create",
-        DICTIONARY,
+        name,
         "--replicas",
         replicas(),
         traffic.workload().rule(),
         options.createArguments);
   }
 
+  /** Times the first load of another dictionary, which is then dropped. */
+  public Figures loadApart(Input distinct) throws IOException {
+    String name = "apart";
+    create(name);
+    Measured<JsonNode> run = measure(() -> cluster.run("load", name, distinct.folder()));
+    expect("size", distinct.rows().count(), run.result().required("size").asLong());
+    cluster.run("drop", name, "--confirm", name);
+    return run.figures();
+  }
+
   /** Drops the dictionary, and times an import of these, its pairs, into a new one. */
   public Figures importAfresh(Input pairs) throws IOException {
     cluster.run("drop", DICTIONARY, "--confirm", DICTIONARY);
-    create();
+    create(DICTIONARY);
     Measured<JsonNode> run =
         measure(
             () ->

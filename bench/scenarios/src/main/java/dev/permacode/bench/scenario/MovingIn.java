@@ -34,14 +34,15 @@ public final class MovingIn extends Scenario {
     Input values = lab.write("all", lab.traffic().distinct(0, lab.ledger().size()));
     Input pairs = Lab.outputOf(values);
     lab.cluster().run("encode", Lab.DICTIONARY, values.folder(), "--out", pairs.folder());
+    double loading = report.add("first load of as many", lab.loadApart(values)).get(WALL);
     double moving = report.add("import", lab.importAfresh(pairs)).get(WALL);
     lab.clearScratch();
 
     double decodeAfter = Decode.medianSeconds("imported decode", lab, codes, RUNS, report);
     double hourAfter = Figures.median(lab.timedHours("imported hour", RUNS, report)).get(WALL);
-    return "import %s s; then the hour takes %s times as long, and decoding %s; erased in %s s"
+    return "import takes %s times as long as a load; then the hour %s, and decoding %s; erased in %s s"
         .formatted(
-            show(moving),
+            show(moving / loading),
             show(hourAfter / hour),
             show(decodeAfter / decode),
             show(erase(lab, report)));

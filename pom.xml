@@ -25,8 +25,8 @@
     <module>server/node</module>
     <module>server/monitor</module>
     <module>pipeline/formats</module>
-    <module>pipeline/files</module>
     <module>pipeline/backup</module>
+    <module>pipeline/files</module>
     <module>connectors/gateway</module>
     <module>cli</module>
     <module>client/shaded</module>

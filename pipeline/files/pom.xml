@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.permacode</groupId>
+      <artifactId>permacode-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.permacode</groupId>
       <artifactId>permacode-formats</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -9,6 +9,7 @@ import dev.permacode.testkit.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -66,8 +67,11 @@ final class BackupsTest extends Workbench {
     try (TestCluster first = TestCluster.of(3)) {
       create(first, new Model(), "--shards", 4);
       run("import", "old", "--column", "id", "--code-column", "id_code").succeeded();
-      run("mark", "old", "--column", "id", "--out", "coded/sunday").succeeded();
-      cli.run("bitmap", "coded/sunday", "--column", "id_code", "--out", "bits/sunday").succeeded();
+      // The old system's portable Roaring bitmap of the codes 1, 2 and 3.
+      Files.write(
+          Files.createDirectory(folder.resolve("old-bits")).resolve("@all.roaring"),
+          HexFormat.of().parseHex("3a300000010000000000020010000000010002000300"));
+      run("mark", "old-bits", "--assume-same", "--out", "bits/sunday").succeeded();
       run("resume").succeeded();
       loadDay("monday", "bob", "cy", secret);
       run("backup", "--to", "b").succeeded();
@@ -97,8 +101,17 @@ final class BackupsTest extends Workbench {
                   .succeeded()
                   .out())
           .isEqualTo("7\n");
+      assertThat(count("bits/sunday")).isEqualTo(3);
+      assertThat(count("bits/sunday", "bits/monday")).isEqualTo(4);
+      assertThat(count("bits/monday", "tuesday")).isEqualTo(5);
+      assertThat(count("tuesday", "bits/wednesday")).isEqualTo(6);
+      assertThat(count("bits/sunday", "bits/wednesday")).isEqualTo(5);
       assertThat(run("decode", "codes.txt", "--out", "-").succeeded().out()).isEqualTo("\nbob\n");
     }
+  }
+
+  private long count(String... bitmaps) throws Exception {
+    return Long.parseLong(cli.run("count", List.of(bitmaps)).succeeded().out().strip());
   }
 
   private void loadDay(String day, String... ids) throws Exception {

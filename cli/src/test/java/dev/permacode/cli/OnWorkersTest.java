@@ -145,6 +145,30 @@ final class OnWorkersTest extends Workbench {
   }
 
   @Test
+  void workersBackUpAndRestoreThoughOneDies() throws Exception {
+    List<Running> both = workers.start(2, "--root", "lake");
+    writeHour(2, 20_000);
+    run("load", "lake/in").succeeded();
+
+    run("backup", "--to", "elsewhere", "--on-workers").failed(1, "under a --root");
+    run("backup", "--to", "lake/b", "--on-workers").succeeded();
+    // The command alone would have put so few strings in one file.
+    assertThat(filesIn("lake/b").stream().filter(it -> it.endsWith(".strings"))).hasSize(4);
+    String part = "lake/b/" + filesIn("lake/b").getFirst();
+    run("load", part, "--format", "txt", "--on-workers").failed(1, "in a backup");
+
+    run("drop", "--confirm", dictionary).succeeded();
+    both.getFirst().close();
+    byte[] sound = Files.readAllBytes(folder.resolve(part));
+    write(part, "short");
+    run("restore", "--from", "lake/b", "--on-workers").failed(1, "The worker at", "is damaged");
+    Files.write(folder.resolve(part), sound);
+    run("restore", "--from", "lake/b", "--on-workers").succeeded();
+    run("encode", "lake/in", "--out", "lake/out").succeeded();
+    assertCoded("lake/out");
+  }
+
+  @Test
   void twoSpellingsAreRefusedThoughNoWorkerSeesBoth() throws Exception {
     workers.start(2, "--root", "lake");
     List<String> ids = IntStream.range(0, 500).mapToObj(i -> user(5 * i + 3)).toList();

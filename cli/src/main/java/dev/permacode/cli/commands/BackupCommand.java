@@ -1,14 +1,18 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.backup.BackupRun;
+import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.Summary;
 import dev.permacode.cli.support.ProgressLine;
 import dev.permacode.cli.support.Words;
 import dev.permacode.client.Permacode;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.pipeline.worker.Workers;
+import dev.permacode.pipeline.worker.WorkersCarrier;
 import dev.permacode.store.Location;
 import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(description = "Back up a dictionary's latest version, while loads go on.")
@@ -20,20 +24,28 @@ final class BackupCommand extends DictionaryCommand {
       description = "An empty folder, or this dictionary's backup, which gets only what is new.")
   String to = "";
 
+  @Mixin final WorkersOption onWorkers = new WorkersOption();
+
   @Override
   void checkUsage() {
     UsageException.check(!to.isEmpty(), "--to is empty.");
   }
 
   @Override
-  void run(Permacode permacode) throws IOException {
+  void run(Permacode permacode) throws IOException, InterruptedException {
     Location folder = invocation.location(to);
     cluster.firstAnswer(permacode::list);
     Summary done;
-    try (ProgressLine progress = new ProgressLine()) {
+    try (ProgressLine progress = new ProgressLine();
+        WorkersCarrier workers =
+            onWorkers.isGiven ? Workers.of(permacode).carrying(folder) : null) {
       done =
           BackupRun.backUp(
-              permacode, name, folder, (count, total) -> progress.show("Backing up", count, total));
+              permacode,
+              name,
+              folder,
+              workers != null ? workers : LocalCarrier.of(folder),
+              (count, total) -> progress.show("Backing up", count, total));
     }
     printer.print(
         done,

@@ -1,6 +1,7 @@
 package dev.permacode.cli.commands;
 
 import dev.permacode.backup.Backup;
+import dev.permacode.backup.LocalCarrier;
 import dev.permacode.backup.RestoreRun;
 import dev.permacode.backup.Summary;
 import dev.permacode.cli.support.ProgressLine;
@@ -9,11 +10,14 @@ import dev.permacode.client.Permacode;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.ClusterStatus;
 import dev.permacode.pipeline.support.UsageException;
+import dev.permacode.pipeline.worker.Workers;
+import dev.permacode.pipeline.worker.WorkersCarrier;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -37,8 +41,11 @@ final class RestoreCommand extends DictionaryCommand {
       description = "Only read and check the whole backup. It needs no cluster.")
   boolean checkOnly;
 
+  @Mixin final WorkersOption onWorkers = new WorkersOption();
+
   @Override
   void checkUsage() {
+    UsageException.check(!checkOnly || !onWorkers.isGiven, "--check-only uses no workers.");
     UsageException.check(!from.isEmpty(), "--from is empty.");
     UsageException.check(version == null || version >= 0, "Versions count from 0.");
     UsageException.check(replicas == null || replicas > 0, "--replicas must be at least 1.");
@@ -71,18 +78,21 @@ final class RestoreCommand extends DictionaryCommand {
   }
 
   @Override
-  void run(Permacode permacode) throws IOException {
+  void run(Permacode permacode) throws IOException, InterruptedException {
     Backup backup = open();
     cluster.firstAnswer(permacode::list);
     int copies = replicas != null ? replicas : fitting(backup.replicas(), permacode.status());
     Summary done;
-    try (ProgressLine progress = new ProgressLine()) {
+    try (ProgressLine progress = new ProgressLine();
+        WorkersCarrier workers =
+            onWorkers.isGiven ? Workers.of(permacode).carrying(backup.location()) : null) {
       done =
           RestoreRun.restore(
               permacode,
               backup,
               name,
               copies,
+              workers != null ? workers : LocalCarrier.of(backup.location()),
               (count, total) -> progress.show("Restoring", count, total));
     }
     printer.print(

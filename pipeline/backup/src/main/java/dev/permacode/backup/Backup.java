@@ -99,7 +99,7 @@ public final class Backup {
     return spec.replicas();
   }
 
-  Location location() {
+  public Location location() {
     return folder.location();
   }
 

@@ -167,25 +167,15 @@ final class BackupFolder {
     access(() -> folder.resolve(LABEL).create(READERS, new byte[0]));
   }
 
-  void requireClaimed() {
-    if (!names.contains(LABEL) && lastRun() == 0) {
-      throw notShared();
-    }
-  }
-
   /** Other processes may have written the parts, and others beside them. */
   BackupFolder listedAgainWith(List<BackupManifest.Part> parts) {
     BackupFolder now = new BackupFolder(folder);
     if (!parts.stream().allMatch(part -> now.names.contains(part.name()))) {
-      throw notShared();
+      throw PermacodeException.unavailable(
+          folder
+              + " lacks files that were just written. Any workers must see the same folder as the command, and no other backup may write to it.");
     }
     return now;
-  }
-
-  private PermacodeException notShared() {
-    return PermacodeException.unavailable(
-        folder
-            + " lacks files that were just written. Any workers must see the same folder as the command, and no other backup may write to it.");
   }
 
   Location location() {

@@ -59,12 +59,7 @@ public final class BackupRun {
 
   /** Backs up the latest version. After a failure the folder holds the backup that it had. */
   public static Summary backUp(Permacode cluster, String dictionary, Location to, Watcher watcher) {
-    return backUp(
-        cluster,
-        dictionary,
-        to,
-        LocalCarrier.of(to, cluster.context().options().memoryBytes()),
-        watcher);
+    return backUp(cluster, dictionary, to, LocalCarrier.of(to), watcher);
   }
 
   public static Summary backUp(

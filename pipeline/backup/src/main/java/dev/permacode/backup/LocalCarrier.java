@@ -41,29 +41,28 @@ public final class LocalCarrier implements Carrier {
   private final ShardMap shardMap;
   private final DictionarySpec spec;
   private final BackupFolder folder;
-  private final long memoryBytes;
 
   /** They are asked last, so that a dead one doesn't cost each block a timeout. */
   private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
 
-  private LocalCarrier(ShardMap shardMap, Location backup, long memoryBytes) {
+  private LocalCarrier(ShardMap shardMap, Location backup) {
     this.context = shardMap.context;
     this.shardMap = shardMap;
     this.spec = shardMap.spec;
     this.folder = new BackupFolder(backup);
-    this.memoryBytes = memoryBytes;
-    folder.requireClaimed();
   }
 
-  public static Maker of(Location backup, long memoryBytes) {
-    return dictionary -> new LocalCarrier(dictionary, backup, memoryBytes);
+  public static Maker of(Location backup) {
+    return dictionary -> new LocalCarrier(dictionary, backup);
   }
 
   @Override
   public List<BackupManifest.Part> copy(int run, List<Addition> additions, LongConsumer copied) {
     int threads =
         Math.clamp(
-            Math.min(2L * context.scheduler().parallelism(), memoryBytes / BYTES_PER_THREAD),
+            Math.min(
+                2L * context.scheduler().parallelism(),
+                context.options().memoryBytes() / BYTES_PER_THREAD),
             1,
             MOST_THREADS);
     Queue<Addition> left = new ConcurrentLinkedQueue<>(additions);

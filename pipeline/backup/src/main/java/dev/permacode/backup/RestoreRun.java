@@ -44,9 +44,11 @@ public final class RestoreRun {
   private final Map<Integer, Long> copied = new ConcurrentHashMap<>();
 
   /** Fails if the backup can't be read. */
-  private final CompletableFuture<Boolean> over = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> over;
 
-  private RestoreRun(ShardMap shardMap, Backup backup, Carrier carrier) {
+  private RestoreRun(
+      ShardMap shardMap, Backup backup, Carrier carrier, CompletableFuture<Boolean> over) {
+    this.over = over;
     this.carrier = carrier;
     this.context = shardMap.context;
     this.scheduler = context.scheduler();
@@ -61,8 +63,7 @@ public final class RestoreRun {
    */
   public static Summary restore(
       Permacode cluster, Backup backup, String name, int replicas, Watcher watcher) {
-    Carrier.Maker here =
-        LocalCarrier.of(backup.location(), cluster.context().options().memoryBytes());
+    Carrier.Maker here = LocalCarrier.of(backup.location());
     return restore(cluster, backup, name, replicas, here, watcher);
   }
 
@@ -78,9 +79,9 @@ public final class RestoreRun {
     byte[] rules = Frame.encode(RuleRecord.class, backup.rules);
     Topology topology = context.ask(new CatalogRequest.BeginRestore(spec, backup.head, rules));
     ShardMap shardMap = new ShardMap(context, topology);
-    RestoreRun run = new RestoreRun(shardMap, backup, carrier.of(shardMap));
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
     try {
-      return run.run(watcher);
+      return new RestoreRun(shardMap, backup, carrier.of(shardMap), over).run(watcher);
     } catch (PermacodeException e) {
       throw e.kind() == Kind.NOT_FOUND
           ? e
@@ -89,7 +90,7 @@ public final class RestoreRun {
               "%s Run the restore again to carry on, or drop '%s'.".formatted(e.getMessage(), name),
               e);
     } finally {
-      run.over.complete(true);
+      over.complete(true);
     }
   }
 

@@ -20,7 +20,9 @@ import java.util.stream.Stream;
 
 /** The folders and prefixes under which a worker takes the cluster's work. */
 public final class Roots {
-  /** The entries that tell a folder which no job may touch. */
+  private static final String A_BACKUP = "a backup";
+
+  /** The entries that tell a folder which no job may touch, but that of a backup its own. */
   private static final Map<String, String> SIGNS =
       Map.of(
           "data/identity",
@@ -28,7 +30,7 @@ public final class Roots {
           "authority.key",
           "a cluster's keys",
           "permacode-backup",
-          "a backup");
+          A_BACKUP);
 
   private static final int LEVELS_SEARCHED_AT_START = 3;
   private static final int FOLDERS_SEARCHED_IN_A_LEVEL = 100;
@@ -60,7 +62,8 @@ public final class Roots {
         try {
           String kept = whatIsKeptIn(folder, true);
           UsageException.check(
-              kept.isEmpty(), "No --root may hold %s, which is %s.".formatted(folder, kept));
+              kept.isEmpty() || kept.equals(A_BACKUP),
+              "No --root may hold %s, which is %s.".formatted(folder, kept));
           folder
               .list("")
               .forEach(
@@ -132,6 +135,20 @@ public final class Roots {
         throw PermacodeException.invalid(FileErrors.reason(e) + ".");
       }
       return new Guarded(location, this);
+    }
+
+    /** For an admin's backup or restore, which touch only files with a backup's own names. */
+    Location locateBackup(String text) {
+      try {
+        Location real = Locations.of(text).real();
+        check(real, true);
+        if (!whatIsKeptIn(real, true).equals(A_BACKUP)) {
+          throw refusal(real, "the worker sees no backup there");
+        }
+        return real;
+      } catch (IOException e) {
+        throw PermacodeException.invalid(FileErrors.reason(e) + ".");
+      }
     }
 
     /** Whether it is one of the folders that lead to a root. */

@@ -1,5 +1,6 @@
 package dev.permacode.pipeline.worker;
 
+import dev.permacode.backup.Carrier;
 import dev.permacode.client.Contribution;
 import dev.permacode.client.Dictionary;
 import dev.permacode.client.Permacode;
@@ -56,6 +57,7 @@ final class WorkerJob implements AutoCloseable {
   private final Map<String, Dictionary> dictionaries = new ConcurrentHashMap<>();
 
   private final Map<String, Contribution> lastContributions = new ConcurrentHashMap<>();
+  private final Map<WorkerRequest.Backup, Carrier> carriers = new ConcurrentHashMap<>();
   private final Map<Long, Thread> calls = new HashMap<>();
 
   /** By their batches' numbers. A call takes its own out, so no two use one at once. */
@@ -90,6 +92,12 @@ final class WorkerJob implements AutoCloseable {
         case WorkerRequest.ReadBitmaps read -> WorkersBitmaps.read(read, roots, means, blocks);
         case WorkerRequest.ReadPairs read ->
             WorkersImport.read(read, open(read.batch(), NewColumn.CODE), blocks);
+        case WorkerRequest.BackUp copy -> backUp(copy);
+        case WorkerRequest.Feed feed ->
+            new WorkerReply.Fed(
+                carrierOf(feed.backup())
+                    .feed(feed.node(), Optional.ofNullable(feed.delivery()))
+                    .orElse(null));
         case WorkerRequest.Fetch fetch -> blocks.get(fetch);
         case WorkerRequest.ReadOwn read ->
             ownPart.read(read, it -> known.open(client, it), pipeline, roots);
@@ -108,6 +116,20 @@ final class WorkerJob implements AutoCloseable {
         calls.remove(call.number());
       }
     }
+  }
+
+  private WorkerReply backUp(WorkerRequest.BackUp request) {
+    return new WorkerReply.BackedUp(
+        carrierOf(request.backup()).copy(request.run(), request.additions(), _ -> {}));
+  }
+
+  private Carrier carrierOf(WorkerRequest.Backup backup) {
+    return carriers.computeIfAbsent(
+        backup,
+        _ -> {
+          LOG.log(Level.INFO, "Carrying the strings of a backup.");
+          return WorkersCarrier.open(backup, client.context(), roots);
+        });
   }
 
   private synchronized WorkerReply cancel(long call) {

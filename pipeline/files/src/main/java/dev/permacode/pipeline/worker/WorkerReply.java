@@ -3,11 +3,14 @@ package dev.permacode.pipeline.worker;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.permacode.client.Receipt;
 import dev.permacode.core.PermacodeException;
+import dev.permacode.core.protocol.Reply;
 import dev.permacode.pipeline.output.Draft;
 import dev.permacode.pipeline.tasks.Coder;
 import dev.permacode.pipeline.tasks.LoadTask;
+import dev.permacode.records.BackupManifest;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link WorkerRequest}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -15,6 +18,10 @@ sealed interface WorkerReply {
   record Failure(PermacodeException.Kind kind, String message) implements WorkerReply {}
 
   record Done() implements WorkerReply {}
+
+  record BackedUp(List<BackupManifest.Part> parts) implements WorkerReply {}
+
+  record Fed(Reply.@Nullable Wanted next) implements WorkerReply {}
 
   /** A worker has no place while other jobs take its memory. */
   record Joined(boolean hasPlace) implements WorkerReply {}

@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.worker;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.permacode.backup.Carrier;
 import dev.permacode.client.Ticket;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.security.Limits;
@@ -44,6 +45,12 @@ sealed interface WorkerRequest<R extends WorkerReply> {
           case ReadPairs it -> {
             role.require(Role.ADMIN);
             yield it.batch().targets();
+          }
+          case BackUp _, Feed _ -> {
+            role.require(Role.ADMIN);
+            limits.requireWholeCluster();
+            limits.requireDecoding();
+            yield List.of();
           }
           case ReadOwn it -> it.targets();
           case FailOwn it -> it.part().targets();
@@ -116,6 +123,16 @@ sealed interface WorkerRequest<R extends WorkerReply> {
 
   /** Leaves the note of a failed run in that part's output folder. */
   record FailOwn(ReadOwn part) implements WorkerRequest<WorkerReply.Done> {}
+
+  /** See {@link Carrier#copy}. */
+  record BackUp(Backup backup, int run, List<Carrier.Addition> additions)
+      implements WorkerRequest<WorkerReply.BackedUp> {}
+
+  /** See {@link Carrier#feed}. */
+  record Feed(Backup backup, int node, Carrier.@Nullable Delivery delivery)
+      implements WorkerRequest<WorkerReply.Fed> {}
+
+  record Backup(long dictionary, String folder) {}
 
   record OwnOutput(String folder, Request request) {}
 

@@ -31,6 +31,10 @@ public record Workers(Parallel.Pending<List<WorkerStatus>> listed, ClientContext
             teamFor(Stream.concat(paths.stream(), Stream.ofNullable(out)).toList()), work, means);
   }
 
+  public WorkersCarrier carrying(Location backup) throws IOException, InterruptedException {
+    return new WorkersCarrier(teamFor(List.of(backup)), backup);
+  }
+
   /** Those workers take part whose roots hold all of these. */
   Team teamFor(List<Location> places) throws IOException, InterruptedException {
     List<WorkerStatus> able = new ArrayList<>(listed.get());

@@ -75,3 +75,16 @@ rehearsal behind the same address would do it by accident.
 
 A staged file whose attempt the catalog has never heard of is evidence too, in the second before a node writes its witness. It is not used: new
 attempts reuse the number before every node is heard. The writers' memory and the marks cover that second.
+
+## Rarer cases for operators
+
+- A cluster with no witness adopts a named one at once, and from then on takes loads only with that very one. A leader that alone can't read it hands over after 25 s.
+- While the witness is down, "latest" is the newest version that it has. If a write to it has failed, or the leader changes, "latest" waits.
+- A new leader asks every node before it commits or says what is latest, and after a full restart waits up to 5 s for them. With no witness, a node that knows better may be heard only after a load, which is then lost.
+- Under an old catalog a node keeps a shard that is placed elsewhere until a holder has fetched it. If none can, `status` names the files to copy.
+- A first machine that is restored from when it was the only voter gives way to the later voters, if they run and it has had no `resume` that they lack. Otherwise move its `catalog/` away, and start it with all of the seeds.
+- On one witness, old and new addresses are held to each other's versions, unless both have run at once.
+- While no dictionary can be resumed, `create` makes one that is stopped too, until `resume NAME --after 0`.
+- Where folders hold an unconfirmed load and older folders have run since, versions from that load on can't be read. Put back the other history's folders, or ones from before the two parted.
+- A node that has seen a `resume` which the catalog has lost may stop loads again. Putting newer folders back loses an `alter` of a stopped dictionary.
+- Versions of format 1 are in era 0. An abridged mark can be checked against any later whole one, and against an earlier one from its 12 eras, or from any that the marks in between lead back to. It is too new for a decode that is pinned further back, in Spark or without the manifest.

@@ -77,3 +77,11 @@ On one shared 32-core machine that was running other work. Each restart is [the 
 | `/restartable` | 3.1 ms |
 
 For 1,000 made-up nodes, the leader gathers the status in 10 ms, and a node renders the page in 11 ms.
+
+## Details that the manual leaves out
+
+- `/ready` asks nobody. `/restartable` asks the leader, whose news may be a second old, and also fails while a running node has yet to take an empty voter's seat, or a holder is stopping. The page asks at most every 2 s.
+- A replica that trails steady loads must have the newest version once they, or its own progress, have paused for 5 s. What it lacks meanwhile is on a majority of the others.
+- Past 16 nodes, the page lists only the voters and up to five nodes with each kind of trouble.
+- A check covers every page in use, the node's identity and seen versions, and a voter's catalog. A file that was found at a start is also checked before any that it makes needless is deleted.
+- Among the kinds of request, `encode` and `decode` are pinned reads, `offer` is a load's join, and `salvage` is a repair or a backup.

@@ -2,7 +2,7 @@
 # Finds this user's worker. See docs/workers.md.
 
 # The commands that take all they need from their Invocation.
-HANDED_OVER='load|encode|decode|mark|export|bitmap|count|versions|verify|backup'
+HANDED_OVER='load|encode|decode|mark|export|bitmap|count|versions|verify|import|backup'
 
 # The front only carries a command's streams and signals.
 # shellcheck disable=SC2034 # The caller reads it.

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
 /** Backups and restores, as docs/backups.md tells of them. */
@@ -108,6 +109,22 @@ final class BackupsTest extends Workbench {
       assertThat(count("bits/sunday", "bits/wednesday")).isEqualTo(5);
       assertThat(run("decode", "codes.txt", "--out", "-").succeeded().out()).isEqualTo("\nbob\n");
     }
+  }
+
+  @Test
+  void anEarlierVersionIsErasedFromByTheNewestRule(TestCluster cluster) throws Exception {
+    String id = "3f2504e0-4f89-41d3-9a0c-0305e82c3301";
+    create(cluster, new Model(), "--shards", 1);
+    loadAndCheck(List.of(id));
+    run("alter", "--as", "uuid").succeeded();
+    run("backup", "--to", "b").succeeded();
+    run("drop", "--confirm", dictionary).succeeded();
+    run("restore", "--from", "b", "--version", 1).succeeded();
+
+    String request = write("gone.txt", List.of(id.toUpperCase(Locale.ROOT)));
+    assertThat(
+            run("erase", request, "--confirm", dictionary, "--json").json().get("found").asLong())
+        .isOne();
   }
 
   private long count(String... bitmaps) throws Exception {

@@ -187,7 +187,7 @@ public final class PackedBlock {
   public static Keys unpack(byte[] block, Strings keys, Strings into) {
     try {
       PackedBlock header = new PackedBlock(block, 0);
-      if (header.labels != null) {
+      if (header.labels != null && !header.uniform) {
         return header.unpackLabelled(block, header.labels, keys, into);
       }
       int before = into.totalBytes();
@@ -228,7 +228,7 @@ public final class PackedBlock {
       strings.clear();
       if (even != null) {
         even.unpack(done, done + Math.min(STRINGS, left()), strings);
-      } else if (header.labels != null) {
+      } else if (header.labels != null && !header.uniform) {
         unpack(block, keys, strings);
       } else {
         try {
@@ -255,6 +255,14 @@ public final class PackedBlock {
     into.reserve(to - from, (int) plain);
     Keys packed = new Keys(table, keys);
     packed.unpack(into);
+    if (labels != null) {
+      int first = into.count() - to;
+      for (int i = from; i < to; i++) {
+        Label label = labels.read(block, headerLength + (i + 1) * stride() - labelBytes);
+        keys.setLabel(i - from, label);
+        into.setLabel(first + i, label);
+      }
+    }
     return packed;
   }
 
@@ -274,6 +282,32 @@ public final class PackedBlock {
     }
     into.copyLabels(first, keys);
     return packed;
+  }
+
+  /** Whether all of its keys have one shape, and so one length. */
+  public static boolean isUniform(byte[] block) {
+    return (block[0] & ~LABELLED) == UNIFORM;
+  }
+
+  /** The strings {@code from} to {@code to} of a uniform block, with any labels. */
+  public static byte[] slice(byte[] block, int from, int to) {
+    PackedBlock whole = new PackedBlock(block, 0);
+    ByteReader rest = new ByteReader(block, 1 + Integer.BYTES, whole.headerLength);
+    rest.readVarint();
+    rest.readVarint();
+    ByteWriter out = new ByteWriter(whole.headerLength);
+    out.writeByte(block[0]);
+    out.writeInt(0);
+    out.writeCount(to - from);
+    out.writeCount((to - from) * whole.table.shapes[0].length);
+    out.writeBytes(block, whole.headerLength - rest.remaining(), rest.remaining());
+    byte[] header = out.toArray();
+    Bytes.setInt(header, 1, header.length);
+    int length = (to - from) * whole.stride();
+    byte[] slice = Arrays.copyOf(header, header.length + length + PADDING);
+    System.arraycopy(
+        block, whole.headerLength + from * whole.stride(), slice, header.length, length);
+    return slice;
   }
 
   /** The same block with a label for each string. */
@@ -343,12 +377,12 @@ public final class PackedBlock {
   /** Returns the plain bytes. */
   private long addTags(byte[] block, int from, int to, Strings keys) {
     int stride = table.shapes[0].packedLength;
-    Objects.checkFromIndexSize(headerLength, to * stride, block.length);
+    Objects.checkFromIndexSize(headerLength, to * stride(), block.length);
     keys.extendEvenly(to - from, 1 + stride);
     byte[] target = keys.bytes();
     for (int i = from, at = 0; i < to; i++, at += 1 + stride) {
       target[at] = 0;
-      Bytes.copy(block, headerLength + i * stride, target, at + 1, stride);
+      Bytes.copy(block, headerLength + i * stride(), target, at + 1, stride);
     }
     return (long) (to - from) * table.shapes[0].length;
   }

@@ -92,6 +92,23 @@ class LabelledBlockTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "47"})
+  void aUniformBlockIsSlicedAndReadInParts(int labelBits) {
+    Strings strings = some(3000, false, labelBits);
+    PackedBlock.Parts parts =
+        new PackedBlock.Parts(PackedBlock.slice(Packer.pack(strings), 77, 3000));
+
+    Strings part = new Strings();
+    List<String> read = new ArrayList<>();
+    while (parts.left() > 0) {
+      parts.next(new Strings(), part);
+      read.addAll(entries(part, 0, part.count()));
+    }
+
+    assertThat(read).isEqualTo(entries(strings, 77, 3000));
+  }
+
   @Test
   void labelsGoWhereTheirStringsAreCopied() {
     Strings strings = some(10, true, 30);

@@ -79,7 +79,7 @@ final class DepartedShards {
 
   /** Its staged slabs, as far as retracing has given them their codes. */
   Stream<Link> adoptedBy(int shard) {
-    return Stream.ofNullable(retraced.get(shard))
+    return Optional.ofNullable(retraced.get(shard)).stream()
         .flatMap(holding -> holding.committed().stream())
         .filter(link -> link.adopted() != null);
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * storage knows a string only by its position, and calls that its code. Reusable; not thread-safe.
  */
 public final class Labels {
-  private static final int BATCH = 4096;
+  private static final int BATCH = 1024;
 
   private final Lineage lineage;
   private @Nullable SlabReader reader;
@@ -124,6 +124,7 @@ public final class Labels {
         }
       }
       if (slab != null) {
+        wanted.prefetch();
         slab.file().cache().fetch(wanted, Priority.LOAD);
       }
       for (int i = from; i < to; i++) {

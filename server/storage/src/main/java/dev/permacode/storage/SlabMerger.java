@@ -65,19 +65,49 @@ final class SlabMerger {
     for (int block = 0; block < firsts.length; block++) {
       int end = block + 1 < firsts.length ? firsts[block + 1] : link.slab().header().count();
       int first = firsts[block];
+      byte[] packed = reader.block(block, Priority.UPKEEP);
       Set<Integer> inBlock = toErase.subSet(first, end);
-      if (!hasDrops && inBlock.isEmpty() && end - firsts[block] >= SlabWriter.MIN_COPIED_BLOCK) {
-        output.addBlock(reader.block(block, Priority.UPKEEP), end - firsts[block]);
-        continue;
+      if (hasDrops || end - first < SlabWriter.MIN_COPIED_BLOCK) {
+        repack(link, packed, first, inBlock);
+      } else if (inBlock.isEmpty()) {
+        output.addBlock(packed, end - first);
+      } else if (PackedBlock.isUniform(packed)) {
+        copyAround(link, packed, first, inBlock);
+      } else {
+        repack(link, packed, first, inBlock);
       }
-      Strings strings = PackedBlock.unpack(reader.block(block, Priority.UPKEEP));
-      if (!inBlock.isEmpty()) {
-        strings = hash.erase(strings, i -> inBlock.contains(first + i));
-      }
-      for (int i = 0; i < strings.count(); i++) {
-        if (!hasDrops || link.codeOf(firsts[block] + i) != Codes.NONE) {
-          output.add(strings, i);
-        }
+    }
+  }
+
+  /** A few thousand erased strings reach most blocks, so those between them stay packed. */
+  private void copyAround(Link link, byte[] uniform, int first, Set<Integer> toErase) {
+    int from = 0;
+    for (int ordinal : toErase) {
+      copyKept(link, PackedBlock.slice(uniform, from, ordinal - first), first + from);
+      from = ordinal - first + 1;
+      repack(link, PackedBlock.slice(uniform, from - 1, from), ordinal, toErase);
+    }
+    copyKept(link, PackedBlock.slice(uniform, from, PackedBlock.countOf(uniform)), first + from);
+  }
+
+  private void copyKept(Link link, byte[] packed, int first) {
+    int count = PackedBlock.countOf(packed);
+    if (count >= SlabWriter.MIN_COPIED_BLOCK) {
+      output.addBlock(packed, count);
+    } else {
+      repack(link, packed, first, Set.of());
+    }
+  }
+
+  private void repack(Link link, byte[] packed, int first, Set<Integer> toErase) {
+    boolean hasDrops = link.count() < link.slab().header().count();
+    Strings strings = PackedBlock.unpack(packed);
+    if (!toErase.isEmpty()) {
+      strings = hash.erase(strings, i -> toErase.contains(first + i));
+    }
+    for (int i = 0; i < strings.count(); i++) {
+      if (!hasDrops || link.codeOf(first + i) != Codes.NONE) {
+        output.add(strings, i);
       }
     }
   }

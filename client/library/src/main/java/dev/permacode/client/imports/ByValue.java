@@ -139,13 +139,10 @@ public final class ByValue {
     List<Block> blocks = new ArrayList<>();
     ByCode.Feed feed = byCode.new Feed(number);
     Rows batch = new Rows(0, 0);
-    for (int i = 0; i < order.length; i++) {
-      batch.values.add(rows.values, order[i]);
-      batch.add(rows.keys[order[i]], rows.numbers[order[i]]);
-      if (i + 1 == order.length || batch.weight() >= workspace.handWeight) {
-        cut(batch, newIn(batch), blocks, feed);
-        batch.clear();
-      }
+    for (int from = 0, to; from < order.length; from = to) {
+      to = rows.endOfWeight(order, from, workspace.handWeight);
+      batch.setTo(rows, order, from, to);
+      cut(batch, newIn(batch), blocks, feed);
     }
     feed.end();
     rowsSorted.add(pile.count);

@@ -47,6 +47,29 @@ final class Rows {
     numbers[count++] = number;
   }
 
+  /** Where in {@code chosen} the rows from one on first reach a weight, or else its end. */
+  int endOfWeight(int[] chosen, int from, long most) {
+    int to = from;
+    for (long bytes = 0; to < chosen.length && weight(to - from, bytes) < Math.max(1, most); to++) {
+      bytes += values.length(chosen[to]);
+    }
+    return to;
+  }
+
+  /**
+   * Takes the rows {@code chosen[from]} to {@code chosen[to - 1]}, in loops whose misses overlap.
+   */
+  void setTo(Rows source, int[] chosen, int from, int to) {
+    clear();
+    reserve(to - from);
+    values.addChosen(source.values, chosen, from, to);
+    for (int i = from; i < to; i++) {
+      keys[i - from] = source.keys[chosen[i]];
+      numbers[i - from] = source.numbers[chosen[i]];
+    }
+    count = to - from;
+  }
+
   private void reserve(int more) {
     if (count + more > keys.length) {
       keys = Arrays.copyOf(keys, Math.max(count + more, 2 * count));

@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.tasks;
 
 import dev.permacode.client.BulkEncoder;
+import dev.permacode.client.Dictionary;
 import dev.permacode.client.Erasure;
 import dev.permacode.client.Origin;
 import dev.permacode.client.RowStream;
@@ -41,9 +42,12 @@ public record EraseTask(Coding coding, Until until) implements Task<EraseTask.Re
   @Override
   public Result run(Means means) throws IOException, InterruptedException {
     Inputs inputs = Inputs.ofValues(coding.selection(), Part.WHOLE);
-    Snapshot latest = coding.target().dictionary().get().latest();
+    Dictionary dictionary = coding.target().dictionary().get();
+    Snapshot latest = dictionary.latest();
+    // After a restore the latest version may read by an older rule, which knows fewer spellings.
+    Rule newest = dictionary.rule();
     // The dictionary may hold values that its rule has since made null or invalid.
-    Snapshot snapshot = latest.under(latest.rule().withNulls(List.of())).reading(coding.reading());
+    Snapshot snapshot = latest.under(newest.withNulls(List.of())).reading(coding.reading());
     Search search = new Search(snapshot, latest.under(Rule.DEFAULT));
     // The encoder is there to refuse a second spelling, which would pass for a stranger.
     try (BulkEncoder encoder = snapshot.bulkEncoder()) {

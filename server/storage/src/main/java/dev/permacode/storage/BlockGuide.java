@@ -9,7 +9,9 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats, in a slab's {@link Contents}, what each block says of where its keys are. So a string is
@@ -27,7 +29,14 @@ final class BlockGuide {
   private final int[] outlineOfBlock;
   private final int[][] keyOffsets;
 
+  /** Blocks share these, so a lookup seldom waits for memory to get one. */
+  private final AtomicReferenceArray<@Nullable PackedBlock> headers;
+
+  private final boolean even;
+
   private BlockGuide(byte[][] outlines, int[] outlineOfBlock, int[][] keyOffsets) {
+    this.headers = new AtomicReferenceArray<>(outlines.length);
+    this.even = outlines.length > 0 && Arrays.stream(keyOffsets).allMatch(it -> it.length == 0);
     this.outlines = outlines;
     this.outlineOfBlock = outlineOfBlock;
     this.keyOffsets = keyOffsets;
@@ -37,10 +46,20 @@ final class BlockGuide {
     return outlines.length == 0;
   }
 
-  PackedBlock header(int block, PackedBlock.Window window, long offset) {
-    return isEmpty()
-        ? PackedBlock.at(window, offset)
-        : PackedBlock.ofOutline(outlines[outlineOfBlock[block]]);
+  /** Whether it can place every string, with no read of a block's header or offsets. */
+  boolean isEven() {
+    return even;
+  }
+
+  /** The guide must not be empty. */
+  PackedBlock header(int block) {
+    int outline = outlineOfBlock[block];
+    PackedBlock header = headers.get(outline);
+    if (header == null) {
+      header = PackedBlock.ofOutline(outlines[outline]);
+      headers.set(outline, header);
+    }
+    return header;
   }
 
   int[] keyOffsets(int block) {

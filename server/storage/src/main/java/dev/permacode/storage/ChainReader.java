@@ -143,11 +143,15 @@ final class ChainReader {
   }
 
   private void readByOffsets(Cache cache, Slab[] slabs, int[] ordinals, int count, Decoded into) {
+    boolean even = true;
     for (int i = 0; i < count; i++) {
+      even &= readerOf(slabs[i]).contents().guide().isEven();
+    }
+    for (int i = 0; !even && i < count; i++) {
       readerOf(slabs[i]).wantHeader(ordinals[i], ranges);
     }
     fetch(cache);
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; !even && i < count; i++) {
       readerOf(slabs[i]).wantOffset(ordinals[i], ranges);
     }
     fetch(cache);

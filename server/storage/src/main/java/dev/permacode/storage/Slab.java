@@ -66,13 +66,16 @@ final class Slab {
     }
   }
 
-  /** The contents, and the headers of those blocks of strings that have been read. */
+  /** The contents; and if they have no guide, the headers of the blocks that have been read. */
   record Opened(
       Contents contents, Segments segments, AtomicReferenceArray<@Nullable PackedBlock> blocks) {
     PackedBlock header(int block, PageWindow window) {
+      if (!contents.guide().isEmpty()) {
+        return contents.guide().header(block);
+      }
       PackedBlock header = blocks.get(block);
       if (header == null) {
-        header = contents.guide().header(block, window, contents.blockOffsets()[block]);
+        header = PackedBlock.at(window, contents.blockOffsets()[block]);
         blocks.set(block, header);
       }
       return header;
@@ -168,7 +171,10 @@ final class Slab {
             ? contents.spans()
             : new PagedSpans(this, contents.spans(), contents.spanGroups());
     return new Opened(
-        contents, segments, new AtomicReferenceArray<>(contents.blockOffsets().length));
+        contents,
+        segments,
+        new AtomicReferenceArray<>(
+            contents.guide().isEmpty() ? contents.blockOffsets().length : 0));
   }
 
   /** Reads a page and its checksum, and checks it. Only the disk's copy counts as damage. */

@@ -201,7 +201,7 @@ final class SlabReader {
   private void moveToBlockOf(int ordinal) {
     if (ordinal < startOfBlock || ordinal >= endOfBlock) {
       int[] firsts = opened.contents().blockOrdinals();
-      stringBlock = Spans.floor(Arrays.binarySearch(firsts, ordinal));
+      stringBlock = blockOf(ordinal, firsts);
       entered = null;
       endOfBlock = 0;
       startOfBlock = firsts[stringBlock];
@@ -209,6 +209,16 @@ final class SlabReader {
       endOfBlock =
           stringBlock + 1 < firsts.length ? firsts[stringBlock + 1] : slab.header().count();
     }
+  }
+
+  /** Most of a slab's blocks are about as long as each other. */
+  private int blockOf(int ordinal, int[] firsts) {
+    int guess = (int) ((long) ordinal * firsts.length / slab.header().count());
+    int from = Math.max(0, guess - 1);
+    int to = Math.min(firsts.length, guess + 2);
+    boolean near = firsts[from] <= ordinal && (to == firsts.length || ordinal < firsts[to]);
+    return Spans.floor(
+        Arrays.binarySearch(firsts, near ? from : 0, near ? to : firsts.length, ordinal));
   }
 
   private int indexInBlock(int ordinal) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ public final class TableFolders {
 
   private static boolean hasALog(Location folder) throws IOException {
     try {
-      for (String log : MarkKeys.LOGS_OF_TABLES) {
+      for (String log : folder.mayHave(Set.copyOf(MarkKeys.LOGS_OF_TABLES))) {
         if (folder.resolve(log).status() != null) {
           return true;
         }

@@ -102,6 +102,11 @@ public interface Location {
     return ManyFiles.ask(names, name -> resolve(name).status());
   }
 
+  /** These names, less any that the store can rule out as entries for less than asking for each. */
+  default Set<String> mayHave(Set<String> names) throws IOException {
+    return names;
+  }
+
   /** Of all of the folder's entries. It may cost less than {@link #list}. */
   default Set<String> names() throws IOException {
     return list("").keySet();

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Refuses folders whose own log or markers say which of their files count. The others hold rows
@@ -50,6 +52,12 @@ final class Tables {
           new Marker(HIVE, "base_", "\\d{7}(_v\\d+)?", false),
           new Marker(HIVE, "delta_", "\\d{7}_\\d{7}(_v?\\d+)*", false),
           new Marker(HIVE, "delete_delta_", "\\d{7}_\\d{7}(_v?\\d+)*", false));
+
+  private static final Set<String> RULING_BELOW =
+      Stream.concat(
+              MARKERS.stream().filter(Marker::rulesBelow).map(Marker::prefix),
+              LOGS.stream().map(Log::folder))
+          .collect(Collectors.toUnmodifiableSet());
 
   private Tables() {}
 
@@ -121,14 +129,17 @@ final class Tables {
     for (Location above = realFolder.parent();
         above != null && cleared.add(above);
         above = above.parent()) {
+      Set<String> candidates = above.mayHave(RULING_BELOW);
       for (Marker marker : MARKERS) {
-        if (marker.rulesBelow && isVisible(above.resolve(marker.prefix))) {
+        if (candidates.contains(marker.prefix) && isVisible(above.resolve(marker.prefix))) {
           throw refusal(above, marker.table, marker.prefix);
         }
       }
       for (Log log : LOGS) {
         try {
-          refuseIfLog(above, log);
+          if (candidates.contains(log.folder)) {
+            refuseIfLog(above, log);
+          }
         } catch (AccessDeniedException notThisUsers) {
           // A table's readers can read its log, so this folder only shares the name.
         }

@@ -88,6 +88,21 @@ record Guarded(Location inner, Roots.Guard guard) implements Location {
   }
 
   @Override
+  public Set<String> mayHave(Set<String> names) throws IOException {
+    return inner.mayHave(names);
+  }
+
+  @Override
+  public boolean mayBeAnEmptyFolder() throws IOException {
+    return inner.mayBeAnEmptyFolder();
+  }
+
+  @Override
+  public int requestsAtOnce() {
+    return inner.requestsAtOnce();
+  }
+
+  @Override
   public Set<String> names() throws IOException {
     return toList().names();
   }

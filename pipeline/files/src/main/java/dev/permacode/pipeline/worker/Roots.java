@@ -13,9 +13,9 @@ import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The folders and prefixes under which a worker takes the cluster's work. */
@@ -83,16 +83,23 @@ public final class Roots {
 
   /** A witness is told only by a listing, and has no secrets, so readers don't look for one. */
   private static String whatIsKeptIn(Location folder, boolean toWrite) throws IOException {
+    Set<String> candidates =
+        folder.mayHave(SIGNS.keySet().stream().map(Roots::entryOf).collect(Collectors.toSet()));
     for (var sign : SIGNS.entrySet()) {
-      Location file = folder.resolve(sign.getKey());
-      if ((!sign.getKey().contains("/") || Objects.requireNonNull(file.parent()).isFolder())
-          && file.status() != null) {
+      String entry = entryOf(sign.getKey());
+      if (candidates.contains(entry)
+          && (entry.equals(sign.getKey()) || folder.resolve(entry).isFolder())
+          && folder.resolve(sign.getKey()).status() != null) {
         return sign.getValue();
       }
     }
     return toWrite && folder.names().stream().anyMatch(name -> name.endsWith(".witness"))
         ? "a witness"
         : "";
+  }
+
+  private static String entryOf(String sign) {
+    return sign.split("/", 2)[0];
   }
 
   /** Their real names. */

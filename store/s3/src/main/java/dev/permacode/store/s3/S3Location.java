@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,35 @@ final class S3Location implements Location {
       return bucket.first(inside()) == null ? file : alsoFolder(file);
     } catch (AccessDeniedException mayNotList) {
       return file;
+    }
+  }
+
+  /** One request, if it is none. */
+  @Override
+  public boolean isFolder() throws IOException {
+    try {
+      if (matched == null && !key.isEmpty() && bucket.first(inside()) == null) {
+        return false;
+      }
+    } catch (AccessDeniedException mayNotList) {
+      // Its status tells whether that matters.
+    }
+    return Location.super.isFolder();
+  }
+
+  @Override
+  public Set<String> mayHave(Set<String> names) throws IOException {
+    int enough = Math.clamp((long) names.size() * LISTED_FOR_A_REQUEST, 1, Integer.MAX_VALUE);
+    try {
+      List<Map.Entry<String, Status>> listed = bucket.list(inside(), enough);
+      return listed.size() >= enough
+          ? names
+          : listed.stream()
+              .map(entry -> nameIn(entry.getKey()))
+              .filter(names::contains)
+              .collect(Collectors.toSet());
+    } catch (AccessDeniedException mayNotList) {
+      return names;
     }
   }
 

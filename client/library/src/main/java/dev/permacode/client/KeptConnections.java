@@ -1,7 +1,6 @@
 package dev.permacode.client;
 
 import dev.permacode.core.env.Address;
-import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.security.Credential;
 import dev.permacode.net.NettyTransport;
 import java.nio.ByteBuffer;
@@ -25,8 +24,7 @@ public final class KeptConnections implements AutoCloseable {
     if (byCredential.size() == MOST_CREDENTIALS && !byCredential.containsKey(key)) {
       return Permacode.connect(addresses, options);
     }
-    return Permacode.over(
-        new SystemScheduler(options.cores()),
+    return Permacode.connect(
         byCredential.computeIfAbsent(key, unused -> Permacode.transportFor(options)),
         addresses,
         options);

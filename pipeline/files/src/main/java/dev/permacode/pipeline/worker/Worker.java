@@ -165,7 +165,7 @@ public final class Worker implements AutoCloseable {
   private synchronized boolean join(long id, Duration timeout, Limits limits) {
     if (!jobs.containsKey(id) && jobs.size() < JOBS_AT_ONCE) {
       ClientOptions options = pipeline.limit(settings.client).withTimeout(timeout);
-      Permacode client = Permacode.over(scheduler, transport, settings.cluster, options);
+      Permacode client = Permacode.connect(transport, settings.cluster, options);
       jobs.put(id, new WorkerJob(client, known, pipeline, settings.roots.guardFor(limits)));
     }
     WorkerJob job = jobs.get(id);

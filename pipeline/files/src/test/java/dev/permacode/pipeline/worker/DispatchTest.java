@@ -7,7 +7,6 @@ import dev.permacode.client.ClientOptions;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
-import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.protocol.ClusterStatus.WorkerStatus;
 import dev.permacode.net.NettyTransport;
 import dev.permacode.pipeline.worker.Dispatch.Answer;
@@ -32,8 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Who gets which batch, among three workers that all answer their heartbeats. */
 final class DispatchTest {
   private final NettyTransport ports = new NettyTransport(1);
-  private final Permacode client =
-      Permacode.over(new SystemScheduler(), ports, List.of(), ClientOptions.defaults());
+  private final Permacode client = Permacode.connect(ports, List.of(), ClientOptions.defaults());
   private final Team team =
       new Team(Stream.generate(this::newWorker).limit(3).toList(), client.context());
   private final Member first = team.members.getFirst();

@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The catalog's list of workers, and which of them this leader has heard from. */
 public final class WorkerList {
   private static final int MOST_WORKERS = 4096;
-  private static final Duration LEAST_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration LEAST_INTERVAL = Duration.ofSeconds(10);
 
   /** So a leader hears eight heartbeats a second, however many workers there are. */
   private static final Duration INTERVAL_PER_WORKER = Duration.ofMillis(125);

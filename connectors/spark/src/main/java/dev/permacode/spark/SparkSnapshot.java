@@ -6,9 +6,11 @@ import dev.permacode.core.values.Rule;
 import dev.permacode.core.values.ValueKind;
 import dev.permacode.spark.plan.Addition;
 import dev.permacode.spark.plan.DataFrames;
+import dev.permacode.spark.plan.Lookup;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 
 /** One version of a dictionary, for DataFrames. The frames that it returns are lazy. */
@@ -79,22 +81,30 @@ public final class SparkSnapshot {
   /** These three are for SQL. */
   Expression encoding(Expression values) {
     Rule rule = snapshot.reading(reading).rule();
-    return DataFrames.generator(
+    return new Lookup(
         DataFrames.cast(values, Source.typeOfValues(values.sql(), values.dataType(), rule.kind())),
         new Encoding(target, snapshot.mark(), rule, reading, Encoding.OnMiss.FAIL));
   }
 
   Expression decoding(Expression codes) {
     boolean assumeSame = Target.assumesSame(SparkSession.active());
-    return overCodes(codes, new Decoding(target, snapshot.mark(), codes.sql(), assumeSame));
+    return overCodes(codes, new Decoding(target, snapshot.mark(), nameOf(codes), assumeSame));
   }
 
   Expression vouching(Expression codes) {
     return overCodes(codes, new Vouching(target, snapshot.mark()));
   }
 
+  /**
+   * Without its table's, so that Spark sees a call on {@code e.code} and one on {@code code} as
+   * equal.
+   */
+  private static String nameOf(Expression codes) {
+    return codes instanceof Attribute column ? column.name() : codes.sql();
+  }
+
   private static Expression overCodes(Expression codes, Addition addition) {
-    return DataFrames.generator(
+    return new Lookup(
         DataFrames.cast(codes, Source.typeOfCodes(codes.sql(), codes.dataType())), addition);
   }
 

@@ -22,6 +22,7 @@ import org.apache.spark.SparkConf;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.network.util.JavaUtils;
 import org.apache.spark.sql.SparkSession;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the driver and the executors reach a dictionary. The credential travels only inside tasks,
@@ -74,6 +75,21 @@ record Target(
       String identity = client.dictionary(name).identity();
       return new Target(cluster, credential, timeout, memory, name, identity);
     }
+  }
+
+  /** Spark must see two calls in one query as equal, and a record compares arrays by identity. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Target that && parts().equals(that.parts());
+  }
+
+  @Override
+  public int hashCode() {
+    return parts().hashCode();
+  }
+
+  private List<Object> parts() {
+    return List.of(cluster, ByteBuffer.wrap(credential), timeout, memoryBytes, name, identity);
   }
 
   private static String setting(SparkSession spark, String name, String otherwise) {

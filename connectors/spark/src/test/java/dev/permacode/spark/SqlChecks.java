@@ -89,4 +89,46 @@ class SqlChecks extends Checks {
     assertThatThrownBy(() -> rows("SELECT permacode_encode(who) FROM events"))
         .hasStackTraceContaining("Give a column");
   }
+
+  @Test
+  void aLookupMayStandInAnyExpression(@TempDir Path folder) {
+    users().loadValues(spark.table("events"), "who", "first");
+    rows("CREATE TEMP VIEW coded AS SELECT day, who, permacode_encode(who, $AT) AS c FROM events");
+    spark.table("coded").write().parquet(folder + "/coded");
+    spark.read().parquet(folder + "/coded").createOrReplaceTempView("e");
+    for (String query :
+        List.of(
+            "SELECT $WHO, count(*) FROM e GROUP BY c, who",
+            "SELECT $WHO, count(*) FROM e GROUP BY 1",
+            "SELECT upper($WHO), sum(day) FROM e GROUP BY $WHO",
+            "SELECT $WHO AS w, count(*) FROM e GROUP BY w HAVING w > 'u4'",
+            "SELECT concat($WHO, count(*)) FROM e GROUP BY c, who",
+            "SELECT day, count(DISTINCT $WHO), max($WHO) FROM e GROUP BY ROLLUP(day)",
+            "SELECT DISTINCT $WHO FROM e",
+            "SELECT day, $WHO FROM e WHERE $WHO LIKE 'u1%' AND day = 1",
+            "SELECT c FROM e ORDER BY $WHO DESC LIMIT 50",
+            "SELECT $WHO FROM e ORDER BY c LIMIT 50",
+            "SELECT c, rank() OVER (PARTITION BY day ORDER BY $WHO) FROM e",
+            "SELECT c, w FROM e RIGHT JOIN VALUES ('u7'), ('nobody') AS t(w) ON $WHO = w",
+            "SELECT w FROM VALUES ('u7'), ('nobody') AS t(w) WHERE w IN (SELECT $WHO FROM e)",
+            "SELECT stack(2, $WHO, 'other') FROM e")) {
+      assertThat(sorted(query.replace("$WHO", "permacode_decode(c, $AT)")))
+          .as(query)
+          .isNotEmpty()
+          .isEqualTo(sorted(query.replace("$WHO", "who")));
+    }
+    assertThat(
+            sorted(
+                "SELECT permacode_decode(permacode_encode(w, $AT), $AT) FROM VALUES ('u7'), ('nobody') AS t(w)"
+                    + " WHERE permacode_encode(w, $AT) > 0 AND w <> 'nobody'"))
+        .containsExactly("[u7]");
+    assertThat(sorted("SELECT DISTINCT who FROM e WHERE c = permacode_encode('u7', $AT)"))
+        .containsExactly("[u7]");
+    assertThatThrownBy(() -> rows("SELECT permacode_decode(count(*), $AT) FROM e GROUP BY c"))
+        .hasStackTraceContaining("not verified");
+  }
+
+  private List<String> sorted(String query) {
+    return rows(query).stream().map(Row::toString).sorted().toList();
+  }
 }

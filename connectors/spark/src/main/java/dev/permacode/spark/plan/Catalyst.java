@@ -27,6 +27,7 @@ import org.apache.spark.sql.catalyst.expressions.NullsFirst$;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.plans.QueryPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.Sort;
@@ -104,6 +105,17 @@ public final class Catalyst {
     Seq<String> none = seq(List.of());
     ExprId id = NamedExpression$.MODULE$.newExprId();
     return make(Alias.class, cells, name, id, none, Option.apply(metadata), none);
+  }
+
+  static LogicalPlan generate(Expression generator, Attribute cells, LogicalPlan child) {
+    return make(
+        Generate.class,
+        generator,
+        seq(List.of()),
+        false,
+        Option.empty(),
+        seq(List.of(cells)),
+        child);
   }
 
   static LogicalPlan sort(Attribute by, LogicalPlan child) {

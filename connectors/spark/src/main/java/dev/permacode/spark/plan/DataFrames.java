@@ -4,7 +4,6 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.lit;
 import static org.apache.spark.sql.functions.stack;
 
-import java.util.List;
 import java.util.UUID;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
@@ -13,11 +12,9 @@ import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.EvalMode;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
-import org.apache.spark.sql.catalyst.expressions.Stack;
 import org.apache.spark.sql.catalyst.expressions.StringTrimRight;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
 import scala.Option;
 
@@ -52,13 +49,6 @@ public final class DataFrames {
             .toArray(Column[]::new);
     columns[position] = col(generated).as(frame.columns()[position], addition.metadata());
     return wider.select(columns);
-  }
-
-  /** The same lookup as {@link #add} makes, to stand by itself in a query's list of columns. */
-  public static Expression generator(Expression from, Addition addition) {
-    List<Expression> oneRow =
-        List.of(Literal.create(1, DataTypes.IntegerType), new Lookup(from, addition));
-    return Catalyst.make(Stack.class, Catalyst.seq(oneRow));
   }
 
   private static String unusedName() {

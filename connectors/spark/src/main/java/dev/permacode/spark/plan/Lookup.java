@@ -5,19 +5,23 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Stack;
+import org.apache.spark.sql.catalyst.expressions.Unevaluable;
 import org.apache.spark.sql.catalyst.expressions.codegen.CodegenContext;
 import org.apache.spark.sql.catalyst.expressions.codegen.ExprCode;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
 import org.jspecify.annotations.Nullable;
 import scala.collection.immutable.Seq;
 
 /** The cell that an addition gives for another. Only {@link LookupExec} can work it out. */
-public final class Lookup extends Expression implements CaseClass {
+public final class Lookup extends Expression implements CaseClass, Unevaluable {
   private static final long serialVersionUID = 1L;
+  private static final Literal ONE_ROW = Literal.create(1, DataTypes.IntegerType);
 
   private final Expression child;
   private final Addition addition;
@@ -31,9 +35,16 @@ public final class Lookup extends Expression implements CaseClass {
   static Optional<Lookup> in(LogicalPlan plan) {
     return plan instanceof Generate generate
             && generate.generator() instanceof Stack stack
+            && Catalyst.list(stack, "children").size() == 2
+            && Catalyst.list(stack, "children").get(0).equals(ONE_ROW)
             && Catalyst.list(stack, "children").get(1) instanceof Lookup lookup
         ? Optional.of(lookup)
         : Optional.empty();
+  }
+
+  /** What {@link #in} finds. */
+  Expression asGenerator() {
+    return Catalyst.make(Stack.class, Catalyst.seq(List.<Expression>of(ONE_ROW, this)));
   }
 
   Addition addition() {
@@ -83,8 +94,7 @@ public final class Lookup extends Expression implements CaseClass {
 
   private static PermacodeException notPlanned() {
     return PermacodeException.invalid(
-        "This frame is from a session that has nothing to do with this one. Open the dictionary in"
-            + " this session too.");
+        "This lookup can't run here. It must be in a query, and not in VALUES or a command's own clause. A frame from another session needs its dictionary opened in this one too.");
   }
 
   @Override

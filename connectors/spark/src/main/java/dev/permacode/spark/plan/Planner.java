@@ -31,6 +31,7 @@ public final class Planner extends SparkStrategy {
     if (isNew(Catalyst.extensions(spark), Planner.class)) {
       Catalyst.extensions(spark).injectPlannerStrategy(session -> new Planner());
     }
+    join(spark, new LookupNodes());
     join(spark, new TopRows());
   }
 

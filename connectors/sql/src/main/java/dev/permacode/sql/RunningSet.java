@@ -1,23 +1,30 @@
 package dev.permacode.sql;
 
 import java.io.Serializable;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
-/** An aggregate's state: the union or the intersection of what it has been given. */
+/**
+ * An aggregate's state: the union or the intersection of what it has been given. Cells wait as
+ * bytes until there are enough to merge, so most cross an engine's shuffle unread.
+ */
 public final class RunningSet implements Serializable {
-  private static final long serialVersionUID = 1L;
+  private static final long serialVersionUID = 2L;
 
   /** A code with a container of its own takes about this much. */
   private static final int MOST_BYTES_A_CODE = 60;
 
-  /** Such a code is written in ten bytes. */
-  private static final int MOST_GROWTH_IN_MEMORY = 6;
+  private static final int BYTES_BESIDE_A_CELL = 24;
+  private static final int ENOUGH_CELLS = 64;
+  private static final int ENOUGH_CODES = 1 << 14;
+  private static final int ENOUGH_BYTES = 16 << 20;
 
   private final boolean intersects;
-  private @Nullable Roaring64NavigableMap set;
-  private long measuredBytes;
-  private long bytesAddedSince;
+  private final ArrayList<byte[]> cells = new ArrayList<>();
+  private @Nullable CodeSet codes;
+  private long mergedBytes;
+  private long waitingCodes;
+  private long waitingBytes;
 
   public RunningSet(boolean intersects) {
     this.intersects = intersects;
@@ -28,45 +35,56 @@ public final class RunningSet implements Serializable {
     if (code < 1) {
       throw new IllegalArgumentException(code + " is not a code: codes start at 1.");
     }
-    set = set == null ? Bitmaps.empty() : set;
-    set.addLong(code);
-    bytesAddedSince += MOST_BYTES_A_CODE;
+    codes = codes == null ? new CodeSet() : codes;
+    // Each merge copies the set, so as many codes wait as it has containers, or more.
+    if (codes.add(code) && ++waitingCodes > Math.max(ENOUGH_CODES, mergedBytes / Long.BYTES)) {
+      mergeWaiting();
+    }
   }
 
+  /** It keeps the array. One that is no bitmap may be refused only later. */
   public void addBitmap(byte[] bitmap) {
-    take(Bitmaps.read(bitmap));
-    bytesAddedSince += (long) MOST_GROWTH_IN_MEMORY * bitmap.length;
+    cells.add(bitmap);
+    waitingBytes += BYTES_BESIDE_A_CELL + bitmap.length;
+    if (waitingBytes > mergedBytes
+        && (cells.size() > ENOUGH_CELLS || waitingBytes > ENOUGH_BYTES)) {
+      mergeWaiting();
+    }
   }
 
   /** The other is of no use afterwards. */
   public void merge(RunningSet other) {
-    if (other.set != null) {
-      bytesAddedSince += other.mostBytes();
-      take(other.set);
+    other.makeCellOfCodes();
+    other.cells.forEach(this::addBitmap);
+  }
+
+  private void makeCellOfCodes() {
+    if (codes != null) {
+      cells.add(codes.toCell());
+      codes = null;
+      waitingCodes = 0;
     }
   }
 
-  private void take(Roaring64NavigableMap more) {
-    if (set == null) {
-      set = more;
-    } else if (intersects) {
-      set.and(more);
-    } else {
-      set.or(more);
+  private void mergeWaiting() {
+    makeCellOfCodes();
+    if (!cells.isEmpty()) {
+      byte[] merged = CodeSet.merge(cells, intersects ? CodeSet.AND : CodeSet.OR).toCell();
+      cells.clear();
+      cells.add(merged);
+      mergedBytes = merged.length;
+      waitingBytes = 0;
     }
   }
 
   /** Null if it was given nothing, as SQL's sum is. */
   public byte @Nullable [] toBitmap() {
-    return set == null ? null : Bitmaps.write(set);
+    mergeWaiting();
+    return cells.isEmpty() ? null : cells.get(0);
   }
 
-  /** A bound on its memory, which is cheap enough to ask for after every row. */
+  /** A bound on its memory. */
   public long mostBytes() {
-    if (set != null && bytesAddedSince > measuredBytes / 4) {
-      measuredBytes = MOST_GROWTH_IN_MEMORY * set.serializedSizeInBytes();
-      bytesAddedSince = 0;
-    }
-    return measuredBytes + bytesAddedSince;
+    return mergedBytes + waitingBytes + MOST_BYTES_A_CODE * waitingCodes;
   }
 }

@@ -12,6 +12,13 @@ public interface Numbering {
 
   int numberOf(Strings values, int row);
 
+  /** Writes each row's number, or {@link #NULL}, from {@code at} on. */
+  default void numberAll(Strings values, int[] into, int at) {
+    for (int row = 0; row < values.count(); row++) {
+      into[at + row] = values.isNull(row) ? NULL : numberOf(values, row);
+    }
+  }
+
   /** Every batch but the last has {@link Batches#ROWS} rows. */
   default Batches<int[]> applyTo(Batches<Strings> values) {
     Cursor<Strings> cursor = Cursor.overValues(values);

@@ -26,7 +26,7 @@ final class CellDealer {
     this.reader = reader;
   }
 
-  void add(int group, int union, ByteBuffer cell) {
+  void add(int group, int set, ByteBuffer cell) {
     int partition = Dealer.partitionOf(group);
     int bytes = HEADER_BYTES + cell.remaining();
     ByteBuffer piece = held[partition];
@@ -35,7 +35,7 @@ final class CellDealer {
       piece = ByteBuffer.allocate(4 * bytes > PIECE_BYTES ? bytes : PIECE_BYTES);
       held[partition] = piece;
     }
-    piece.putInt(union).putInt(cell.remaining()).put(cell.duplicate());
+    piece.putInt(CellPartition.unionOf(group, set)).putInt(cell.remaining()).put(cell.duplicate());
     cellsHeld[partition]++;
   }
 

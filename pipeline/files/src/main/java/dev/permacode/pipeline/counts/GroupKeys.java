@@ -105,7 +105,7 @@ public final class GroupKeys {
     if (columns.length == 0) {
       return List.of(List.of());
     }
-    List<List<Label>> labels = columns[0].labels().stream().map(List::of).toList();
+    List<List<Label>> labels = columns[0].labels().parallelStream().map(List::of).toList();
     for (int i = 1; i < columns.length; i++) {
       List<Label> own = columns[i].labels();
       List<List<Label>> longer = new ArrayList<>();
@@ -131,7 +131,9 @@ public final class GroupKeys {
   /** Of a file for each group, by their numbers, where there is at most one column. */
   public List<String> fileStems() {
     List<String> stems =
-        labels().stream().map(it -> it.isEmpty() ? GroupName.ALL : it.getFirst().stem()).toList();
+        labels().parallelStream()
+            .map(it -> it.isEmpty() ? GroupName.ALL : it.getFirst().stem())
+            .toList();
     synonyms.checkIntegers(new LinkedHashSet<>(stems));
     return stems;
   }

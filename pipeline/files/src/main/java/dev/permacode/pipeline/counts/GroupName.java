@@ -9,6 +9,7 @@ import java.net.URLDecoder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -94,12 +95,12 @@ public final class GroupName {
 
   /** The name on one line, with nothing that a terminal would act on; or else the stem. */
   public static String label(String stem) {
-    return label(stem, text(stem));
+    return label(() -> stem, text(stem));
   }
 
-  static String label(String stem, @Nullable String text) {
+  static String label(Supplier<String> stem, @Nullable String text) {
     return UNPRINTABLE
-        .matcher(text == null || text.isEmpty() || text.startsWith("@") ? stem : text)
+        .matcher(text == null || text.isEmpty() || text.startsWith("@") ? stem.get() : text)
         .replaceAll(found -> Matcher.quoteReplacement(escape(found.group())));
   }
 

@@ -107,7 +107,7 @@ public final class Grouping extends GroupedSets {
               .build(cores)
               .forEach((group, bitmap) -> built.put(group, use.apply(LargeBitmap.of(bitmap))));
         });
-    for (int group = keys.count() - 1; group >= 0; group--) {
+    for (int group = keys.count() - 1; group >= 0 && built.size() < keys.count(); group--) {
       built.computeIfAbsent(group, _ -> use.apply(LargeBitmap.EMPTY));
     }
     return built;

@@ -1,16 +1,14 @@
 package dev.permacode.pipeline.counts;
 
-import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
-import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.formats.Numbering;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers one column's groups from 0 as they are met. Finding one that is known takes no lock. */
@@ -18,16 +16,14 @@ final class Groups implements Numbering {
   /** Each may be a file. */
   static final int MOST = 1_000_000;
 
-  /** Its fields are final, so a thread that finds it in the table sees all of it. */
-  private record Group(long hash, byte[] name, int number) {}
-
-  private final KeyedHash hasher = new KeyedHash(ThreadLocalRandom.current().nextLong(), Long.SIZE);
   private final Synonyms synonyms;
   private final String option;
-  private final Map<String, Integer> numbers = new LinkedHashMap<>();
-  private final Map<String, byte[]> namesByStem = new HashMap<>();
-  private int namesInTable;
-  private volatile @Nullable Group[] table = new Group[4096];
+  private final NameTable bySpelling = new NameTable();
+
+  /** Only where a group may have several spellings. */
+  private final Map<String, Integer> byName = new HashMap<>();
+
+  private final List<byte @Nullable []> names = new ArrayList<>();
   private volatile int nullNumber = -1;
 
   Groups(Synonyms synonyms, String option) {
@@ -40,90 +36,79 @@ final class Groups implements Numbering {
   }
 
   @Override
-  public int numberOf(Strings names, int row) {
-    long hash = hasher.of(names, row);
-    Group known = find(hash, names, row);
-    return known != null ? known.number() : add(hash, names, row);
+  public int numberOf(Strings values, int row) {
+    int known = bySpelling.find(values, row);
+    return known != NameTable.ABSENT ? known : add(values, row);
   }
 
-  private @Nullable Group find(long hash, Strings names, int row) {
-    @Nullable Group[] slots = table;
-    int length = names.length(row);
-    for (int slot = (int) hash; ; slot++) {
-      Group group = slots[slot & (slots.length - 1)];
-      if (group == null
-          || (group.hash() == hash
-              && group.name().length == length
-              && Bytes.equal(group.name(), 0, names.bytes(), names.start(row), length))) {
-        return group;
+  @Override
+  public void numberAll(Strings values, int[] into, int at) {
+    bySpelling.findAll(values, into, at);
+    for (int row = 0; row < values.count(); row++) {
+      if (values.isNull(row)) {
+        into[at + row] = NULL;
+      } else if (into[at + row] == NameTable.ABSENT) {
+        addAbsent(values, row, into, at);
       }
     }
   }
 
-  private int add(long hash, Strings names, int row) {
-    int start = names.start(row);
-    byte[] name = Arrays.copyOfRange(names.bytes(), start, start + names.length(row));
-    byte[] nameOfGroup = synonyms.nameOfGroup(name);
-    String stem = nameOfGroup == null ? GroupName.NULL : GroupName.stem(nameOfGroup);
-    synchronized (this) {
-      int number = add(stem);
-      if (nameOfGroup != null) {
-        namesByStem.put(stem, nameOfGroup);
+  /** At first all threads meet many new names, so each takes the lock once for its batch. */
+  private synchronized void addAbsent(Strings values, int from, int[] into, int at) {
+    for (int row = from; row < values.count(); row++) {
+      if (into[at + row] == NameTable.ABSENT && !values.isNull(row)) {
+        into[at + row] = add(values, row);
       }
-      if (find(hash, names, row) == null) {
-        if (2 * namesInTable++ > table.length) {
-          grow();
-        }
-        place(new Group(hash, name, number), table);
-      }
-      return number;
     }
   }
 
-  private synchronized int addNull() {
-    if (nullNumber < 0) {
-      nullNumber = add(GroupName.NULL);
-    }
-    return nullNumber;
-  }
-
-  private synchronized int add(String stem) {
-    int number = numbers.computeIfAbsent(stem, _ -> numbers.size());
-    if (number >= MOST) {
-      throw PermacodeException.invalid(
-          "There are over %,d groups in one column. Check --by.".formatted(MOST));
+  private synchronized int add(Strings values, int row) {
+    int number = bySpelling.find(values, row);
+    if (number == NameTable.ABSENT) {
+      int start = values.start(row);
+      number = addSpelling(Arrays.copyOfRange(values.bytes(), start, start + values.length(row)));
+      bySpelling.put(values, row, number);
     }
     return number;
   }
 
-  private void grow() {
-    @Nullable Group[] larger = new Group[2 * table.length];
-    for (Group group : table) {
-      if (group != null) {
-        place(group, larger);
-      }
+  private int addSpelling(byte[] spelling) {
+    if (!synonyms.joinsSpellings()) {
+      return addGroup(spelling);
     }
-    table = larger;
+    byte[] name = synonyms.nameOfGroup(spelling);
+    return name == null
+        ? addNull()
+        : byName.computeIfAbsent(
+            new String(name, StandardCharsets.ISO_8859_1), _ -> addGroup(name));
   }
 
-  private static void place(Group group, @Nullable Group[] slots) {
-    int slot = (int) group.hash();
-    while (slots[slot & (slots.length - 1)] != null) {
-      slot++;
+  private synchronized int addNull() {
+    if (nullNumber < 0) {
+      nullNumber = addGroup(null);
     }
-    slots[slot & (slots.length - 1)] = group;
+    return nullNumber;
+  }
+
+  private int addGroup(byte @Nullable [] name) {
+    if (names.size() == MOST) {
+      throw PermacodeException.invalid(
+          "There are over %,d groups in one column. Check --by.".formatted(MOST));
+    }
+    names.add(name);
+    return names.size() - 1;
   }
 
   synchronized void checkSpellings() {
-    synonyms.check(List.copyOf(numbers.keySet()), namesByStem::get, option);
+    synonyms.checkNames(names, option);
   }
 
   /** By number. */
   synchronized List<Label> labels() {
-    return Label.ranked(List.copyOf(numbers.keySet()), namesByStem);
+    return Label.ranked(names);
   }
 
   synchronized int count() {
-    return numbers.size();
+    return names.size();
   }
 }

@@ -3,54 +3,73 @@ package dev.permacode.pipeline.counts;
 import dev.permacode.formats.Utf8;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A group's cell in one of the columns that it is grouped by.
  *
- * @param stem see {@link GroupName}
  * @param rank its place among the column's labels
  */
-@SuppressWarnings("ArrayRecordComponent") // Labels are compared by their stems.
-public record Label(String stem, byte @Nullable [] name, int rank) {
-  /** Of groups, column by column. */
-  public static final Comparator<List<Label>> ORDER =
-      (one, other) -> {
-        int order = 0;
-        for (int column = 0; order == 0 && column < one.size(); column++) {
-          order = Integer.compare(one.get(column).rank, other.get(column).rank);
-        }
-        return order;
-      };
+@SuppressWarnings("ArrayRecordComponent") // Labels are compared by their ranks.
+public record Label(byte @Nullable [] name, int rank) {
+  private record Unranked(int position, byte @Nullable [] name, @Nullable BigDecimal number) {}
 
   /** Ranks a column's names by value if all are numbers, or else by bytes. A null is last. */
-  static List<Label> ranked(List<String> stems, Map<String, byte[]> names) {
-    record Unranked(int position, @Nullable String name, @Nullable BigDecimal number) {}
-    List<Unranked> order = new ArrayList<>();
-    boolean areNumbers = true;
-    for (String stem : stems) {
-      byte[] bytes = names.get(stem);
-      String name = bytes == null ? null : new String(bytes, StandardCharsets.ISO_8859_1);
-      BigDecimal number = areNumbers && name != null ? Synonyms.numberOf(name) : null;
-      areNumbers &= name == null || number != null;
-      order.add(new Unranked(order.size(), name, number));
-    }
-    Comparator<Unranked> rising =
+  static List<Label> ranked(List<byte @Nullable []> names) {
+    boolean areNumbers =
+        names.parallelStream().allMatch(name -> name == null || numberOf(name) != null);
+    Unranked[] order = new Unranked[names.size()];
+    Arrays.parallelSetAll(
+        order, i -> new Unranked(i, names.get(i), areNumbers ? numberOf(names.get(i)) : null));
+    Arrays.parallelSort(
+        order,
         areNumbers
             ? Comparator.comparing(
                 Unranked::number, Comparator.nullsLast(Comparator.naturalOrder()))
-            : Comparator.comparing(Unranked::name, Comparator.nullsLast(Comparator.naturalOrder()));
-    order = order.parallelStream().sorted(rising).toList();
-    Label[] labels = new Label[stems.size()];
-    for (int rank = 0; rank < labels.length; rank++) {
-      String stem = stems.get(order.get(rank).position);
-      labels[order.get(rank).position] = new Label(stem, names.get(stem), rank);
+            : Comparator.comparing(Unranked::name, Comparator.nullsLast(Arrays::compareUnsigned)));
+    Label[] labels = new Label[order.length];
+    IntStream.range(0, labels.length)
+        .parallel()
+        .forEach(rank -> labels[order[rank].position] = new Label(order[rank].name, rank));
+    return Arrays.asList(labels);
+  }
+
+  private static @Nullable BigDecimal numberOf(byte @Nullable [] name) {
+    return name == null ? null : Synonyms.numberOf(new String(name, StandardCharsets.ISO_8859_1));
+  }
+
+  /**
+   * The groups' numbers, in the order of their labels, column by column. The stream is parallel.
+   */
+  public static IntStream inOrder(List<List<Label>> groups) {
+    int[] order = IntStream.range(0, groups.size()).toArray();
+    for (int column = groups.isEmpty() ? -1 : groups.getFirst().size() - 1; column >= 0; column--) {
+      order = sortedBy(column, groups, order);
     }
-    return List.of(labels);
+    return IntStream.of(order).parallel();
+  }
+
+  /** Those of one rank keep their order. */
+  private static int[] sortedBy(int column, List<List<Label>> groups, int[] order) {
+    return IntStream.range(0, order.length)
+        .parallel()
+        .mapToLong(at -> (long) groups.get(order[at]).get(column).rank << Integer.SIZE | at)
+        .sorted()
+        .mapToInt(ranked -> order[(int) ranked])
+        .toArray();
+  }
+
+  /** See {@link GroupName}. */
+  public String stem() {
+    return stemOf(name);
+  }
+
+  static String stemOf(byte @Nullable [] name) {
+    return name == null ? GroupName.NULL : GroupName.stem(name);
   }
 
   /** Null for a name that is null, or not UTF-8. */
@@ -63,6 +82,6 @@ public record Label(String stem, byte @Nullable [] name, int rank) {
   /** On one line, with nothing that a terminal would act on. */
   @Override
   public String toString() {
-    return GroupName.label(stem, text());
+    return GroupName.label(this::stem, text());
   }
 }

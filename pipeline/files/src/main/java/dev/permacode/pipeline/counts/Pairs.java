@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Numbers pairs of numbers from 0 as they are met. Finding one that is known takes no lock. */
 final class Pairs {
-  private static final int MOST = 5_000_000;
+  static final int MOST = 5_000_000;
 
   private final long multiplier = ThreadLocalRandom.current().nextLong() | 1;
   private long[] byNumber = new long[1];

@@ -58,9 +58,13 @@ public enum Synonyms {
         .findFirst();
   }
 
+  boolean joinsSpellings() {
+    return this != UNSAID && this != BYTES;
+  }
+
   /** The stem of the group that the name with this stem belongs to. */
   String groupOf(String stem) {
-    return groupOf(stem, KINDS.contains(this) ? GroupName.bytes(stem) : null);
+    return groupOf(stem, joinsSpellings() ? GroupName.bytes(stem) : null);
   }
 
   /** The same, given the name, which a long one's stem doesn't tell. */
@@ -74,7 +78,7 @@ public enum Synonyms {
 
   /** The name of the group that a name belongs to, or null for the group of nulls. */
   byte @Nullable [] nameOfGroup(byte[] bytes) {
-    if (!KINDS.contains(this)) {
+    if (!joinsSpellings()) {
       return bytes;
     }
     String name = new String(bytes, ISO_8859_1);
@@ -183,6 +187,23 @@ public enum Synonyms {
                 throw PermacodeException.invalid(problem);
               });
     }
+  }
+
+  /** The same for distinct names, of which one may be null. */
+  void checkNames(List<byte @Nullable []> names, String option) {
+    if (this == UNSAID && names.parallelStream().anyMatch(Synonyms::someKindRespells)) {
+      List<String> stems = names.parallelStream().map(Label::stemOf).toList();
+      Map<String, byte @Nullable []> byStem = HashMap.newHashMap(stems.size());
+      for (int i = 0; i < stems.size(); i++) {
+        byStem.put(stems.get(i), names.get(i));
+      }
+      check(stems, byStem::get, option);
+    }
+  }
+
+  private static boolean someKindRespells(byte @Nullable [] name) {
+    return name != null
+        && KINDS.stream().anyMatch(kind -> !Arrays.equals(kind.nameOfGroup(name), name));
   }
 
   /** Refuses two names that differ, if they may be one group. */

@@ -16,11 +16,9 @@ import dev.permacode.pipeline.output.Plan;
 import dev.permacode.pipeline.support.Json;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -34,7 +32,14 @@ public final class TableFiles {
   /** An output that a table was made from. One from before revisions has 0. */
   record MadeFrom(String folder, String id, long revision) {}
 
-  private record Cell(Supplier<byte[]> bytes, int length) {}
+  private record Cell(Supplier<byte[]> bytes, int length) {
+    SizedRow beside(List<Label> labels) {
+      return new SizedRow(
+          new BitmapTableWriter.Row(column -> labels.get(column).name(), bytes), length);
+    }
+  }
+
+  private record SizedRow(BitmapTableWriter.Row row, int bytes) {}
 
   private final List<List<BitmapTableWriter.Row>> files = new ArrayList<>();
   private final BitmapTableWriter writer;
@@ -52,24 +57,23 @@ public final class TableFiles {
     Map<Integer, List<Cell>> cells = sets.build(set -> cut(set, spool));
     groups = cells.size();
     List<List<Label>> labels = keys.labels();
-    List<Integer> order =
-        cells.keySet().parallelStream()
-            .sorted(Comparator.comparing(labels::get, Label.ORDER))
+    List<SizedRow> rows =
+        Label.inOrder(labels)
+            .boxed()
+            .flatMap(
+                group ->
+                    cells.getOrDefault(group, List.of()).stream()
+                        .map(cell -> cell.beside(labels.get(group))))
             .toList();
     files.add(new ArrayList<>());
     long bytesInLast = 0;
-    for (int group : order) {
-      for (Cell cell : Objects.requireNonNull(cells.get(group))) {
-        if (bytesInLast >= FILE_BYTES) {
-          files.add(new ArrayList<>());
-          bytesInLast = 0;
-        }
-        List<Label> own = labels.get(group);
-        files
-            .getLast()
-            .add(new BitmapTableWriter.Row(column -> own.get(column).name(), cell.bytes));
-        bytesInLast += cell.length;
+    for (SizedRow row : rows) {
+      if (bytesInLast >= FILE_BYTES) {
+        files.add(new ArrayList<>());
+        bytesInLast = 0;
       }
+      files.getLast().add(row.row);
+      bytesInLast += row.bytes;
     }
   }
 

@@ -7,7 +7,6 @@ import dev.permacode.formats.Source;
 import dev.permacode.formats.bitmap.Bitmap;
 import dev.permacode.formats.bitmap.BitmapFormat;
 import dev.permacode.formats.bitmap.LargeBitmap;
-import dev.permacode.formats.bitmap.RunningUnion;
 import dev.permacode.formats.parquet.BitmapColumn;
 import dev.permacode.pipeline.columns.Column;
 import dev.permacode.pipeline.columns.Vouching;
@@ -21,7 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Answers a question for each group of some tables' rows. Readers deal the cells out to partitions,
@@ -33,12 +32,14 @@ public final class TableGrouping extends GroupedSets {
 
   private final Question question;
   private final List<String> setNames;
+  private final GroupKeys keys;
   private final Spool spool;
   private final long memoryBytes;
   private final List<CellPartition> partitions =
-      Stream.generate(CellPartition::new).limit(Dealer.PARTITIONS).toList();
+      IntStream.range(0, Dealer.PARTITIONS).mapToObj(CellPartition::new).toList();
 
-  private TableGrouping(Question question, Spool spool, long memoryBytes) {
+  private TableGrouping(Question question, GroupKeys keys, Spool spool, long memoryBytes) {
+    this.keys = keys;
     this.question = question;
     this.spool = spool;
     this.memoryBytes = memoryBytes;
@@ -48,7 +49,7 @@ public final class TableGrouping extends GroupedSets {
   public static TableGrouping read(
       BitmapTables tables, GroupKeys keys, Spool spool, long memoryBytes)
       throws IOException, InterruptedException {
-    TableGrouping grouping = new TableGrouping(tables.question, spool, memoryBytes);
+    TableGrouping grouping = new TableGrouping(tables.question, keys, spool, memoryBytes);
     Parallel.forEach(tables.sections, section -> grouping.read(section, tables.filter, keys));
     keys.checkSpellings();
     return grouping;
@@ -58,7 +59,7 @@ public final class TableGrouping extends GroupedSets {
   public static TableGrouping merge(
       List<Supplier<byte[]>> blocks, GroupKeys keys, Spool spool, long memoryBytes, Source source)
       throws IOException, InterruptedException {
-    TableGrouping grouping = new TableGrouping(Question.EVERY_ROW, spool, memoryBytes);
+    TableGrouping grouping = new TableGrouping(Question.EVERY_ROW, keys, spool, memoryBytes);
     Function<ByteBuffer, Bitmap> reader =
         cell -> Objects.requireNonNull(BitmapFormat.readCell(cell, source));
     Parallel.forEach(
@@ -68,7 +69,7 @@ public final class TableGrouping extends GroupedSets {
           CellDealer dealer = new CellDealer(grouping.partitions, spool, reader);
           for (PartialSets.Cell cell : sets.cells()) {
             int group = keys.numberOf(cell.group());
-            dealer.add(group, group, ByteBuffer.wrap(cell.bitmap()));
+            dealer.add(group, 0, ByteBuffer.wrap(cell.bitmap()));
           }
           dealer.dealAll();
           grouping.rows.add(sets.rows());
@@ -100,8 +101,7 @@ public final class TableGrouping extends GroupedSets {
           }
           for (int set = 0; set < setNames.size(); set++) {
             if (sets.isIn(set, row)) {
-              int group = groups.groupOf(row);
-              dealer.add(group, group * setNames.size() + set, cell);
+              dealer.add(groups.groupOf(row), set, cell);
             }
           }
         }
@@ -128,7 +128,7 @@ public final class TableGrouping extends GroupedSets {
   @Override
   public <R> Map<Integer, R> build(Function<LargeBitmap, R> use)
       throws IOException, InterruptedException {
-    Map<Integer, R> built = new ConcurrentHashMap<>();
+    Map<Integer, R> built = new ConcurrentHashMap<>(keys.count());
     double weight = partitions.stream().mapToLong(CellPartition::weight).sum();
     Parallel.forEach(
         partitions.stream()
@@ -138,22 +138,14 @@ public final class TableGrouping extends GroupedSets {
         partition -> {
           // A sparse bitmap is twice as large in memory, and the unions need room too.
           double share = Math.max(1.0 / CORES, partition.weight() / weight) / 24;
-          Map<Integer, RunningUnion> unions = partition.merge((long) (share * memoryBytes));
-          unions.keySet().stream()
-              .map(union -> union / setNames.size())
-              .distinct()
-              .forEach(group -> built.put(group, use.apply(answer(group, unions))));
+          partition.merge(
+              (long) (share * memoryBytes),
+              (group, sets) ->
+                  built.put(
+                      group,
+                      use.apply(
+                          question.of().evaluate(name -> sets.apply(setNames.indexOf(name))))));
         });
     return built;
-  }
-
-  private LargeBitmap answer(int group, Map<Integer, RunningUnion> unions) {
-    return question
-        .of()
-        .evaluate(
-            name -> {
-              RunningUnion set = unions.get(group * setNames.size() + setNames.indexOf(name));
-              return set == null ? LargeBitmap.EMPTY : set.members();
-            });
   }
 }

@@ -21,10 +21,9 @@ import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Portions;
 import dev.permacode.pipeline.input.Selection;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the exact sizes of unions of bitmap files, and of sets in tables. It needs no cluster. */
@@ -65,11 +64,12 @@ public final class CountTask {
         Map<Integer, Long> counts =
             TableGrouping.read(tables, keys, spool, means.memoryBytes()).build(LargeBitmap::count);
         List<List<Label>> labels = keys.labels();
-        List<Group> groups = new ArrayList<>();
-        counts.forEach((group, count) -> groups.add(new Group(labels.get(group), count)));
         return new Answer(
-            groups.parallelStream()
-                .sorted(Comparator.comparing(Group::labels, Label.ORDER))
+            Label.inOrder(labels)
+                .filter(counts::containsKey)
+                .mapToObj(
+                    group ->
+                        new Group(labels.get(group), Objects.requireNonNull(counts.get(group))))
                 .toList(),
             tables.files().size());
       }

@@ -3,7 +3,6 @@ package dev.permacode.formats.bitmap;
 import dev.permacode.core.PermacodeException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -30,6 +29,8 @@ public final class Bitmap {
 
   char[] data;
 
+  boolean hasRuns;
+
   Bitmap(int expectedLength) {
     data = new char[expectedLength];
   }
@@ -38,10 +39,19 @@ public final class Bitmap {
   public static Bitmap of(long... numbers) {
     long[] sorted = RadixSort.sort(numbers);
     Bitmap bitmap = new Bitmap(sorted.length);
+    bitmap.reserve(countKeys(sorted), 0);
     for (int next = 0; next < sorted.length; ) {
       next = bitmap.addContainer(sorted, next);
     }
     return bitmap;
+  }
+
+  private static int countKeys(long[] sorted) {
+    long count = 1;
+    for (int i = 1; i < sorted.length; i++) {
+      count += ((sorted[i - 1] >>> LOW_BITS) - (sorted[i] >>> LOW_BITS)) >>> (Long.SIZE - 1);
+    }
+    return (int) count;
   }
 
   /** Adds the numbers that have the key of the first, and returns where they end. */
@@ -63,9 +73,10 @@ public final class Bitmap {
     if (count <= FULL_LENGTH) {
       append(key, count);
     } else {
-      Block block = new Block();
-      block.addList(lows, start, start + count);
-      block.moveTo(this, key);
+      Block block = Block.borrow();
+      block.addList(key, lows, start, start + count);
+      block.moveTo(() -> this, key);
+      block.giveBack();
     }
     return next;
   }
@@ -75,7 +86,7 @@ public final class Bitmap {
   }
 
   Bitmap withoutRuns() {
-    return IntStream.range(0, containers).anyMatch(this::isRuns) ? Union.copyOf(this) : this;
+    return hasRuns ? Union.copyOf(this) : this;
   }
 
   /** Adds a container after the others, and returns where the caller is to put its data. */
@@ -91,6 +102,10 @@ public final class Bitmap {
     }
   }
 
+  boolean isList(int container) {
+    return starts[container + 1] - starts[container] == counts[container];
+  }
+
   /** Whether it is pairs of a first member and a last. */
   boolean isRuns(int container) {
     return starts[container + 1] - starts[container] < Math.min(counts[container], FULL_LENGTH);
@@ -102,6 +117,7 @@ public final class Bitmap {
     if (containers == keys.length || end > data.length) {
       reserve(1, end - start);
     }
+    hasRuns |= length < Math.min(count, FULL_LENGTH);
     keys[containers] = key;
     counts[containers] = count;
     starts[++containers] = end;
@@ -131,10 +147,18 @@ public final class Bitmap {
     }
   }
 
-  /** Gives back the room that it has not used. */
+  /** Gives back the room that it has not used, if that is much. */
   Bitmap trim() {
-    data = Arrays.copyOf(data, starts[containers]);
+    if (starts[containers] < data.length * 3L / 4) {
+      data = Arrays.copyOf(data, starts[containers]);
+    }
     return this;
+  }
+
+  /** The first container whose key is at least this one, or their count. */
+  int firstFrom(long key) {
+    int found = Arrays.binarySearch(keys, 0, containers, key);
+    return found < 0 ? ~found : found;
   }
 
   static void checkSize(long bytes) {
@@ -162,7 +186,16 @@ public final class Bitmap {
 
   /** The greatest member, unsigned. There must be one. */
   public long last() {
-    return members(containers - 1)[counts[containers - 1] - 1];
+    int last = containers - 1;
+    int at = starts[containers] - 1;
+    if (isList(last) || isRuns(last)) {
+      return keys[last] << LOW_BITS | data[at];
+    }
+    while (data[at] == 0) {
+      at--;
+    }
+    int bit = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(data[at]);
+    return keys[last] << LOW_BITS | ((at - starts[last]) * Character.SIZE + bit);
   }
 
   /** In rising order. */

@@ -154,25 +154,48 @@ final class Buckets {
   /** Adds a range of containers that are lists or bits. */
   private static void addPlain(FileBytes in, long high, int[] index, int from, int to, Pieces into)
       throws IOException {
-    for (int i = from; i < to; i++) {
-      int count = countOf(index[i]);
-      int length = Math.min(count, FULL_LENGTH);
-      Bitmap piece = into.open();
-      int start = piece.append(keyOf(high, index[i], into), count);
-      in.getChars(piece.data, start, length);
-      require(
-          count <= FULL_LENGTH
-              ? isRising(piece.data, start, start + count)
-              : Block.countBits(piece.data, start) == count);
+    into.expect(to - from, 0);
+    for (int next = from; next < to; ) {
+      int count = countOf(index[next]);
+      if (count <= FULL_LENGTH) {
+        next = addLists(in, high, index, next, to, into);
+      } else {
+        Bitmap piece = into.open();
+        int start = piece.append(keyOf(high, index[next++], into), count);
+        in.getChars(piece.data, start, FULL_LENGTH);
+        require(Block.countBits(piece.data, start) == count);
+      }
     }
   }
 
-  private static boolean isRising(char[] lows, int from, int to) {
-    int falls = 0;
-    for (int i = from + 1; i < to; i++) {
-      falls |= lows[i] - lows[i - 1] - 1;
+  /** Most lists are short, so neighbours are copied and checked together. Returns their end. */
+  private static int addLists(FileBytes in, long high, int[] index, int from, int to, Pieces into)
+      throws IOException {
+    Bitmap piece = into.open();
+    int first = piece.containers;
+    int next = from;
+    int length = 0;
+    for (; next < to && length < FULL_LENGTH && countOf(index[next]) <= FULL_LENGTH; next++) {
+      piece.append(keyOf(high, index[next], into), countOf(index[next]));
+      length += countOf(index[next]);
     }
-    return falls >= 0;
+    char[] lows = piece.data;
+    int start = piece.starts[first];
+    in.getChars(lows, start, length);
+    // Each list must rise, so the lows may fall only where one starts.
+    int falls = 0;
+    for (int at = start + 1; at < start + length; at++) {
+      falls += oneUnlessRising(lows, at);
+    }
+    for (int list = first + 1; list < piece.containers; list++) {
+      falls -= oneUnlessRising(lows, piece.starts[list]);
+    }
+    require(falls == 0);
+    return next;
+  }
+
+  private static int oneUnlessRising(char[] lows, int at) {
+    return (lows[at] - lows[at - 1] - 1) >>> (Integer.SIZE - 1);
   }
 
   private static void addRuns(FileBytes in, long key, int count, Bitmap into) throws IOException {
@@ -192,9 +215,10 @@ final class Buckets {
       int start = into.append(key, count, runs.length);
       System.arraycopy(runs, 0, into.data, start, runs.length);
     } else {
-      Block block = new Block();
-      block.addRuns(runs, 0, runs.length);
-      block.moveTo(into, key);
+      Block block = Block.borrow();
+      block.addRuns(key, runs, 0, runs.length);
+      block.moveTo(() -> into, key);
+      block.giveBack();
     }
   }
 

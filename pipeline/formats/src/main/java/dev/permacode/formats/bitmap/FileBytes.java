@@ -15,9 +15,6 @@ import java.nio.ByteBuffer;
 final class FileBytes {
   private static final int READ_BYTES = 64 << 10;
 
-  /** Fewer are not worth making a view for. */
-  private static final int FEW_CHARS = 16;
-
   private final InputStream file;
   private long unread;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
@@ -60,14 +57,7 @@ final class FileBytes {
   }
 
   void getChars(char[] into, int start, int count) {
-    if (count < FEW_CHARS) {
-      ByteBuffer from = holding(Character.BYTES * count);
-      for (int i = start; i < start + count; i++) {
-        into[i] = from.getChar();
-      }
-    } else {
-      take(Character.BYTES * count).asCharBuffer().get(into, start, count);
-    }
+    take(Character.BYTES * count).asCharBuffer().get(into, start, count);
   }
 
   private ByteBuffer holding(int bytes) {

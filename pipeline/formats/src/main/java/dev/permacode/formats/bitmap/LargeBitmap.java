@@ -1,81 +1,113 @@
 package dev.permacode.formats.bitmap;
 
+import dev.permacode.formats.bitmap.Combination.Operator;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A set of any size, as bitmaps of about a megabyte, each with higher keys than the one before. */
+/**
+ * A set of any size. Unions and intersections are worked out only when asked for, since counting
+ * one takes far less than listing it. It is for one thread.
+ */
 public final class LargeBitmap {
   public static final LargeBitmap EMPTY = new LargeBitmap(List.of());
 
-  private final List<Bitmap> pieces;
+  private interface Formula {
+    BlockSource between(long firstKey, long endKey);
+  }
 
-  LargeBitmap(Collection<Bitmap> pieces) {
-    this.pieces = new ArrayList<>(pieces);
-    this.pieces.removeIf(piece -> piece.containers == 0);
+  /** All that the formula reads. */
+  private final List<Bitmap> parts;
+
+  private final Formula formula;
+  private @Nullable List<Bitmap> pieces;
+
+  private LargeBitmap(List<Bitmap> parts, Formula formula) {
+    this.parts = parts;
+    this.formula = formula;
+  }
+
+  LargeBitmap(List<Bitmap> pieces) {
+    this(pieces, unionOf(pieces));
+    this.pieces = pieces;
   }
 
   public static LargeBitmap of(Bitmap whole) {
-    if (whole.starts[whole.containers] <= Pieces.USUAL_LENGTH) {
-      return new LargeBitmap(List.of(whole));
-    }
-    return made(
-        into -> {
-          for (int container = 0; container < whole.containers; container++) {
-            into.open().append(whole, container, container + 1);
-          }
-        });
+    return union(List.of(whole));
   }
 
-  private static LargeBitmap made(Consumer<Pieces> maker) {
-    List<Bitmap> made = new ArrayList<>();
-    Pieces into = new Pieces(Pieces.USUAL_LENGTH, made::add);
-    maker.accept(into);
-    made.add(into.last());
-    return new LargeBitmap(made);
+  /** It keeps the list. */
+  public static LargeBitmap union(List<Bitmap> parts) {
+    return parts.size() == 1 && isPiece(parts.getFirst())
+        ? new LargeBitmap(parts)
+        : new LargeBitmap(parts, unionOf(parts));
   }
 
-  /** None is empty. */
+  private static boolean isPiece(Bitmap part) {
+    return !part.isEmpty() && !part.hasRuns && part.starts[part.containers] <= Pieces.USUAL_LENGTH;
+  }
+
+  private static Formula unionOf(List<Bitmap> parts) {
+    return (first, end) -> new Union(parts.toArray(Bitmap[]::new), first, end);
+  }
+
+  /** Each has about a megabyte, and higher keys than the one before. None is empty. */
   public List<Bitmap> pieces() {
+    if (pieces == null) {
+      pieces = inRanges(Pieces::of).stream().flatMap(List::stream).toList();
+    }
     return pieces;
   }
 
+  /** A large set's ranges of keys go to many cores. */
+  private <R> List<R> inRanges(Function<BlockSource, R> work) {
+    long[] starts = Union.rangeStarts(parts.toArray(Bitmap[]::new));
+    return starts.length == 2
+        ? List.of(work.apply(formula.between(0, BlockSource.END)))
+        : IntStream.range(1, starts.length)
+            .parallel()
+            .mapToObj(range -> work.apply(formula.between(starts[range - 1], starts[range])))
+            .toList();
+  }
+
   public Bitmap whole() {
-    return Bitmap.union(pieces);
+    return Bitmap.union(pieces());
   }
 
   public long count() {
-    return pieces.stream().mapToLong(Bitmap::count).sum();
+    return pieces != null
+        ? pieces.stream().mapToLong(Bitmap::count).sum()
+        : inRanges(BlockSource::count).stream().mapToLong(Long::longValue).sum();
   }
 
   /** In rising order. */
   public LongStream members() {
-    return pieces.stream().flatMapToLong(Bitmap::members);
+    return pieces().stream().flatMapToLong(Bitmap::members);
   }
 
   public LargeBitmap or(LargeBitmap other) {
-    RunningUnion union = new RunningUnion();
-    union.add(Stream.concat(pieces.stream(), other.pieces.stream()).toList());
-    return union.members();
+    return with(Operator.OR, other);
   }
 
   public LargeBitmap and(LargeBitmap other) {
-    return made(into -> sieve(new Sieve(other.pieces, true), into));
+    return with(Operator.AND, other);
   }
 
   public LargeBitmap andNot(LargeBitmap other) {
-    return made(into -> sieve(new Sieve(other.pieces, false), into));
+    return with(Operator.AND_NOT, other);
   }
 
-  private void sieve(Sieve sieve, Pieces into) {
-    for (Bitmap stored : pieces) {
-      Bitmap piece = stored.withoutRuns();
-      for (int container = 0; container < piece.containers; container++) {
-        sieve.pass(piece, container, into.open());
-      }
-    }
+  private LargeBitmap with(Operator operator, LargeBitmap other) {
+    List<Bitmap> both = new ArrayList<>(parts);
+    both.addAll(other.parts);
+    Formula left = formula;
+    Formula right = other.formula;
+    return new LargeBitmap(
+        both,
+        (first, end) ->
+            new Combination(left.between(first, end), operator, right.between(first, end)));
   }
 }

@@ -1,52 +1,54 @@
 package dev.permacode.formats.bitmap;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** A union that grows one range of keys at a time, so that it is never in memory twice. */
 public final class RunningUnion {
-  /** By the least key that each may have. */
-  private final Map<Long, Bitmap> ranges = new ConcurrentSkipListMap<>();
+  /** In the order of their keys. None is empty. */
+  private List<Bitmap> ranges = new ArrayList<>();
 
   public void add(List<Bitmap> bitmaps) {
-    Bitmap[] parts = bitmaps.stream().filter(part -> part.containers > 0).toArray(Bitmap[]::new);
+    Bitmap[] parts = Union.withMembers(bitmaps);
     if (parts.length == 0) {
       return;
     }
-    long[] starts =
-        ranges.isEmpty()
-            ? Union.rangeStarts(parts)
-            : LongStream.concat(
-                    ranges.keySet().stream().mapToLong(key -> key), LongStream.of(Union.END))
-                .toArray();
-    IntStream.range(1, starts.length)
-        .parallel()
-        .forEach(range -> add(parts, starts[range - 1], starts[range]));
+    long[] starts = ranges.isEmpty() ? Union.rangeStarts(parts) : rangeStarts();
+    ranges =
+        IntStream.range(0, starts.length - 1)
+            .parallel()
+            .mapToObj(range -> merge(parts, starts, range))
+            .collect(ArrayList::new, List::addAll, List::addAll);
   }
 
-  private void add(Bitmap[] parts, long firstKey, long endKey) {
-    Bitmap before = ranges.computeIfAbsent(firstKey, _ -> new Bitmap(0));
-    if (!new Union(parts, firstKey).hasKeyBelow(endKey)) {
-      return;
+  private long[] rangeStarts() {
+    long[] starts = new long[ranges.size() + 1];
+    for (int range = 1; range < ranges.size(); range++) {
+      starts[range] = ranges.get(range).keys[0];
     }
-    Bitmap[] all = Stream.concat(Arrays.stream(parts), Stream.of(before)).toArray(Bitmap[]::new);
-    ranges.remove(firstKey);
-    Consumer<Bitmap> keep =
-        piece -> ranges.put(ranges.containsKey(firstKey) ? piece.keys[0] : firstKey, piece.trim());
-    keep.accept(new Union(all, firstKey).mergeUpTo(endKey, new Pieces(Pieces.USUAL_LENGTH, keep)));
+    starts[ranges.size()] = BlockSource.END;
+    return starts;
+  }
+
+  /** Lets go of the range, and returns the pieces that take its place. */
+  private List<Bitmap> merge(Bitmap[] parts, long[] starts, int range) {
+    Bitmap before = ranges.isEmpty() ? new Bitmap(0) : ranges.set(range, new Bitmap(0));
+    if (!before.isEmpty()
+        && new Union(parts, starts[range], starts[range + 1]).nextBlock() == BlockSource.END) {
+      return List.of(before);
+    }
+    Bitmap[] all = Arrays.copyOf(parts, parts.length + 1);
+    all[parts.length] = before;
+    return Pieces.of(new Union(all, starts[range], starts[range + 1]));
   }
 
   public LargeBitmap members() {
-    return new LargeBitmap(ranges.values());
+    return new LargeBitmap(List.copyOf(ranges));
   }
 
   public long count() {
-    return ranges.values().stream().mapToLong(Bitmap::count).sum();
+    return members().count();
   }
 }

@@ -1,68 +1,70 @@
 package dev.permacode.formats.bitmap;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Merges bitmaps key by key. A large union is cut into ranges of keys, for many cores. */
-final class Union {
+/**
+ * Merges bitmaps a block of keys at a time. A large union is cut into ranges of keys, for many
+ * cores.
+ */
+final class Union implements BlockSource {
   /** Less data than this is not worth handing to another core. */
   private static final int LENGTH_OF_A_RANGE = 100_000;
 
-  /** Above every key. */
-  static final long END = Long.MAX_VALUE;
+  private static final int MOST_RANGES = 8 * Runtime.getRuntime().availableProcessors();
 
-  /** Parts queue up by their next keys, for this many keys at a time. */
-  private static final int WINDOW_KEYS = 1024;
-
-  /** Up to so many members of one key are sorted, which beats going through a block. */
-  private static final int FEW_MEMBERS = 24;
+  /** Parts queue up by the blocks of their next keys, for a window of up to so many blocks. */
+  private static final int MOST_QUEUES = 1024;
 
   private static final int NOBODY = -1;
 
   private final Bitmap[] parts;
 
-  /** Each part's next container, and its key. */
+  /** Each part's next container, and where those of the range end. */
   private final int[] next;
 
-  private final long[] nextKeys;
+  private final int[] ends;
 
-  /** A bit for each key of the window that some part waits at. */
-  private final BitSet awaited = new BitSet(WINDOW_KEYS);
+  /** A bit for each block of the window that some part waits at. */
+  private final BitSet awaited = new BitSet();
 
-  private final int[] firstWaiting = new int[WINDOW_KEYS];
+  private final int[] firstWaiting;
   private final int[] waitingBehind;
+  private final long[] nextBlocks;
   private long windowStart;
 
-  private final char[] few = new char[FEW_MEMBERS];
-  private @Nullable Block block;
+  /** The next block's place in the window, or -1 at the end. */
+  private int current;
 
-  Union(Bitmap[] parts, long firstKey) {
+  Union(Bitmap[] parts, long firstKey, long endKey) {
     this.parts = parts;
     next = new int[parts.length];
-    nextKeys = new long[parts.length];
+    ends = new int[parts.length];
+    nextBlocks = new long[parts.length];
     waitingBehind = new int[parts.length];
+    firstWaiting = new int[(int) Math.min(MOST_QUEUES, 16L * parts.length)];
     for (int part = 0; part < parts.length; part++) {
-      int index = Arrays.binarySearch(parts[part].keys, 0, parts[part].containers, firstKey);
-      moveTo(part, index < 0 ? ~index : index);
+      ends[part] = parts[part].firstFrom(endKey);
+      seek(part, parts[part].firstFrom(firstKey));
     }
+    advance();
   }
 
   static Bitmap of(List<Bitmap> bitmaps) {
-    Bitmap[] parts = bitmaps.stream().filter(part -> part.containers > 0).toArray(Bitmap[]::new);
+    Bitmap[] parts = withMembers(bitmaps);
     if (parts.length < 2) {
       return parts.length == 0 ? new Bitmap(0) : parts[0];
     }
     long[] starts = rangeStarts(parts);
     if (starts.length == 2) {
-      return new Union(parts, 0).mergeUpTo(END);
+      return new Union(parts, 0, END).merge();
     }
     List<Bitmap> ranges =
         IntStream.range(1, starts.length)
             .parallel()
-            .mapToObj(range -> new Union(parts, starts[range - 1]).mergeUpTo(starts[range]))
+            .mapToObj(range -> new Union(parts, starts[range - 1], starts[range]).merge())
             .toList();
     long length = ranges.stream().mapToLong(range -> range.starts[range.containers]).sum();
     Bitmap.checkSize(Character.BYTES * length);
@@ -71,20 +73,26 @@ final class Union {
     return union;
   }
 
+  static Bitmap[] withMembers(List<Bitmap> bitmaps) {
+    List<Bitmap> parts = new ArrayList<>(bitmaps);
+    parts.removeIf(Bitmap::isEmpty);
+    return parts.toArray(Bitmap[]::new);
+  }
+
   /** Like any union that is worked out, it has no runs. */
   static Bitmap copyOf(Bitmap bitmap) {
-    return new Union(new Bitmap[] {bitmap}, 0).mergeUpTo(END);
+    return new Union(new Bitmap[] {bitmap}, 0, END).merge();
   }
 
   /** Cuts the keys by those of the part that has most. The last number is the end. */
   static long[] rangeStarts(Bitmap[] parts) {
-    Bitmap widest = parts[0];
+    Bitmap widest = new Bitmap(0);
     long length = 0;
     for (Bitmap part : parts) {
       widest = part.containers > widest.containers ? part : widest;
       length += part.starts[part.containers];
     }
-    int most = Math.min(widest.containers, 8 * Runtime.getRuntime().availableProcessors());
+    int most = Math.clamp(widest.containers, 1, MOST_RANGES);
     int ranges = Math.clamp(length / LENGTH_OF_A_RANGE, 1, most);
     long[] starts = new long[ranges + 1];
     for (int range = 1; range < ranges; range++) {
@@ -94,92 +102,89 @@ final class Union {
     return starts;
   }
 
-  private Bitmap mergeUpTo(long endKey) {
-    return mergeUpTo(endKey, new Pieces(Integer.MAX_VALUE, _ -> {}));
+  private Bitmap merge() {
+    return moveAllTo(new Pieces(Integer.MAX_VALUE, _ -> {}));
   }
 
-  /** Gives the last piece. */
-  Bitmap mergeUpTo(long endKey, Pieces union) {
-    while ((windowStart = leastKey()) < endKey) {
-      long windowEnd = Math.min(endKey, windowStart + WINDOW_KEYS);
+  @Override
+  public Bitmap moveAllTo(Pieces union) {
+    makeRoom(union);
+    return BlockSource.super.moveAllTo(union);
+  }
+
+  private void makeRoom(Pieces union) {
+    long containers = 0;
+    long mostOfOne = 0;
+    long length = 0;
+    for (int part = 0; part < parts.length; part++) {
+      containers += ends[part] - next[part];
+      mostOfOne = Math.max(mostOfOne, ends[part] - next[part]);
+      length += parts[part].starts[ends[part]] - parts[part].starts[next[part]];
+    }
+    union.expect(Math.min(containers, 2 * mostOfOne), length);
+  }
+
+  @Override
+  public long nextBlock() {
+    return current < 0 ? END : windowStart + current;
+  }
+
+  private void advance() {
+    current = awaited.nextSetBit(current + 1);
+    if (current < 0) {
       awaited.clear();
-      for (int part = 0; part < parts.length; part++) {
-        queue(part, windowEnd);
+      windowStart = END;
+      for (long block : nextBlocks) {
+        windowStart = Math.min(windowStart, block);
       }
-      for (int at = awaited.nextSetBit(0); at >= 0; at = awaited.nextSetBit(at + 1)) {
-        merge(firstWaiting[at], windowStart + at, union.open());
-        for (int part = firstWaiting[at], behind; part != NOBODY; part = behind) {
-          behind = waitingBehind[part];
-          moveTo(part, next[part] + 1);
-          queue(part, windowEnd);
-        }
+      for (int part = 0; windowStart < END && part < parts.length; part++) {
+        queue(part);
       }
+      current = awaited.nextSetBit(0);
     }
-    return union.last();
   }
 
-  boolean hasKeyBelow(long endKey) {
-    return leastKey() < endKey;
-  }
-
-  private long leastKey() {
-    long least = END;
-    for (long key : nextKeys) {
-      least = Math.min(least, key);
-    }
-    return least;
-  }
-
-  private void queue(int part, long windowEnd) {
-    if (nextKeys[part] < windowEnd) {
-      int at = (int) (nextKeys[part] - windowStart);
+  private void queue(int part) {
+    if (nextBlocks[part] - windowStart < firstWaiting.length) {
+      int at = (int) (nextBlocks[part] - windowStart);
       waitingBehind[part] = awaited.get(at) ? firstWaiting[at] : NOBODY;
       firstWaiting[at] = part;
       awaited.set(at);
     }
   }
 
-  /** Appends the union of the next containers of a part and of those that wait behind it. */
-  private void merge(int first, long key, Bitmap into) {
-    long members = 0;
-    boolean hasRuns = false;
-    for (int part = first; part != NOBODY; part = waitingBehind[part]) {
-      members += parts[part].counts[next[part]];
-      hasRuns |= parts[part].isRuns(next[part]);
-    }
-    if (!hasRuns && waitingBehind[first] == NOBODY) {
-      into.append(parts[first], next[first], next[first] + 1);
-    } else if (!hasRuns && members <= FEW_MEMBERS) {
-      into.appendList(key, few, sortFew(first));
-    } else {
-      block = block == null ? new Block() : block;
-      for (int part = first; part != NOBODY; part = waitingBehind[part]) {
-        block.add(parts[part], next[part]);
-      }
-      block.moveTo(into, key);
-    }
-  }
-
-  /** Returns how many are distinct. */
-  private int sortFew(int first) {
-    int count = 0;
-    for (int part = first; part != NOBODY; part = waitingBehind[part]) {
+  @Override
+  public void moveTo(Block block) {
+    long endKey = (nextBlock() + 1) * Block.KEYS;
+    for (int part = firstWaiting[current], behind; part != NOBODY; part = behind) {
       Bitmap bitmap = parts[part];
-      for (int i = bitmap.starts[next[part]]; i < bitmap.starts[next[part] + 1]; i++) {
-        few[count++] = bitmap.data[i];
+      int at = next[part];
+      for (; at < ends[part] && bitmap.keys[at] < endKey; at++) {
+        block.add(bitmap, at);
       }
+      behind = waitingBehind[part];
+      seek(part, at);
+      queue(part);
     }
-    Arrays.sort(few, 0, count);
-    int last = 0;
-    for (int i = 1; i < count; i++) {
-      last += few[i] == few[last] ? 0 : 1;
-      few[last] = few[i];
-    }
-    return last + 1;
+    advance();
   }
 
-  private void moveTo(int part, int container) {
+  @Override
+  public boolean tryCopyTo(Pieces union) {
+    int part = firstWaiting[current];
+    if (waitingBehind[part] != NOBODY || parts[part].hasRuns) {
+      return false;
+    }
+    for (long block = nextBlock(); nextBlocks[part] == block; seek(part, next[part] + 1)) {
+      union.open().append(parts[part], next[part], next[part] + 1);
+    }
+    queue(part);
+    advance();
+    return true;
+  }
+
+  private void seek(int part, int container) {
     next[part] = container;
-    nextKeys[part] = container < parts[part].containers ? parts[part].keys[container] : END;
+    nextBlocks[part] = container < ends[part] ? parts[part].keys[container] / Block.KEYS : END;
   }
 }

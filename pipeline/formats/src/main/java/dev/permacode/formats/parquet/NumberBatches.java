@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A section's rows as their values' numbers. An entry of a dictionary page is numbered once. */
 final class NumberBatches implements Batches<int[]> {
   private static final int UNKNOWN = Numbering.NULL - 1;
+  private static final int BYTES_AT_ONCE = 64 << 10;
 
   private final ColumnReader reader;
   private final ValueText text;
@@ -61,11 +62,20 @@ final class NumberBatches implements Batches<int[]> {
         numbersOfEntries[numbers[count]] = numberOf(entries);
       }
     }
-    for (; count < end; count++) {
-      if (values != null) {
+    if (values == null) {
+      Arrays.fill(numbers, count, end, Numbering.NULL);
+      count = end;
+      return;
+    }
+    while (count < end) {
+      int first = count;
+      value.clear();
+      int last = Math.min(end, first + Strings.STRIDE);
+      for (; count < last && value.totalBytes() < BYTES_AT_ONCE; count++) {
         values.advance();
+        text.add(values, value);
       }
-      numbers[count] = values == null ? Numbering.NULL : numberOf(values);
+      numbering.numberAll(value, numbers, first);
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,51 @@ final class BitmapTest {
       assertThat(one.or(other).members().toArray())
           .isEqualTo(distinct(Arrays.stream(sides).flatMapToLong(LongStream::of)));
     }
+  }
+
+  @Test
+  void aFormulaIsCountedAsItIsListed() throws IOException {
+    Random random = new Random(2);
+    for (int trial = 0; trial < 300; trial++) {
+      BitSet expected = new BitSet();
+      long start = STARTS[trial % STARTS.length];
+      int[] pool = random.ints(1 << random.nextInt(4, 16), 0, 1 << random.nextInt(8, 25)).toArray();
+      LargeBitmap set = formula(random, 3, start, pool, expected);
+
+      assertThat(set.count()).isEqualTo(expected.cardinality());
+      assertThat(set.members().toArray())
+          .isEqualTo(expected.stream().mapToLong(at -> start + at).toArray());
+      if (!expected.isEmpty()) {
+        assertThat(set.whole().last()).isEqualTo(start + expected.length() - 1);
+      }
+    }
+  }
+
+  /** Its sets are drawn from one pool, so that sparse ones overlap too. */
+  private LargeBitmap formula(Random random, int depth, long start, int[] pool, BitSet members)
+      throws IOException {
+    if (depth == 0 || random.nextInt(4) == 0) {
+      List<Bitmap> parts = new ArrayList<>();
+      for (int left = random.nextInt(4); left > 0; left--) {
+        int[] drawn =
+            random.ints(random.nextInt(pool.length), 0, pool.length).map(i -> pool[i]).toArray();
+        Arrays.stream(drawn).forEach(members::set);
+        long[] codes = Arrays.stream(drawn).mapToLong(at -> start + at).toArray();
+        parts.add(
+            random.nextInt(4) > 0
+                ? Bitmap.of(codes)
+                : read(writtenByTheLibrary(codes), BitmapFormat.ROARING));
+      }
+      return LargeBitmap.union(parts);
+    }
+    BitSet others = new BitSet();
+    LargeBitmap left = formula(random, depth - 1, start, pool, members);
+    LargeBitmap right = formula(random, depth - 1, start, pool, others);
+    int operator = random.nextInt(3);
+    List.<Consumer<BitSet>>of(members::and, members::or, members::andNot)
+        .get(operator)
+        .accept(others);
+    return List.of(left.and(right), left.or(right), left.andNot(right)).get(operator);
   }
 
   @Test

@@ -1,4 +1,4 @@
-"""The stock client of `bin/bench gateway`. It times only the calls, from memory to memory.
+"""The caller of `bin/bench gateway`. It times only the calls, from memory to memory.
 
 It checks that encode gives the load's codes and that decode gives the strings back, and leaves the
 load's codes for the benchmark's ledger.
@@ -66,10 +66,27 @@ def round_trip(call: Call, values: Any) -> tuple[Any, dict[str, float]]:
     return codes, seconds
 
 
-def bulk(values: pa.ChunkedArray) -> dict[str, object]:
+def by_package(report: dict[str, int]) -> Call:
+    sys.path.insert(0, JOB["package"])
+    import permacode
+
+    gateway = permacode.connect(JOB["flight"], credential=CREDENTIAL or None)
+    dictionary = gateway.dictionary(JOB["dictionary"])
+
+    def call(op: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
+        table = pa.table({"rows": column})
+        if op == "decode":
+            return dictionary.decode(table, "rows", assume_same=True).column(1)
+        coded = dictionary.load(table, "rows") if op == "load" else dictionary.encode(table, "rows")
+        report.update(version=coded.version, size=coded.size)
+        return coded.table.column(1)
+
+    return call
+
+
+def by_several_streams(report: dict[str, int]) -> Call:
     clients = [connect() for _ in range(JOB["streams"])]
     load_id = uuid.uuid4().hex
-    report = {}
 
     def call(op: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
         def share(part: int) -> pa.ChunkedArray:
@@ -87,6 +104,12 @@ def bulk(values: pa.ChunkedArray) -> dict[str, object]:
             shares = threads.map(share, range(len(clients)))
             return pa.chunked_array(chunk for answer in shares for chunk in answer.chunks)
 
+    return call
+
+
+def bulk(values: pa.ChunkedArray) -> dict[str, object]:
+    report: dict[str, int] = {}
+    call = by_package(report) if JOB["streams"] == 1 else by_several_streams(report)
     codes, seconds = round_trip(call, values)
     codes.to_numpy().astype("<i8").tofile(JOB["codes"])
     return {**report, "seconds": seconds}

@@ -69,8 +69,7 @@ class BenchTest {
   void countsOverSeveralDaysEqualDuckDbsOnTheStrings() {
     JsonNode counts = passes("counts --workload mixed --scale 0.001 --nodes 1 --runs 1");
     assertThat(counts.get("rows").propertyNames())
-        .contains(
-            "bitmap of day 3 median", "count of all days median", "retention of all days median");
+        .contains("bitmap median", "count median", "retention median");
   }
 
   @ParameterizedTest

@@ -1,8 +1,5 @@
 package dev.permacode.bench.scenario;
 
-import static dev.permacode.bench.lab.Figures.WALL;
-import static dev.permacode.bench.lab.Figures.show;
-
 import dev.permacode.bench.BenchException;
 import dev.permacode.bench.data.ColumnWriter;
 import dev.permacode.bench.data.Format;
@@ -16,15 +13,16 @@ import dev.permacode.bench.lab.Lab;
 import dev.permacode.bench.lab.Meter;
 import dev.permacode.bench.lab.Meter.Measured;
 import dev.permacode.bench.lab.Report;
+import dev.permacode.bench.lab.SparkApplication;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.BiFunction;
 import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
@@ -40,6 +38,13 @@ public final class Counts extends Scenario {
   private static final List<String> RETENTION =
       List.of("--set=a:half=1", "--set=b:half=2", "--of=a&b");
 
+  /** Its defaults, in place of a task for each file. */
+  private static final List<String> SPARKS_OWN_SPLITS =
+      List.of(
+          "spark.sql.files.maxPartitionBytes=128m",
+          "spark.sql.files.openCostInBytes=4m",
+          "spark.sql.files.minPartitionNum=" + Runtime.getRuntime().availableProcessors());
+
   @Option(names = "--days", description = "Each has an hour's rows. Default: 3.")
   private int days = 3;
 
@@ -49,9 +54,14 @@ public final class Counts extends Scenario {
   @Option(names = "--runs", description = "Of each step. Default: 3.")
   private int runs = 3;
 
+  @Option(names = "--in-spark", description = "Also count users in Spark SQL, both ways.")
+  private boolean inSpark;
+
+  @Mixin private SparkOptions sparkOptions = new SparkOptions();
+
   @Override
   String run(Lab lab, Report report) throws IOException {
-    double bitmapSeconds = 0;
+    List<String> summary = new ArrayList<>();
     for (int day = 1; day <= days; day++) {
       Input events = writeDay(lab, day);
       Path coded = Lab.outputOf(events).folder();
@@ -66,39 +76,76 @@ public final class Counts extends Scenario {
                   "--out",
                   coded);
       Path bitmaps = lab.scratch("bitmaps/" + folderOf(day));
-      List<Figures> ours = new ArrayList<>();
-      List<Figures> theirs = new ArrayList<>();
-      for (int run = 0; run < runs; run++) {
-        ours.add(bitmap(lab, coded, bitmaps));
-        theirs.add(
-            duckDbAgreeing(lab, "count", events.folder(), count(lab, bitmaps, List.of()).result()));
+      bitmap(lab, coded, bitmaps);
+      if (day == days) {
+        summary.add(
+            compare(
+                report,
+                "bitmap",
+                () -> bitmap(lab, coded, bitmaps),
+                () ->
+                    duckDbAgreeing(
+                        lab, "count", events.folder(), count(lab, bitmaps, List.of()).result())));
       }
-      report.addSpread("bitmap of day " + day, ours);
-      report.addSpread("duckdb on day " + day, theirs);
-      bitmapSeconds += Figures.median(ours).get(WALL);
       lab.check(events, load);
+      FileUtils.deleteDirectory(coded.toFile());
     }
-    return "all days' bitmaps %s s; %s; %s"
-        .formatted(
-            show(bitmapSeconds),
-            ask(lab, report, "count", List.of()),
-            ask(lab, report, "retention", RETENTION));
+    summary.add(ask(lab, report, "count", List.of()));
+    summary.add(ask(lab, report, "retention", RETENTION));
+    if (inSpark) {
+      summary.add(askSpark(lab, report));
+    }
+    return String.join("; ", summary);
   }
 
-  private String ask(Lab lab, Report report, String question, List<String> options)
+  private interface Step {
+    Figures run() throws IOException;
+  }
+
+  /** Runs a step on codes and its rival on the strings, in turns. */
+  private String compare(Report report, String name, Step onCodes, Step onStrings)
       throws IOException {
     List<Figures> ours = new ArrayList<>();
     List<Figures> theirs = new ArrayList<>();
     for (int run = 0; run < runs; run++) {
-      Measured<JsonNode> count = count(lab, lab.scratch("bitmaps"), options);
-      ours.add(count.figures());
-      theirs.add(duckDbAgreeing(lab, question, lab.scratch("days/*/*"), count.result()));
+      ours.add(onCodes.run());
+      theirs.add(onStrings.run());
     }
-    report.addSpread(question + " of all days", ours);
-    report.addSpread("duckdb's " + question, theirs);
-    return "%s %s s, DuckDB %s s"
-        .formatted(
-            question, show(Figures.median(ours).get(WALL)), show(Figures.median(theirs).get(WALL)));
+    return report.sumUp(name, ours) + ", " + report.sumUp(name + "'s rival", theirs);
+  }
+
+  private String ask(Lab lab, Report report, String question, List<String> options)
+      throws IOException {
+    JsonNode first = count(lab, lab.scratch("bitmaps"), options).result();
+    return compare(
+        report,
+        question,
+        () -> {
+          Measured<JsonNode> again = count(lab, lab.scratch("bitmaps"), options);
+          checkSame(first, linesOf(again.result()), "the first run");
+          return again.figures();
+        },
+        () -> duckDbAgreeing(lab, question, lab.scratch("days/*/*"), first));
+  }
+
+  private String askSpark(Lab lab, Report report) throws IOException {
+    JsonNode counts = count(lab, lab.scratch("bitmaps"), List.of()).result();
+    Path answer = lab.scratch("spark.tsv");
+    try (SparkApplication spark = sparkOptions.start(lab, SPARKS_OWN_SPLITS)) {
+      BiFunction<String, String, Step> query =
+          (users, folder) ->
+              () -> {
+                String sql = "SELECT campaign, " + users + " FROM input GROUP BY campaign";
+                Figures figures = spark.time("query", sql, lab.scratch(folder), answer).figures();
+                checkSame(counts, Files.readAllLines(answer), "Spark");
+                return figures;
+              };
+      Step ours = query.apply("permacode_count(permacode_union_agg(bitmap))", "bitmaps");
+      Step theirs = query.apply("count(DISTINCT user_id)", "days");
+      report.add("spark warm-up", ours.run());
+      report.add("spark's rival warm-up", theirs.run());
+      return compare(report, "spark", ours, theirs);
+    }
   }
 
   private String folderOf(int day) {
@@ -146,18 +193,25 @@ public final class Counts extends Scenario {
       throws IOException {
     Path answer = lab.scratch("duckdb.tsv");
     Figures figures = DuckDb.run(script, "", events, answer);
-    Set<String> ours =
-        counts
-            .valueStream()
-            .map(
-                row ->
-                    row.required("group").required(CAMPAIGN).asString()
-                        + "\t"
-                        + row.required("count").asLong())
-            .collect(Collectors.toSet());
-    if (!ours.equals(Set.copyOf(Files.readAllLines(answer)))) {
-      throw new BenchException("The counts of " + events + " differ from DuckDB's.");
-    }
+    checkSame(counts, Files.readAllLines(answer), "DuckDB on " + events);
     return figures;
+  }
+
+  private static void checkSame(JsonNode counts, List<String> lines, String whose) {
+    if (!linesOf(counts).equals(lines.stream().sorted().toList())) {
+      throw new BenchException("The counts differ from those of " + whose + ".");
+    }
+  }
+
+  private static List<String> linesOf(JsonNode counts) {
+    return counts
+        .valueStream()
+        .map(
+            row ->
+                row.required("group").required(CAMPAIGN).asString()
+                    + "\t"
+                    + row.required("count").asLong())
+        .sorted()
+        .toList();
   }
 }

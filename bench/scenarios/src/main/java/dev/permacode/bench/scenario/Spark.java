@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
@@ -32,17 +33,7 @@ public final class Spark extends Scenario {
   @Option(names = "--warm-up", description = "Hours before those, left out. Default: 1.")
   private int warmUp = 1;
 
-  @Option(names = "--spark", description = "Default: 4.3.0.")
-  private String version = "4.3.0";
-
-  @Option(names = "--scala", description = "Default: 2.13.")
-  private String scala = "2.13";
-
-  @Option(names = "--spark-memory", paramLabel = "<size>", description = "Its heap. Default: 48g.")
-  private String memory = "48g";
-
-  @Option(names = "--submit-arg", paramLabel = "<word>", description = "For spark-submit.")
-  private List<String> submitArguments = new ArrayList<>();
+  @Mixin private SparkOptions sparkOptions = new SparkOptions();
 
   @Option(names = "--no-plain", description = "Time only the connector.")
   private boolean withoutPlain;
@@ -52,16 +43,10 @@ public final class Spark extends Scenario {
     if (lab.format() != Format.PARQUET || hours < 1) {
       throw new BenchException("This needs --format parquet, and at least one hour.");
     }
-    List<String> arguments = new ArrayList<>(List.of("--driver-memory", memory));
-    arguments.addAll(
-        List.of(
-            "--driver-java-options",
-            "-XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms" + memory));
-    arguments.addAll(submitArguments);
     List<Figures> loads = new ArrayList<>();
     List<Figures> encodes = new ArrayList<>();
     List<Figures> plains = new ArrayList<>();
-    try (SparkApplication spark = new SparkApplication(lab, version, scala, arguments);
+    try (SparkApplication spark = sparkOptions.start(lab, List.of());
         Ledger plainLedger = lab.copyOfLedger(spark.file("ledger"))) {
       if (!withoutPlain) {
         report.add("decode into a bucketed table", spark.time("copy").figures());

@@ -12,9 +12,13 @@ import static org.apache.spark.sql.functions.spark_partition_id;
 import dev.permacode.spark.LoadedFrame;
 import dev.permacode.spark.SparkDictionary;
 import dev.permacode.spark.SparkSnapshot;
+import dev.permacode.spark.SqlFunctions;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.apache.spark.sql.Dataset;
@@ -34,12 +38,15 @@ public final class Application {
   private final SparkDictionary users = SparkDictionary.open(spark, "users");
   private final PlainSpark plain =
       new PlainSpark(spark, Integer.parseInt(spark.conf().get("spark.sql.shuffle.partitions")));
+  private final Map<String, Dataset<Row>> tables = new HashMap<>();
   private final Map<String, Number> answer = new LinkedHashMap<>();
 
   /** For each partition of the input, what turns a row's running number into its place. */
   private long[] shifts = new long[0];
 
-  private Application() {}
+  private Application() {
+    SqlFunctions.register(spark);
+  }
 
   public static void main(String[] arguments) throws IOException {
     Application application = new Application();
@@ -50,7 +57,7 @@ public final class Application {
     application.spark.stop();
   }
 
-  private String obey(String[] words) {
+  private String obey(String[] words) throws IOException {
     answer.clear();
     switch (words[0]) {
       case "copy" -> copyDictionary();
@@ -61,12 +68,22 @@ public final class Application {
       }
       case "load" -> load(words[1], words[2]);
       case "encode" -> write(users.latest().encode(read(words[1]), ID), words[2]);
+      case "query" -> query(words[1], words[2], words[3]);
       case "settle" -> System.gc();
       default -> throw new IllegalArgumentException(words[0]);
     }
     return answer.entrySet().stream()
         .map(entry -> "\"" + entry.getKey() + "\":" + entry.getValue())
         .collect(joining(",", "{", "}"));
+  }
+
+  /** Runs it on the view {@code input}, and writes its rows with tabs between the cells. */
+  private void query(String sql, String input, String output) throws IOException {
+    // The files are listed once, as a catalog's table would have them.
+    tables.computeIfAbsent(input, spark.read()::parquet).createOrReplaceTempView("input");
+    Files.write(
+        Path.of(output),
+        spark.sql(sql).collectAsList().stream().map(row -> row.mkString("\t")).toList());
   }
 
   private void copyDictionary() {

@@ -97,9 +97,10 @@ final class CountCommand extends CountingCommand {
     if (by.isEmpty()) {
       printer.print(answer.total(), Long.toString(answer.total().count()));
     } else if (printer.json) {
-      printer.print(groups.stream().map(this::rowOf).toList(), "");
+      printer.print(groups.parallelStream().map(this::rowOf).toList(), "");
     } else if (!groups.isEmpty()) {
-      printer.print(groups, groups.stream().map(CountCommand::lineOf).collect(joining("\n")));
+      printer.print(
+          groups, groups.parallelStream().map(CountCommand::lineOf).collect(joining("\n")));
     }
   }
 

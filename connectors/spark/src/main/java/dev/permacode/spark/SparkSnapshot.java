@@ -95,10 +95,7 @@ public final class SparkSnapshot {
     return overCodes(codes, new Vouching(target, snapshot.mark()));
   }
 
-  /**
-   * Without its table's, so that Spark sees a call on {@code e.code} and one on {@code code} as
-   * equal.
-   */
+  /** Without its table's, so that two calls are equal however they name the column. */
   private static String nameOf(Expression codes) {
     return codes instanceof Attribute column ? column.name() : codes.sql();
   }

@@ -14,6 +14,7 @@ import dev.permacode.pipeline.manifest.Manifest;
 import dev.permacode.pipeline.manifest.Origin;
 import dev.permacode.pipeline.output.Plan;
 import dev.permacode.pipeline.support.Json;
+import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -54,9 +55,10 @@ public final class TableFiles {
     List<String> names = keys.columns().stream().map(GroupColumn::column).toList();
     writer = new BitmapTableWriter(names, marks, Json.of(outputsOf(from)));
 
+    Parallel.Pending<List<List<Label>>> ranking = Parallel.start(keys::labels);
     Map<Integer, List<Cell>> cells = sets.build(set -> cut(set, spool));
     groups = cells.size();
-    List<List<Label>> labels = keys.labels();
+    List<List<Label>> labels = ranking.get();
     List<SizedRow> rows =
         Label.inOrder(labels)
             .boxed()

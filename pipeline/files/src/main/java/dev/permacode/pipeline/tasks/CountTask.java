@@ -20,6 +20,7 @@ import dev.permacode.pipeline.input.InputFile;
 import dev.permacode.pipeline.input.Inputs;
 import dev.permacode.pipeline.input.Portions;
 import dev.permacode.pipeline.input.Selection;
+import dev.permacode.pipeline.support.Parallel;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -61,9 +62,10 @@ public final class CountTask {
       var _ = tables.origins().merge(merging.assumeSame());
       GroupKeys keys = new GroupKeys(tables.files(), by, ReadOptions.DEFAULT, merging);
       try (Spool spool = means.newSpool()) {
-        Map<Integer, Long> counts =
-            TableGrouping.read(tables, keys, spool, means.memoryBytes()).build(LargeBitmap::count);
-        List<List<Label>> labels = keys.labels();
+        TableGrouping sets = TableGrouping.read(tables, keys, spool, means.memoryBytes());
+        Parallel.Pending<List<List<Label>>> ranking = Parallel.start(keys::labels);
+        Map<Integer, Long> counts = sets.build(LargeBitmap::count);
+        List<List<Label>> labels = ranking.get();
         return new Answer(
             Label.inOrder(labels)
                 .filter(counts::containsKey)

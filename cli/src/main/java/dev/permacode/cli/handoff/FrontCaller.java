@@ -6,7 +6,6 @@ import dev.permacode.cli.handoff.Wire.Kind;
 import dev.permacode.cli.handoff.Wire.Message;
 import dev.permacode.cli.support.Caller;
 import dev.permacode.client.ClientOptions;
-import dev.permacode.client.KeptConnections;
 import dev.permacode.client.Permacode;
 import dev.permacode.core.FileErrors;
 import dev.permacode.core.env.Address;

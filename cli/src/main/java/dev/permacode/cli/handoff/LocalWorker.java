@@ -5,7 +5,6 @@ import dev.permacode.cli.support.Exit;
 import dev.permacode.cli.support.Invocation;
 import dev.permacode.cli.support.Terminal;
 import dev.permacode.cli.support.Times;
-import dev.permacode.client.KeptConnections;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.pipeline.support.IdleHeap;
 import dev.permacode.store.LocalFile;

@@ -74,6 +74,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     loops = new MultiThreadIoEventLoopGroup(threads, threadFactory, NioIoHandler.newFactory());
   }
 
+  /** With as many threads as a writer on so many cores needs. */
+  public static NettyTransport forCores(int cores, @Nullable Credential credential) {
+    return new NettyTransport(Math.min(8, 1 + Math.max(0, cores) / 4), credential);
+  }
+
   /** Does the slow part of setting TLS up that needs no credential. */
   public static void preloadTls() {
     Tls.preload();

@@ -84,9 +84,8 @@ public final class Worker implements AutoCloseable {
             ((settings.memoryBytes >> 20) / JOBS_AT_ONCE) << 20,
             settings.client.spillFolder());
     transport =
-        new NettyTransport(
-            Math.min(8, 1 + scheduler.parallelism() / 4),
-            settings.security.credential().orElse(null));
+        NettyTransport.forCores(
+            scheduler.parallelism(), settings.security.credential().orElse(null));
     catalog = new CatalogClient(scheduler, transport, settings.cluster);
     server =
         transport.listen(

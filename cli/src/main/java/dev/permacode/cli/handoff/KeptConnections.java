@@ -1,5 +1,7 @@
-package dev.permacode.client;
+package dev.permacode.cli.handoff;
 
+import dev.permacode.client.ClientOptions;
+import dev.permacode.client.Permacode;
 import dev.permacode.core.env.Address;
 import dev.permacode.core.security.Credential;
 import dev.permacode.net.NettyTransport;
@@ -12,27 +14,22 @@ import java.util.Map;
  * Connections that outlive their clients, for a process that makes a client for each job. Only
  * clients with the very same credential, or with none, share any.
  */
-public final class KeptConnections implements AutoCloseable {
+final class KeptConnections {
   private static final int MOST_CREDENTIALS = 8;
 
   private final Map<ByteBuffer, NettyTransport> byCredential = new HashMap<>();
 
   /** As {@link Permacode#connect(List, ClientOptions)}. */
-  public synchronized Permacode connect(List<Address> addresses, ClientOptions options) {
+  synchronized Permacode connect(List<Address> addresses, ClientOptions options) {
     Credential credential = options.credential();
     ByteBuffer key = ByteBuffer.wrap(credential == null ? new byte[0] : credential.toBytes());
     if (byCredential.size() == MOST_CREDENTIALS && !byCredential.containsKey(key)) {
       return Permacode.connect(addresses, options);
     }
     return Permacode.connect(
-        byCredential.computeIfAbsent(key, unused -> Permacode.transportFor(options)),
+        byCredential.computeIfAbsent(
+            key, _ -> NettyTransport.forCores(options.cores(), credential)),
         addresses,
         options);
-  }
-
-  @Override
-  public synchronized void close() {
-    byCredential.values().forEach(NettyTransport::close);
-    byCredential.clear();
   }
 }

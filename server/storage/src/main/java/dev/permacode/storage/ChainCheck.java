@@ -4,6 +4,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.Priority;
+import dev.permacode.storage.cache.Ranges;
 import dev.permacode.storage.index.RunScan;
 import java.util.List;
 
@@ -17,7 +18,7 @@ final class ChainCheck {
   private long misencodedRank = -1;
 
   private ChainCheck(PackHoldings holdings, Ranks ranks, int shard, long size) {
-    this.finder = holdings.newFinder();
+    this.finder = holdings.newFinder().inBackground();
     this.ranks = ranks;
     this.shard = shard;
     this.size = size;
@@ -45,7 +46,12 @@ final class ChainCheck {
                 .runs()
                 .forEach(RunScan::check));
     ChainCheck check = new ChainCheck(holdings, ranks, holding.shard(), size);
-    ranks.scan(spec.hash(), 0, count, Priority.UPKEEP, check::encode);
+    // Each segment asks all over the index.
+    Ranges index = new Ranges();
+    holding.index.runs().forEach(run -> run.wantAll(index));
+    holdings
+        .cache()
+        .keepDuring(index, () -> ranks.scan(spec.hash(), 0, count, Priority.UPKEEP, check::encode));
     long wrong = check.misencodedRank;
     if (wrong >= 0) {
       holding.index.dropFrom(0);

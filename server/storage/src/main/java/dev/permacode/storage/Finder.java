@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
+import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.index.HeldPages;
 import dev.permacode.storage.index.Run;
 import java.util.ArrayList;
@@ -133,6 +134,12 @@ public final class Finder {
     confirm(search, new Part(shard, chain, 0, found.missCount), size, misses);
     recent.add(shard, chain, strings, hashes, codes);
     return found;
+  }
+
+  /** From now on, {@link #find} gives way to other work at the disk. */
+  Finder inBackground() {
+    first.priority = Priority.UPKEEP;
+    return this;
   }
 
   private void noteTerms(Found found, Misses misses) {

@@ -47,6 +47,9 @@ final class Lookup {
   /** Pairs of a fingerprint and a key, which the search fills in. Those of a probe are sorted. */
   final Pairs wanted = new Pairs();
 
+  /** That of its reads. */
+  Priority priority = Priority.LOAD;
+
   private final int shards;
   private final Cache cache;
 
@@ -126,7 +129,7 @@ final class Lookup {
   private void fetch() {
     fetched = ranges.count();
     prefetched = 0;
-    cache.fetch(ranges, Priority.LOAD);
+    cache.fetch(ranges, priority);
   }
 
   private void prefetchThrough(int range) {

@@ -170,6 +170,21 @@ class CacheTest {
   }
 
   @Test
+  void whatACheckNeedsComesFirstUntilItEnds() {
+    CachedFile served = open("served", CAPACITY);
+    CachedFile checked = open("checked", 250);
+    cache.keepDuring(
+        pages(checked, 250, 1),
+        () -> {
+          cache.keep(pages(served, CAPACITY, 1), () -> true);
+          readsToUse(served, CAPACITY, 1);
+          assertThat(readsToUse(checked, 250, 1)).isZero();
+        });
+    cache.keep(pages(served, CAPACITY, 1), () -> true);
+    assertThat(readsToUse(served, 750, 1)).isZero();
+  }
+
+  @Test
   void fillingKeepsWhatLookupsUseAndReadsNothingTwice() {
     CachedFile used = open("used", 100);
     readsToUse(used, 100, 1);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -36,6 +37,7 @@ public final class Cache {
 
   final PageTable pages;
   private final PairTable pairs;
+  private final List<Ranges> keptForNow = new CopyOnWriteArrayList<>();
   private final LaterReads later = new LaterReads();
   private final Disk disk;
   private final int searches;
@@ -182,7 +184,11 @@ public final class Cache {
     } else if (pairs.hasMemory() && ranges.pages() < pages.capacity()) {
       pages.takeBack(pairs.moveTo(new long[0]));
     }
-    Ranges fitting = ranges.first(pages.share(Tier.KEPT));
+    Ranges forNow = new Ranges();
+    keptForNow.forEach(forNow::addAll);
+    Ranges wanted = forNow.first(pages.capacity() / 4);
+    wanted.addAll(ranges);
+    Ranges fitting = wanted.first(pages.share(Tier.KEPT));
     BitSet frames = new BitSet();
     fitting.forPages(0, Long.MAX_VALUE, (_, key) -> frames.set(pages.find(key)));
     pages.keepOnly(frames);
@@ -190,6 +196,18 @@ public final class Cache {
       pairs.moveTo(pages.lend());
     }
     fill(fitting, Tier.KEPT, mayGoOn);
+  }
+
+  /** While the work runs, each {@link #keep} puts these first, within a quarter of the cache. */
+  public void keepDuring(Ranges ranges, Runnable work) {
+    keptForNow.add(ranges);
+    noteChange();
+    try {
+      work.run();
+    } finally {
+      keptForNow.remove(ranges);
+      noteChange();
+    }
   }
 
   /** Reads the first of the ranges into memory that nothing else wants. */
@@ -232,12 +250,12 @@ public final class Cache {
     queue.run(List.of(new Operation(bytes, read)), priority);
   }
 
-  /** Rises whenever a file is opened or closed, after which a {@link #keep} may gain something. */
+  /** Rises whenever a {@link #keep} may gain something, as when a file is opened or closed. */
   public long changes() {
     return files.get();
   }
 
-  void noteClosed() {
+  void noteChange() {
     files.incrementAndGet();
   }
 

@@ -254,7 +254,7 @@ public final class CachedFile implements Disk.File {
   public synchronized void close() {
     closed = true;
     forget(0, size);
-    cache.noteClosed();
+    cache.noteChange();
     handles.forEach(Disk.File::close);
     handles.clear();
   }

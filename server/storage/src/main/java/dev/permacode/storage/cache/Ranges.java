@@ -35,6 +35,12 @@ public final class Ranges {
     }
   }
 
+  void addAll(Ranges others) {
+    for (int i = 0; i < others.count; i++) {
+      add(others.files[i], others.positions[i], others.lengths[i]);
+    }
+  }
+
   public int count() {
     return count;
   }

@@ -223,6 +223,7 @@ public final class StagedSegment {
   /** Whether it was committed without some of its strings. */
   public boolean hasDrops() {
     Numbering numbering = adopted;
-    return numbering != null && numbering.lastCode() - numbering.firstCode() + 1 != header.count();
+    return numbering != null
+        && numbering.codeOf(header.count() - 1) != numbering.firstCode() + header.count() - 1;
   }
 }

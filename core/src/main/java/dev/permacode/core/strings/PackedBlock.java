@@ -471,9 +471,7 @@ public final class PackedBlock {
       Bytes.copy(data.bytes(), at, keys.bytes(), start, length);
       at += length;
     }
-    int[] all = new int[keys.count()];
-    Arrays.setAll(all, i -> i);
-    byte[] block = new Packer(new Keys(table, keys), all, 0, all.length, maxBytes).block();
+    byte[] block = Packer.ofAll(new Keys(table, keys), maxBytes).block();
     // Any other shape tells of other strings, which may have been erased.
     return Long.bitCount(shapesUsed) == table.shapes.length ? block : Packer.pack(unpack(block));
   }

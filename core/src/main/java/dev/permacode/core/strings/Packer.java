@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /** Writes one block of chosen keys, in the layout that {@link PackedBlock} describes. */
 public final class Packer {
-  /** Below this, a block is packed again rather than carry a table made for many more strings. */
+  /** Below this, a block keeps only some of a table that was made for many more strings. */
   private static final int KEY_BYTES_PER_TABLE_BYTE = 4;
 
   private final Shapes table;
@@ -41,11 +41,15 @@ public final class Packer {
 
   /** Packs strings that are few enough for one block. */
   public static byte[] pack(Strings strings) {
-    int[] all = new int[strings.count()];
+    return ofAll(Keys.of(strings), Integer.MAX_VALUE).asItIs();
+  }
+
+  static Packer ofAll(Keys keys, int maxBytes) {
+    int[] all = new int[keys.list().count()];
     for (int index = 0; index < all.length; index++) {
       all[index] = index;
     }
-    return new Packer(Keys.of(strings), all, 0, all.length, Integer.MAX_VALUE).asItIs();
+    return new Packer(keys, all, 0, all.length, maxBytes);
   }
 
   private void measure(int end, int maxBytes) {
@@ -81,14 +85,46 @@ public final class Packer {
     if (isUniform() || table.encoded.length * KEY_BYTES_PER_TABLE_BYTE <= keyBytes) {
       return asItIs();
     }
-    Strings strings = new Strings(to - from, plainBytes);
+    Shapes fewer = cheapestTable();
+    Strings kept = new Strings(to - from, plainBytes + 3 * (to - from));
+    Strings one = new Strings(1, 0);
     for (int i = from; i < to; i++) {
-      table.unpack(keys.bytes(), keys.start(chosen[i]), strings);
-      if (keys.hasLabels()) {
-        strings.setLabel(i - from, keys.label(chosen[i]));
+      int tag = tagOf(i);
+      if (tag < fewer.shapes.length || tag >= Shapes.FIRST_PLAIN_TAG) {
+        kept.add(keys, chosen[i]);
+      } else {
+        one.clear();
+        table.unpack(keys.bytes(), keys.start(chosen[i]), one);
+        Shapes.addPlainKey(one, 0, kept);
+        kept.setLabel(i - from, keys.label(chosen[i]));
       }
     }
-    return pack(strings);
+    return ofAll(new Keys(fewer, kept), Integer.MAX_VALUE).asItIs();
+  }
+
+  private int tagOf(int index) {
+    return keys.bytes()[keys.start(chosen[index])] & 0xFF;
+  }
+
+  /**
+   * The commonest shapes come first. There are few choices, so readers know most tables already.
+   */
+  private Shapes cheapestTable() {
+    int[] members = new int[Shapes.FIRST_PLAIN_TAG + 1];
+    for (int i = from; i < to; i++) {
+      members[Math.min(tagOf(i), Shapes.FIRST_PLAIN_TAG)]++;
+    }
+    Shapes best = table.first(0);
+    for (int tag = 0, saved = 0, mostSaved = 0; tag < table.shapes.length; ) {
+      saved += members[tag] * (table.shapes[tag].length - table.shapes[tag].packedLength);
+      tag++;
+      if ((Integer.bitCount(tag) == 1 || tag == table.shapes.length)
+          && saved - table.first(tag).encoded.length > mostSaved) {
+        best = table.first(tag);
+        mostSaved = saved - best.encoded.length;
+      }
+    }
+    return best;
   }
 
   private boolean isUniform() {

@@ -35,6 +35,7 @@ public final class Shapes {
   private final byte[] firstOfLength;
   private final byte[] nextOfSameLength;
   private final char[] shortKeyLengths = new char[LONG_TAG];
+  private final Map<Integer, Shapes> firsts = new ConcurrentHashMap<>();
   private volatile Kernels.@Nullable Packing packing;
 
   Shapes(Shape... shapes) {
@@ -82,6 +83,13 @@ public final class Shapes {
     Shapes parsed = new Shapes(shapes);
     PARSED.put(ByteBuffer.wrap(parsed.encoded), parsed);
     return parsed;
+  }
+
+  /** The table of its first so many shapes. */
+  Shapes first(int count) {
+    return count == shapes.length
+        ? this
+        : firsts.computeIfAbsent(count, kept -> new Shapes(Arrays.copyOf(shapes, kept)));
   }
 
   public List<Kernels.Routes> routes() {

@@ -91,12 +91,20 @@ public interface Scheduler {
             next.set(count);
           }
         };
+    var unused = runOn(Math.min(count, atOnce), worker);
+  }
+
+  /** Starting a thread takes a third of a millisecond, so many are started in several groups. */
+  private boolean runOn(int threads, Supplier<Boolean> worker) {
     List<CompletableFuture<Boolean>> workers = new ArrayList<>();
-    for (int started = 1; started < Math.min(count, atOnce); started++) {
-      workers.add(fork(worker));
+    for (int left = threads; left > 1; ) {
+      int group = left > 4 ? left / 2 : 1;
+      workers.add(fork(group == 1 ? worker : () -> runOn(group, worker)));
+      left -= group;
     }
     workers.add(CompletableFuture.supplyAsync(worker, Runnable::run));
     workers.forEach(running -> await(running, FOREVER));
     workers.forEach(this::join);
+    return true;
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -88,23 +89,33 @@ public final class Parallel {
         Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
     try {
       CompletionService<Boolean> finished = new ExecutorCompletionService<>(threads);
-      int started = 0;
-      // Quick items may all be taken before every thread has been started.
-      for (; started < Math.min(most, all.size()) && next.get() < all.size(); started++) {
-        var _ =
-            finished.submit(
-                () -> {
-                  try {
-                    for (int i; (i = next.getAndIncrement()) < all.size(); ) {
-                      results.set(i, mapping.apply(all.get(i)));
-                    }
-                    return true;
-                  } finally {
-                    next.set(all.size());
-                  }
-                });
+      int count = Math.min(most, all.size());
+      // Each starts two more, since one thread would take 10 ms to start them all.
+      class Share implements Callable<Boolean> {
+        private final AtomicInteger started = new AtomicInteger();
+
+        void startAnother() {
+          if (started.getAndIncrement() < count) {
+            var _ = finished.submit(this);
+          }
+        }
+
+        @Override
+        public Boolean call() throws IOException, InterruptedException {
+          try {
+            startAnother();
+            startAnother();
+            for (int i; (i = next.getAndIncrement()) < all.size(); ) {
+              results.set(i, mapping.apply(all.get(i)));
+            }
+            return true;
+          } finally {
+            next.set(all.size());
+          }
+        }
       }
-      for (; started > 0; started--) {
+      new Share().startAnother();
+      for (int i = 0; i < count; i++) {
         var _ = resultOf(finished.take());
       }
       return IntStream.range(0, all.size()).mapToObj(results::get).toList();

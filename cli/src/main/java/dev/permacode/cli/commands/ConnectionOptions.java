@@ -17,7 +17,7 @@ final class ConnectionOptions extends ClusterOptions {
   String credential = invocation.variable(CREDENTIAL_VARIABLE);
 
   Permacode connect(ClientOptions options) {
-    Preload.awaitNetwork();
+
     ClientOptions own =
         options
             .withCredential(

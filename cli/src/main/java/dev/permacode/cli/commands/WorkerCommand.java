@@ -77,7 +77,7 @@ final class WorkerCommand implements Callable<Integer> {
     UsageException.check(!roots.contains(""), "A --root is empty.");
     UsageException.check(listen == null || !roots.isEmpty(), "--listen needs a --root.");
     Logger.getLogger("").setLevel(Level.INFO);
-    Preload.inWorker();
+
     if (hasRestarted) {
       heap.noteRestart();
     }

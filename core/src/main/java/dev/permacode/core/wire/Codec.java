@@ -63,8 +63,8 @@ public final class Codec {
     return MessageCodec.of(type).level(value);
   }
 
-  /** Does now the reflection that values of the type will need. */
-  public static void preload(Class<?> type) {
-    MessageCodec.of(type).preload();
+  /** Fails if the type, or one within it, has no encoding. */
+  public static void validate(Class<?> type) {
+    MessageCodec.of(type).validate();
   }
 }

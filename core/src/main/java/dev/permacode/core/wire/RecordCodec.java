@@ -99,9 +99,9 @@ final class RecordCodec extends MessageCodec {
   }
 
   @Override
-  void preload() {
+  void validate() {
     for (FieldCodec field : fields) {
-      field.codec.preload();
+      field.codec.validate();
     }
   }
 }

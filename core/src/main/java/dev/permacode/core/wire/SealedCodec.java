@@ -78,7 +78,7 @@ final class SealedCodec extends MessageCodec {
   }
 
   @Override
-  void preload() {
+  void validate() {
     alternatives.keySet().forEach(MessageCodec::of);
   }
 }

@@ -39,7 +39,7 @@ abstract class ValueCodec {
     return FormatLevel.OLDEST;
   }
 
-  void preload() {}
+  void validate() {}
 
   static ValueCodec forType(Type type) {
     Class<?> raw =

@@ -201,8 +201,8 @@ class CodecTest {
   void aMissingOrRepeatedTagIsNamed() {
     record Untagged(int size) {}
     record Twice(@Tag(1) int one, @Tag(1) int other) {}
-    assertThatThrownBy(() -> Codec.preload(Untagged.class))
+    assertThatThrownBy(() -> Codec.validate(Untagged.class))
         .hasMessageContaining("size needs a @Tag");
-    assertThatThrownBy(() -> Codec.preload(Twice.class)).hasMessageContaining("tag 1 twice");
+    assertThatThrownBy(() -> Codec.validate(Twice.class)).hasMessageContaining("tag 1 twice");
   }
 }

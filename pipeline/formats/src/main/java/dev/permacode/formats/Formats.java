@@ -2,7 +2,6 @@ package dev.permacode.formats;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.formats.parquet.ParquetFormat;
-import dev.permacode.formats.parquet.ParquetPreload;
 import dev.permacode.formats.text.TextFormat;
 import java.io.IOException;
 import java.util.HashMap;
@@ -26,11 +25,6 @@ public final class Formats {
     Map<String, Format> formats = new HashMap<>(TextFormat.byEnding());
     formats.put(".parquet", new ParquetFormat());
     return Map.copyOf(formats);
-  }
-
-  /** Sets up the libraries that reading a first file may need. */
-  public static void preload() {
-    ParquetPreload.run();
   }
 
   /** Whether the name ends as that of a file that can be read. */

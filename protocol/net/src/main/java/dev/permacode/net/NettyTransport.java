@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
@@ -77,21 +76,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** With as many threads as a writer on so many cores needs. */
   public static NettyTransport forCores(int cores, @Nullable Credential credential) {
     return new NettyTransport(Math.min(8, 1 + Math.max(0, cores) / 4), credential);
-  }
-
-  /** Does the slow part of setting TLS up that needs no credential. */
-  public static void preloadTls() {
-    Tls.preload();
-  }
-
-  /** Sets up the classes that a first call needs, without calling anyone. */
-  public static void preload() {
-    try (NettyTransport transport = new NettyTransport(1)) {
-      Channel channel = new NioSocketChannel();
-      transport.loops.register(channel).syncUninterruptibly();
-      channel.eventLoop().execute(() -> channel.alloc().directBuffer().release());
-      Objects.requireNonNull(NetUtil.createInetAddressFromIpAddressString("127.0.0.1"));
-    }
   }
 
   /** Listens on loopback, in plain text, with a budget of 256 MiB. */

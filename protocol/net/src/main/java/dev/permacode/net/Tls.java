@@ -13,7 +13,6 @@ import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
@@ -38,10 +37,6 @@ final class Tls {
       throw new PermacodeException(
           PermacodeException.Kind.INVALID, "TLS can't be set up with the " + credential + ".", e);
     }
-  }
-
-  static void preload() {
-    SslProvider.isTlsv13Supported(SslContext.defaultClientProvider());
   }
 
   static Tls forCalling(Credential credential) {

@@ -98,7 +98,7 @@ public final class Schema {
 
   private void add(Part outer, Class<?> type) {
     if (type.isRecord()) {
-      Codec.preload(type);
+      Codec.validate(type);
       for (RecordComponent component : type.getRecordComponents()) {
         String name = component.getName();
         addPart(outer, type, tagOfField(type, name), name, component.getGenericType());

@@ -1,6 +1,5 @@
 package dev.permacode.pipeline.manifest;
 
-import dev.permacode.pipeline.support.Json;
 import dev.permacode.store.Audience;
 import dev.permacode.store.Location;
 import java.io.IOException;
@@ -35,12 +34,6 @@ public record OutputFolder(Location location) {
     public LogEntry.State state() {
       return entry.state();
     }
-  }
-
-  /** Lets a later entry and manifest be written sooner. */
-  public static void preload() {
-    Json.preload(LogEntry.class);
-    Json.preload(Manifest.Stored.class);
   }
 
   /** Whether a file or folder of that name is one of Permacode's records, of any release. */

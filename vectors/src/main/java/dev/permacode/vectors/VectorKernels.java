@@ -30,7 +30,7 @@ final class VectorKernels implements Kernels {
 
   @Override
   public Hashing hashing(Hasher64 polymur) {
-    return Inlined.WIDE ? new VectorHash(polymur) : Hashing.oneByOne(polymur);
+    return new VectorHash(polymur);
   }
 
   @Override

@@ -9,7 +9,6 @@ import static jdk.incubator.vector.VectorOperators.ULT;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
-import dev.permacode.core.Bytes;
 import dev.permacode.core.strings.Kernels;
 import dev.permacode.core.strings.Strings;
 import java.lang.reflect.Field;
@@ -23,7 +22,6 @@ import jdk.incubator.vector.LongVector;
 final class VectorHash implements Kernels.Hashing {
   private static final int SHORTEST = 8;
   private static final int LONGEST = 49;
-  private static final long SEVEN_BYTES = -1L >>> Byte.SIZE;
 
   /** Shorter strings have two products, not four. */
   private static final int MIDDLING = 22;
@@ -39,7 +37,7 @@ final class VectorHash implements Kernels.Hashing {
   private static final ThreadLocal<int[]> OTHERS = ThreadLocal.withInitial(() -> new int[STEP]);
 
   /** For each length, where the bytes of the seven words come from. The eighth is the length. */
-  private static final byte[] SOURCES = new byte[SQUARE * WIDTH];
+  private static final byte[] SOURCES = new byte[WIDTH * WIDTH];
 
   /** For each round of transposing a square, the two ways to choose from a pair of vectors. */
   private static final long[] SWAPS = new long[6 * LANES];
@@ -102,14 +100,9 @@ final class VectorHash implements Kernels.Hashing {
     int[] others = OTHERS.get();
     for (int first = from; first < to; first += STEP) {
       int count = Math.min(STEP, to - first);
-      int left =
-          Inlined.WIDE
-              ? toWords(strings.bytes(), strings.offsets(), first, count, words, others)
-              : toColumns(strings.bytes(), strings.offsets(), first, count, words, others);
+      int left = toWords(strings.bytes(), strings.offsets(), first, count, words, others);
       if (left < count) {
-        if (Inlined.WIDE) {
-          transpose(words, count);
-        }
+        transpose(words, count);
         firstProduct(words, count);
         middleProducts(words, count);
         lastProduct(words, count);
@@ -172,41 +165,9 @@ final class VectorHash implements Kernels.Hashing {
     }
   }
 
-  private static int firstWordOf(int row) {
-    return (row & -LANES) * LANES + (row & (LANES - 1));
-  }
-
-  /** In place of the two steps above, since AVX2 has no permutations for them. */
-  private static int toColumns(
-      byte[] bytes, int[] offsets, int first, int count, long[] words, int[] others) {
-    int left = 0;
-    for (int i = 0; i < count; i++) {
-      int start = offsets[first + i];
-      int length = offsets[first + i + 1] - start;
-      int isOther = ((length - SHORTEST) | (LONGEST - length)) >> 31;
-      others[left] = first + i;
-      left -= isOther;
-      length = (length & ~isOther) | (SHORTEST & isOther);
-      int isShort = (length - MIDDLING) >> 31;
-      int middle = (length - 7) >> 1;
-      int at = firstWordOf(i);
-      words[at + 56] = length;
-      words[at] = Bytes.getLong(bytes, start) & SEVEN_BYTES;
-      words[at + 8] = Bytes.getLong(bytes, start + middle) & SEVEN_BYTES;
-      words[at + 16] = Bytes.getLong(bytes, start + length - 7) & SEVEN_BYTES;
-      words[at + 24] = Bytes.getLong(bytes, start + (7 & ~isShort)) & SEVEN_BYTES;
-      words[at + 32] =
-          Bytes.getLong(bytes, start + ((14 & ~isShort) | (middle & isShort))) & SEVEN_BYTES;
-      words[at + 40] = Bytes.getLong(bytes, start + ((length - 21) & ~isShort)) & SEVEN_BYTES;
-      words[at + 48] = Bytes.getLong(bytes, start + ((length - 14) & ~isShort)) & SEVEN_BYTES;
-    }
-    return left;
-  }
-
   /** Adds the product of the first two words to the sixth. */
   private void firstProduct(long[] words, int count) {
-    for (int row = 0; row < count; row += WIDTH / Long.BYTES) {
-      int at = firstWordOf(row);
+    for (int at = 0; at < count * LANES; at += SQUARE) {
       LongVector a = load(words, at).add(k2);
       LongVector b = load(words, at + 8).add(k7);
       load(words, at + 40).add(reduce(high(a, b), a.mul(b))).intoArray(words, at + 40);
@@ -215,8 +176,7 @@ final class VectorHash implements Kernels.Hashing {
 
   /** Leaves the halves of the sum of two products in place of the first two words. */
   private void middleProducts(long[] words, int count) {
-    for (int row = 0; row < count; row += WIDTH / Long.BYTES) {
-      int at = firstWordOf(row);
+    for (int at = 0; at < count * LANES; at += SQUARE) {
       LongVector a = load(words, at + 16).add(k);
       LongVector b = load(words, at + 56).add(k3);
       LongVector c = load(words, at + 24).add(k2);
@@ -231,8 +191,8 @@ final class VectorHash implements Kernels.Hashing {
   /** Leaves the hashes at the start of the array. */
   private void lastProduct(long[] words, int count) {
     long mixer = 0xe9846af9b1a615dL;
-    for (int row = 0; row < count; row += WIDTH / Long.BYTES) {
-      int at = firstWordOf(row);
+    for (int row = 0; row < count; row += LANES) {
+      int at = row * LANES;
       LongVector a = load(words, at + 40);
       LongVector b = load(words, at + 48).add(k4).blend(0, load(words, at + 56).lt(MIDDLING));
       LongVector before = load(words, at);

@@ -30,7 +30,7 @@ final class VectorKernels implements Kernels {
 
   @Override
   public Hashing hashing(Hasher64 polymur) {
-    return new VectorHash(polymur);
+    return Inlined.WIDE ? new VectorHash(polymur) : Hashing.oneByOne(polymur);
   }
 
   @Override

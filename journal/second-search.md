@@ -83,3 +83,22 @@ Listing that was most of the work. Each item got the cheapest independent witnes
 - Searching again at the offer would never read a page twice, but would leave the way from there to the segment unguarded.
 - The first try of the other design (ae078c7) ran out of heap in two cold runs, and timed out in the third. Copies piled up while their checks waited for the disk.
 - The simulator's first drill asked `verify` between its two loads, which found the bit before the load could. Its planted bug then took 192 seeds to catch, and now takes 58.
+
+## Every paired check
+
+| What could be wrong | What else must agree | Start reading at |
+|---|---|---|
+| A piece's strings, or the node's hashes of them | The sum of the writer's own hashes | `server/replica/GroupSearch` |
+| The misses, while they wait for staging | The digest that the second search made of them | `server/replica/CandidateMerge` |
+| The search, or anything that it keeps in memory | A second search for the misses, with its own loop and copies of what it reads. It hashes again each string that it compares. | `storage/SecondSearch` |
+| A slab that is staged, merged or repaired | It is read back against its digest before any use. | `storage/SlabCheck` |
+| A slab that is found on disk | The same check, before it proves a miss. The node remembers that while the file is unchanged. | `server/replica/CheckLog` |
+| A run of the index | It is read back against a sum that was made from checked strings, or from the runs that it merges. A file that has changed since is rebuilt. | `storage/index/RunScan` |
+| Which strings the runs cover | They have no gap, and the chain's digests | `storage/ShardIndex` |
+| A segment's header, or the server's seed | A *seal* over both, which each replica that copies it works out | `storage/SlabHeader` |
+| The server's chain | Each replica's own count of the strings that were searched (R6) | `storage/StagedSegment` |
+| The codes of a slab's positions | Sums that each answer checks, and a digest of the positions that a rebase dropped | `storage/Numbering`, `StagedSegment` |
+| The list of a shard's slabs | A seal on each link and on the whole, checked when the second search takes its own copy | `storage/Chain` |
+| A node's copy of the seed | When it opens a dictionary, a slab's seal, or else the digests of its smallest slabs | `storage/SeedCheck` |
+| The rebase | A majority of the replicas (R7) | `server/leader/Quorums` |
+| The leader's record of a commit | A second one, from other replicas' answers, once the first is under its checksum | `server/leader/RebaseRound` |

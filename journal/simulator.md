@@ -173,3 +173,19 @@ version records. Those reads still take no time, and any other in a monitor fail
 | A small cache only with the whole hash | 64,000 to 69,000 events a seed, against about 47,000 in 16 seeds with no such disk. Chosen. |
 
 The guess was that these schedules would expose an old bug in storage. In 800 seeds they did not. Ten failed, in two ways that were both the snapshot drill's own.
+
+## What each drill must show
+
+| Drill | What must hold |
+|---|---|
+| Neighbours die, or their disks fill or die, and stay so | Loads into every dictionary go on, and the nodes lose their replicas. |
+| A shard loses its majority | A load waits, and a pinned read works. |
+| One replica acknowledges wrong content | The others commit in the same turn. |
+| A bit of an index flips under a sound checksum: as it is built, in a search, or in every stored copy | The string keeps its code, with a node down too, and the index is rebuilt. |
+| A page rots on a node that restarts more often than it scrubs | It is repaired. |
+| A load is aborted while a node has no room to repair | Its file goes. |
+| A node restarts unable to read its newest file, and hears only old pulses | The file stays. |
+| A coordinator stalls at its commit until a rival has committed and it leads again | The commit is refused. |
+| A dictionary is altered between integers and bytes under open loads. Alters fail and arrive late, and every folder is restored. | The last confirmed alter stands. No number has two codes, and reruns and pinned reads give the first run's codes. |
+| Every disk goes back to a snapshot, and the witness may be out of reach at first. | As in the next row, by the witness alone. |
+| Every voter forgets the last commits, which may share merged files with earlier ones. Or one node misses a commit, and all others lose their disks. | Loads stop, pinned reads work (for a lone survivor after `give-up`), and `resume` below a code that a node has seen is refused. After `resume`, with old messages repeated, surviving strings keep their codes, no code is used again, and a lost version can't be read. |

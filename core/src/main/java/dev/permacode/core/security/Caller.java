@@ -41,8 +41,11 @@ public interface Caller {
     return identity().map(Identity::limits).orElse(Limits.NONE);
   }
 
-  /** Whether its connection has closed, or it has given up an answer that was reserved. */
+  /** Whether its connection has closed, or it has given up a call for which that is heeded. */
   boolean isGone();
+
+  /** For a request that has no effect but its answer. Reserving an answer implies it. */
+  default void heedGivingUp() {}
 
   /** False while the answers that have yet to leave take all the memory that it may have. */
   boolean hasRoomForAnswer();

@@ -48,8 +48,8 @@ final class Incoming extends Connection {
   private final ReplyBudget.Account reservedReplies;
   private final ReplyBudget.Account otherReplies;
 
-  /** By call id, the open calls that have reserved their replies. They may wait long. */
-  private final Map<Long, OpenCall> reserving = new ConcurrentHashMap<>();
+  /** By call id, the open calls that are dropped if their callers give up. */
+  private final Map<Long, OpenCall> droppable = new ConcurrentHashMap<>();
 
   private final Dawdling sending = new Dawdling();
   private final Dawdling fetching = new Dawdling();
@@ -146,7 +146,7 @@ final class Incoming extends Connection {
       }
       case FORFEIT -> {
         memory.parked.discard(frame.body());
-        OpenCall call = reserving.get(callId);
+        OpenCall call = droppable.get(callId);
         if (call != null) {
           call.givenUp = true;
         }
@@ -202,6 +202,11 @@ final class Incoming extends Connection {
     }
 
     @Override
+    public void heedGivingUp() {
+      droppable.put(request.callId(), this);
+    }
+
+    @Override
     public boolean hasRoomForAnswer() {
       return otherReplies.hasRoom();
     }
@@ -210,7 +215,7 @@ final class Incoming extends Connection {
     public CompletableFuture<?> reserveAnswer(int bytes) {
       // Large requests that find no room wait in their sockets, but small ones are refused.
       replyShare = reservedReplies.queue(bytes, request.isLarge() ? 0 : requestShare.bytes);
-      reserving.put(request.callId(), this);
+      heedGivingUp();
       return replyShare.granted;
     }
 
@@ -224,7 +229,7 @@ final class Incoming extends Connection {
     void answer(Frame reply) {
       replyShare.resize(reply.header().length());
       requestShare.release();
-      reserving.remove(request.callId());
+      droppable.remove(request.callId());
       onLoop(
           () -> {
             unanswered--;

@@ -33,6 +33,18 @@ final class LoadPlants {
               "test PreparedLoadTest aRerunTakesThePlaceOfAWriterThatDiedThen",
               new Edit("server.leader.Coordinator", "proposal.terms().withheld()", "false")),
           new Plant(
+              "R5 a shard that a lone run touches is acknowledged as empty",
+              "test QuietClusterTest aLoadOfOneRowSendsOnePieceAndStagesOnItsHolders",
+              new Edit("server.replica.Replica", "!run.touches(shard)", "true")),
+          new Plant(
+              "a resting voter sleeps through a caller's need",
+              "test QuietClusterTest aCallerHasAFrozenLeaderReplacedBeforeTheRestingTimeout",
+              new Edit("server.CatalogService", "!isRoutine(request)", "false")),
+          new Plant(
+              "status goes by what nodes said during a rest",
+              "test QuietClusterTest statusShowsANodeThatFrozeDuringTheRest",
+              new Edit("server.leader.Leader", "pulses.refresh();", "")),
+          new Plant(
               "R4 a stale replica answers",
               new Edit(
                   "server.replica.Replica", "holding.provenThrough(version)", "holding.chain()")),

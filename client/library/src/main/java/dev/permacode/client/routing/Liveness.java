@@ -25,6 +25,9 @@ final class Liveness {
   private static final long HUNG_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int MAX_DOUBLINGS = 4;
 
+  /** While the nodes that do answer probes are slow to, silence says little. */
+  private static final int USUAL_PROBES_OF_SILENCE = 6;
+
   final Duration pauseAllowed;
   private final ShardMap shardMap;
   private final Scheduler scheduler;
@@ -33,6 +36,7 @@ final class Liveness {
   private int openCalls;
   private int awaitedPeers;
   private long slowestAnswerNanos;
+  private long usualProbeNanos;
 
   Liveness(ShardMap shardMap, Duration pauseAllowed) {
     this.shardMap = shardMap;
@@ -72,10 +76,16 @@ final class Liveness {
     openCalls--;
   }
 
-  private synchronized Duration silenceAllowed() {
-    return Routing.areNearlyAll(peers.size() - awaitedPeers, peers.size())
-        ? Routing.pauseAllowedToTheLast(pauseAllowed, Duration.ofNanos(slowestAnswerNanos))
-        : pauseAllowed;
+  private synchronized void noteProbe(long nanos) {
+    usualProbeNanos += (Math.min(nanos, pauseAllowed.toNanos() / 2) - usualProbeNanos) / 8;
+  }
+
+  private synchronized long silenceAllowedNanos() {
+    Duration pause =
+        Routing.areNearlyAll(peers.size() - awaitedPeers, peers.size())
+            ? Routing.pauseAllowedToTheLast(pauseAllowed, Duration.ofNanos(slowestAnswerNanos))
+            : pauseAllowed;
+    return Math.max(pause.toNanos(), USUAL_PROBES_OF_SILENCE * usualProbeNanos);
   }
 
   private final class Peer {
@@ -108,7 +118,9 @@ final class Liveness {
         }
       }
       if (probe == null && (probedAt == 0 || now() - probedAt >= nanos)) {
-        probe = shardMap.call(node, new NodeRequest.Probe());
+        Call<Reply.Vitals> sent = shardMap.call(node, new NodeRequest.Probe());
+        var unused = sent.future().thenRun(() -> noteProbe(sent.age().toNanos()));
+        probe = sent;
         probedAt = now();
       }
     }
@@ -139,7 +151,7 @@ final class Liveness {
      * Ask often: this sends the probes.
      */
     boolean isHopeless(int[] others) {
-      long limit = silenceAllowed().toNanos() * leniency;
+      long limit = silenceAllowedNanos() * leniency;
       if (now() - sentAt < limit / 4) {
         return false;
       }

@@ -40,14 +40,21 @@ class LateNodesTest extends InlineScheduler implements Transport {
   private IntFunction<Optional<Reply.Vitals>> vitals = node -> Optional.of(IDLE);
   private int[] millis = {};
   private int requests;
+  private int probeMillis;
 
   @BeforeEach
   void connect(@TempDir Path folder) {
+    connectTo(3, folder);
+  }
+
+  private void connectTo(int nodes, Path folder) {
     List<Member> members =
-        IntStream.range(0, 3)
+        IntStream.range(0, nodes)
             .mapToObj(id -> new Member(id, new Address("node", 1 + id), "", false))
             .toList();
-    Layout layout = new Layout(SPEC, 1, new int[] {0, 1, 2, 1, 2, 0, 2, 0, 1}, List.of());
+    int[] holders =
+        IntStream.range(0, 3 * nodes).map(slot -> (slot / 3 + slot % 3) % nodes).toArray();
+    Layout layout = new Layout(SPEC.withShards(nodes), 1, holders, List.of());
     shardMap = SharedStrikesTest.shardMapOver(this, this, folder, members, layout);
     reader = Router.forReads(shardMap, Duration.ofMinutes(1));
     writer = Router.forBulk(shardMap);
@@ -72,6 +79,24 @@ class LateNodesTest extends InlineScheduler implements Transport {
     vitals = node -> Optional.of(IDLE).filter(unused -> node != 0);
     assertThat(offer(NEVER, 10, 10)).isBetween(0.8, 1.1);
     assertThat(struckBy(writer)).containsExactly(0);
+  }
+
+  @Test
+  void inALargeClusterTooOnceTheOthersHaveAnswered(@TempDir Path folder) {
+    connectTo(250, folder);
+    vitals = node -> Optional.of(IDLE).filter(unused -> node != 0);
+    assertThat(offer(IntStream.range(0, 250).map(node -> node == 0 ? NEVER : 200).toArray()))
+        .isBetween(0.2 + 0.8, 0.2 + 1.1);
+    assertThat(struckBy(writer)).containsExactly(0);
+  }
+
+  @Test
+  void butNotWhileAllAreSlowToAnswerProbes(@TempDir Path folder) {
+    connectTo(250, folder);
+    probeMillis = 1000;
+    vitals = node -> Optional.of(new Reply.Vitals(nanos, 0)).filter(unused -> node != 0);
+    offer(IntStream.range(0, 250).map(node -> 5000).toArray());
+    assertThat(struckBy(writer)).isEmpty();
   }
 
   @Test
@@ -170,7 +195,8 @@ class LateNodesTest extends InlineScheduler implements Transport {
   private double send(Router router, NodeRequest<Reply.Blocks> request, int[] latencies) {
     millis = latencies;
     long start = nanos;
-    List<Keys> parcels = IntStream.range(0, 3).mapToObj(shard -> new Keys(shard, 300)).toList();
+    List<Keys> parcels =
+        IntStream.range(0, latencies.length).mapToObj(shard -> new Keys(shard, 300)).toList();
     List<Keys> answered = new ArrayList<>();
     router.deliver(
         parcels,
@@ -194,7 +220,16 @@ class LateNodesTest extends InlineScheduler implements Transport {
     Envelope envelope = Envelope.decode(request);
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     if (envelope.request() instanceof NodeRequest.Probe) {
-      vitals.apply(envelope.node()).ifPresent(it -> answer.complete(Codec.encode(Reply.class, it)));
+      CompletableFuture<byte[]> arrival = new CompletableFuture<>();
+      if (probeMillis == 0) {
+        arrival.complete(request);
+      } else {
+        answers.put(nanos + Duration.ofMillis(probeMillis).toNanos() + envelope.node(), arrival);
+      }
+      return vitals
+          .apply(envelope.node())
+          .map(it -> arrival.thenApply(unused -> Codec.encode(Reply.class, it)))
+          .orElse(answer);
     } else {
       answers.put(
           nanos + Duration.ofMillis(millis[envelope.node()]).toNanos() + ++requests, answer);

@@ -8,9 +8,11 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.testkit.InlineScheduler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
 @SuppressWarnings("FutureReturnValueIgnored") // Most tests look at the searches.
 class OffersTest extends InlineScheduler {
   private final Queue<Runnable> threads = new ArrayDeque<>();
+  private final Queue<Runnable> whileWaiting = new ArrayDeque<>();
   private final List<List<Long>> runsOfEachSearch = new ArrayList<>();
   private final Offers offers =
       new Offers(this, new WorkQueue(this, 4), 2, new WorkCount(this), () -> this::search);
@@ -27,6 +30,11 @@ class OffersTest extends InlineScheduler {
   @Override
   public void execute(Runnable task) {
     threads.add(task);
+  }
+
+  @Override
+  public void sleep(Duration time) {
+    Optional.ofNullable(whileWaiting.poll()).ifPresent(Runnable::run);
   }
 
   private void search(List<Offers.Waiting> group) {
@@ -59,6 +67,17 @@ class OffersTest extends InlineScheduler {
     assertThat(threads).hasSize(2);
     runThreads();
     assertThat(runsOfEachSearch).containsExactly(List.of(1L, 3L), List.of(2L), List.of(4L));
+  }
+
+  @Test
+  void aCrowdsSmallPiecesWaitForEachOther() {
+    IntStream.rangeClosed(1, 8).forEach(run -> offer(run, 0, 1, 5));
+    runThreads();
+    offer(9, 0, 1, 5);
+    whileWaiting.add(() -> offer(10, 0, 1, 5));
+    whileWaiting.add(() -> offer(11, 0, 1, 5));
+    runThreads();
+    assertThat(runsOfEachSearch.getLast()).containsExactly(9L, 10L, 11L);
   }
 
   @Test

@@ -141,7 +141,7 @@ public final class OpenBlock {
   boolean isPackedAs(int index, Shape shape, byte[] bytes, int at) {
     if (even != null) {
       return even.shape().isSameAs(shape)
-          && Bytes.equal(block, even.startOf(index), bytes, at, shape.packedLength);
+          && Bytes.equal(even.block(), even.startOf(index), bytes, at, shape.packedLength);
     } else if (keys == null || hasLabels()) {
       return false;
     }

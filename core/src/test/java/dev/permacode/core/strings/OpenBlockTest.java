@@ -76,6 +76,14 @@ class OpenBlockTest {
     OpenBlock same = open(numbered("user-"));
     assertThat(same.isPackedAs(7, stored.shape(), stored.block(), stored.startOf(7))).isTrue();
     assertThat(same.isPackedAs(8, stored.shape(), stored.block(), stored.startOf(7))).isFalse();
+    BlockUnion union = new BlockUnion(1);
+    union.add(same, same.hashes(new KeyedHash(1, Long.SIZE)), 7, 8);
+    assertThat(
+            union
+                .distinct()
+                .strings()
+                .isPackedAs(0, stored.shape(), stored.block(), stored.startOf(7)))
+        .isTrue();
     OpenBlock other = open(numbered("item-"));
     assertThat(other.isPackedAs(7, stored.shape(), stored.block(), stored.startOf(7))).isFalse();
   }

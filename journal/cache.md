@@ -10,14 +10,14 @@ filled only by misses of 4 KiB, spent room on the two thirds of the replicas tha
 | Part | Choice | Why |
 |---|---|---|
 | `PageTable` | Frames of 4 KiB in one anonymous mapping. A reader copies, then checks that the frame was not reused | A hit takes no lock and writes nothing. A table for each file would grow with the dictionary; this one takes 0.8% of the cache, on the heap |
-| `EvictionOrder` | Up to 13/16 is *kept*, at least 1/8 is for pages *asked* for, and 1/16 for *spare* ones | Merges and copies push out nothing that lookups use, and lookups nothing that the next load needs |
+| `EvictionOrder` | Up to 61/64 is *kept*, at least 1/32 is for pages *asked* for, and 1/64 for *spare* ones | Merges and copies push out nothing that lookups use, and lookups nothing that the next load needs |
 | `Warming` | Says what is kept: the served shards' indexes, then their newest strings. It runs at the start, and after files change | One rule covers restarts, merges and moves |
 | `ReadPlan`, `DiskRates` | Closes gaps, smallest first, until operations and bytes take equally long. The rate between them is learnt, within 4 to 256 KiB | A volume has two limits, and the tighter decides. A dense batch becomes a scan with no special case |
-| `DiskQueue` | At most 32 reads at the disk. Loads and reads take turns, then repair, then upkeep, which gets one read in 128 at worst | A lone read doesn't wait for a load's thousands |
+| `DiskQueue` | At most 32 reads and writes at the disk. Loads and reads take turns, then repair, then upkeep, which gets one read in 128 at worst | A lone read doesn't wait for a load's thousands |
 
 A page is checked as it is copied out. One that fails is read again, so a flipped bit costs one read. A node can now also write a damaged file again from its cache.
 
-## Figures
+## The first figures
 
 All are from the aged rig with 4 nodes and 4 writers on 4 cores of a crowded machine, so counts are firm and seconds less so. Reads and MB are the median node's, at full size.
 Every code was checked. The runs are few, and were not alternated.
@@ -57,16 +57,80 @@ and 0.8, 0.7 and 1.5 if one thread took it first. So `Warming` now takes the nex
   with no gain in time that these runs could show.
 - **The least cache on top of the old heap** took nodes of `256m` to 273 MiB. With a heap of 144 MiB they peak at 245. Those of `384m` peak at 375, and of `1g` at 989.
 - **Dropping the copies of shards that a node doesn't serve** would spare two thirds of the fresh memory that a young dictionary's hour touches. They stay, since they make a stand-in warm.
-- **A cache of pairs** is not built. The benchmarks draw each hour's old users afresh, so it would gain nothing there. It needs a trace of real returns.
-- **The heap's inner shares** (`Machine`) still add up to more than the heap. Only the split between heap, cache and JVM is one budget.
-- **Writes are not ranked.** Merges are paced as before.
-
-## Next
-
-A year's hour needs fewer reads, which means more memory for strings: a smaller index, or pairs. A search should cut a batch at `Cache.batchPages`; past the room for it, pages are read one by one, which small nodes feel.
-`DiskRates` starts from a cloud volume's figures, and learns only from 256 queued reads in a row. On a simulated disk far slower in bytes, some nodes searched five to ten times slower than others; that is the likely cause, and was not traced.
 
 ## Rereading at a restart
 
 A shard that has moved away leaves slabs in files that other shards still use. Each restart found them again, and had a holder read the whole shard from its disk before letting them go (R8): 7 GB a node in one trace.
 That now waits until it would free a file, or the disk is short of room. Storing which slabs were released was rejected, since they can be the only copy after the catalog has lost a move.
+
+## A year-old dictionary
+
+### The floor
+
+A node serves 15.5 GB of mixed strings and 2.5 of index. R3 has it read every returning string that is not in memory. For n strings scattered with a mean gap g, closing the gaps
+under xg leaves n·e^-x reads, and the best x makes operations and bytes take equally long.
+
+| Distinct returning strings, on 250 nodes | A node's | Reads | The disk's seconds |
+|---|---|---|---|
+| 32 million: the rig's `usual` hour, whose Zipf draws repeat less at its small scale | 127,000 | 63,000 | 21 |
+| 20 million: the standard hour's, from which the targets were worked out (`worst`) | 80,000 | 44,000 if each string takes one page; 46,000 at the 10 KB that mixed ids take | 14.7; 15.3 |
+| The same, of which 60% were seen in the last day and 25% in the month (`steady`) | 23,000 to 27,000 miss, in a model | | 4.9 to 5.4 |
+
+An hour with no read takes the rig 0.9 s, so the targets of 16 and 6 s leave nothing above the floor. They are missed: [the hours](../docs/performance.md#an-aged-dictionary-on-slow-disks) take 17.5 to 18.1 s and 6.8 to 7.6,
+of which the median disk works 16.0 to 16.4 and 5.6 to 6.7.
+
+**Much of the way from 31 and 15.6 s is measurement, and no gain.**
+
+- Those hours had 32 million returning strings. The old steady hour (now `recent`) also drew strings that first *appeared* lately, and not ones *seen* lately, so pairs could gain nothing in it.
+- The kernel rounds a cap down to whole operations in 100 ms. Plain direct reads got 2,616 a second at `--shrink` 128 or 64, and 3,077 at 60.
+- An hour's 70 or so writes don't shrink with the data. At 128 their cap makes them take 2.5 s.
+
+### Each change
+
+Four nodes at `--shrink 60`, on 4 cores of a busy machine. These are the median disk's seconds for single hours, since wall times varied with the host. The runs were not alternated.
+
+| | Worst | Steady |
+|---|---|---|
+| Before (e643b7bf). The wall times were 20.9 and 20.1; 13.1 and 12.5 | 16.5, 17.1 | 8.2, 8.3; the busiest disk 10.7, 9.9 |
+| After, with the same index. They were 19.5 and 19.0; 8.6 and 8.7 | 16.2, 15.9 | 6.3, 6.2; the busiest 6.5, 6.3 |
+| With the index built again in its denser pages, at 2.7 bytes a string | 15.9 | 5.9, the median of 20 |
+| That, with no pairs | | 7.4, 7.0, 7.2 |
+| That, with the former shares of 1/8 and 1/16 | | 7.0, 6.8, 6.6 |
+| Half the cache, before `HeldPages`, small runs first and the denser index | 33.3 | 18.8 |
+| With those three, which were not timed apart | 21.1 | 12.8 |
+
+- **Fetching in steps** (`LaterReads`). A search used to need room for all of its pages, or else was cut by hash, which parts neighbours. It is now planned whole, and a miss reads the next step. That freed a seventh of the cache.
+- **Warming by age.** A merged slab was warmed from its oldest end. Plans also close exactly the smallest gaps now. Neither was timed alone.
+- **Pairs** (`PairTable`). In the model, any size from 50 to 400 MB gave 5.3 to 5.5 s, against 6.7 with none: a day's strings are all that matter. Admitting only those that had cost a read gained 0.1 s, and
+  packing them would gain as little, so neither was built. New strings are not admitted, because their segments are kept, at a third of the bytes.
+- **`HeldPages`.** Where the index doesn't fit, the second search read it all again.
+
+Three of those 20 steady hours had about 100 more reads a node, which the rig multiplies by 60. They came seven or eight hours apart, as merges of small packs do. That was not traced.
+
+A pair's owner is one dictionary's holdings, which a drop, restore or `resume` closes. An erasure or a doubt closes it too. A keyed hash in place of the owner's exact number would have
+let two dictionaries' pairs meet by chance. Only loads ask the table, so `verify` can't be fooled by it. Four plants guard it. A bit that flips in a code on the heap, between a search and
+the entry's checksum, is not caught, and would be repeated while the pair stays.
+
+### Wrong guesses
+
+- **Lookups need little room in any cache.** With 8 of 64 pages, `SlowDisksTest`'s usual hour fell to 8.4 s, but its stand-ins thrashed. A third still failed. Tiny caches now give lookups up to half.
+  A page that is cached when a search plans can still be gone when it is used.
+- **That test's strike of a node twice as slow came from the cache.** It failed without these changes too: at twice, `Stragglers`' two estimates are equal. It now needs a margin of 1.5.
+- **Going second is enough for background work.** With `verify` running, the worst hour took 26.0, 19.4 and 29.5 s. Its lookups ran as a load's do. It also needs the index of shards that the node doesn't serve, hence `keepDuring`.
+
+## Ranked writes, and the heap
+
+Each block of a bulk file takes its turn in `DiskQueue`. A load writes one block at a time and so seldom waits there. Lower work therefore rests seven times as long as each write that it made beside higher work.
+That wait doesn't count as a hung disk. The gain for writes was not timed by itself.
+
+Candidates, pieces, searches and merges each had a share of the heap, together well over all of it. They keep those as limits, and draw on one `HeapBudget` of five eighths. One search and one merge can always run.
+The sizes of searches and merges are estimates. Pinned reads, repairs and slabs' contents are bounded by threads and soft references, and are not in it.
+
+## Next
+
+- The worst hour has 2,000 reads above its floor, partly since a node's first searches start before all writers have arrived. Reading to the end of 256 keys costs another 1.5%.
+- With half the memory, or after two years, about half of the steady hour is reading the index. A filter in front of old runs is the known remedy.
+- Pairs are lost at a restart, and all of a dictionary's at any erasure. A backfill of old strings pushes them out.
+- A stand-in's shards are not kept, however long it serves them.
+- `DiskRates` learns only from 256 queued reads in a row, which the rig's small nodes never have. Its first guess is the rig's disk.
+- A search that must build a run or check a slab reads as upkeep does, and so waits behind other searches.

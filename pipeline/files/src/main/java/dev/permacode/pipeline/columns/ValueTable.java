@@ -1,6 +1,7 @@
 package dev.permacode.pipeline.columns;
 
 import dev.permacode.client.Snapshot;
+import dev.permacode.core.Bytes;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.strings.Codes;
@@ -223,7 +224,16 @@ public final class ValueTable {
       } else if (code == Codes.NONE || parts[part].isNull(ranks[i] & (PART_CODES - 1))) {
         values.addNull();
       } else {
-        values.add(parts[part].bytes(), starts[i], ends[i] - starts[i]);
+        addInWords(parts[part].bytes(), starts[i], ends[i] - starts[i]);
+      }
+    }
+
+    /** A bulk copy loads whole vectors, and would wait for bytes that were not fetched. */
+    private void addInWords(byte[] source, int start, int length) {
+      int at = values.append(length);
+      byte[] target = values.bytes();
+      for (int done = 0; done < length; done += Long.BYTES) {
+        Bytes.setLong(target, at + done, Bytes.getLong(source, start + done));
       }
     }
 

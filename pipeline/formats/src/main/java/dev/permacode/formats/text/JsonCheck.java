@@ -1,7 +1,6 @@
 package dev.permacode.formats.text;
 
 import dev.permacode.formats.Columns;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -63,7 +62,7 @@ final class JsonCheck implements RowCheck, FileEvidence.Part<JsonCheck> {
     }
     ofColumn.add(row.rowOffset());
     if (!names.equals(lastBesideColumn)) {
-      lastBesideColumn = new ArrayList<>(names);
+      lastBesideColumn = List.copyOf(names);
       names.forEach(name -> extentOf(name).isBesideColumn = true);
     }
   }

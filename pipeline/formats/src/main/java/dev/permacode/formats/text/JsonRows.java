@@ -103,7 +103,7 @@ final class JsonRows extends JsonLines {
     }
     if (found && path.isEmpty() && rowsParsed++ % ROWS_BETWEEN_PATTERNS == 0) {
       pattern = JsonPattern.of(this, fieldsBeforeColumn);
-      patternFields = new ArrayList<>(otherFields);
+      patternFields = List.copyOf(otherFields);
     }
     return true;
   }

@@ -8,6 +8,7 @@ import dev.permacode.cli.harness.Model;
 import dev.permacode.cli.harness.Workbench;
 import dev.permacode.cli.stored.StoredCluster.Answers;
 import dev.permacode.client.Dictionary;
+import dev.permacode.client.DictionaryOptions;
 import dev.permacode.client.Load;
 import dev.permacode.client.LoadOptions;
 import dev.permacode.client.Permacode;
@@ -68,6 +69,9 @@ final class MakeStoredCluster extends Workbench {
         race(pages);
         // One comes before the snapshot, and one is in the log's tail.
         alterAndResume("devices");
+        moveIn();
+        Dictionary ticks = client.create("ticks", DictionaryOptions.defaults().withShards(1));
+        StoredCluster.TICKS.forEach(tick -> ticks.load(Strings.of(List.of(tick))));
         takeSnapshot(cluster, users);
         load(users, "uuids", IntStream.range(0, 200).mapToObj(i -> user(5 * i + 1003)).toList());
         writeOutputs();
@@ -80,6 +84,8 @@ final class MakeStoredCluster extends Workbench {
       }
       cluster.stop().succeeded();
       checkSlabs(cluster, answers.getFirst(), answers.getLast());
+      assertThat(filesNamed(cluster.folder(), "sealed-.*")).hasSize(StoredCluster.NODES);
+      assertThat(filesNamed(cluster.folder(), ".*index")).isNotEmpty();
       StoredCluster.copy(cluster.folder(), made.cluster(), ALL_BUT_PROCESS_FILES);
       StoredCluster.copy(folder.resolve("outputs"), made.outputs(), ".*");
       made.keep(answers);
@@ -186,6 +192,33 @@ final class MakeStoredCluster extends Workbench {
     }
   }
 
+  /** Imports with gaps, erases, and backs up twice. What is stored is a restore of that. */
+  private void moveIn() throws Exception {
+    cli.run("create", "moved", "--shards", 2).succeeded();
+    write("old.csv", "value,code\nann,5\nzoe,1\nbob,2\n");
+    cli.run("import", "moved", "old.csv", "--allow-gaps").succeeded();
+    cli.run("resume", "moved").succeeded();
+    cli.run("erase", "moved", write("gone.txt", "zoe\n"), "--confirm", "moved").succeeded();
+    cli.run("backup", "moved", "--to", "outputs/backup").succeeded();
+    write("days.csv", "id,day\nann,mon\nzoe,mon\nann,tue\ncy,tue\nbob,tue\n");
+    cli.run("load", "moved", "days.csv", "--column", "id", "--out", "days").succeeded();
+    cli.run(
+            "bitmap",
+            "days",
+            "--column",
+            "id_code",
+            "--by",
+            "day",
+            "--table",
+            "--out",
+            "outputs/days")
+        .succeeded();
+    cli.run("backup", "moved", "--to", "outputs/backup").succeeded();
+    cli.run("drop", "moved", "--confirm", "moved").succeeded();
+    cli.run("restore", "moved", "--from", "outputs/backup").succeeded();
+    cli.run("resume", "moved").succeeded();
+  }
+
   private void writeOutputs() throws Exception {
     List<String> users = users(80, 400, 460);
     List<String> pages = IntStream.range(0, 80).mapToObj(i -> "/page/" + (140 + i % 30)).toList();
@@ -244,7 +277,7 @@ final class MakeStoredCluster extends Workbench {
           .extracting(StoredSlab::origin)
           .hasAtLeastOneElementOfType(StoredSlab.FromMerge.class)
           .hasAtLeastOneElementOfType(StoredSlab.FromLoad.class);
-      assertThat(filesNamed(data, pages.identity() + ".*")).hasSameSizeAs(pages.versions());
+      assertThat(filesNamed(data, pages.identity() + ".*pack")).hasSameSizeAs(pages.versions());
       assertThat(slabs(data, pages).stream().mapToInt(StoredSlab::count).sum())
           .as("strings staged, of which a rebase dropped some")
           .isGreaterThan(pages.values().size());
@@ -253,7 +286,7 @@ final class MakeStoredCluster extends Workbench {
 
   private static List<StoredSlab> slabs(Path data, Answers of) throws Exception {
     List<StoredSlab> slabs = new ArrayList<>();
-    for (Path pack : filesNamed(data, of.identity() + ".*")) {
+    for (Path pack : filesNamed(data, of.identity() + ".*pack")) {
       String name = pack.getFileName().toString();
       try (Disk.File file = new LocalDisk(data).open(name)) {
         Frame.read(PackDirectory.class, file, name)

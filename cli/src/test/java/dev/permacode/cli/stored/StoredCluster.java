@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -16,6 +17,9 @@ record StoredCluster(Path folder) {
 
   /** Above the ports that Linux, {@code cluster start} and the other tests pick. */
   static final int FIRST_PORT = 64_210;
+
+  /** From format 4 on, each is a load of its own, so that the catalog seals their records. */
+  static final List<String> TICKS = IntStream.range(0, 600).mapToObj(i -> "tick" + i).toList();
 
   /** What a dictionary must answer. Its values are in the order of their codes. */
   record Answers(

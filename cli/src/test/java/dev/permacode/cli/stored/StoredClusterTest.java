@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -100,7 +101,7 @@ final class StoredClusterTest {
         }
       }
       readOutputs(cluster.cli(folder), isEarly);
-      rerunOutputs(cluster.cli(folder), stored.equals(StoredCluster.ofFormat("1")));
+      rerunOutputs(cluster.cli(folder), stored);
       // Repair must not have hidden a file that could not be read.
       for (Path log : filesNamed(cluster.folder(), ".*\\.log")) {
         assertThat(log).content().doesNotContain("damaged", "checksum");
@@ -145,7 +146,7 @@ final class StoredClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2", "3", "3-0.4.0"})
+  @ValueSource(strings = {"2", "3", "3-0.4.0", "4"})
   void kindsAndRetiredCodesStillHold(String format) throws Exception {
     StoredCluster stored = StoredCluster.ofFormat(format);
     try (TestCluster cluster = new TestCluster()) {
@@ -195,6 +196,41 @@ final class StoredClusterTest {
       assertThat(idsIn(cli, "unfinished")).isEqualTo(ids(110, 120));
       rerunAdoptedJobs(cli);
     }
+  }
+
+  @Test
+  void whatFormat4AddedStillHolds() throws Exception {
+    StoredCluster stored = StoredCluster.ofFormat("4");
+    try (TestCluster cluster = new TestCluster()) {
+      copyToFreePorts(stored, cluster);
+      StoredCluster.copy(stored.outputs(), folder, ".*");
+      start(stored, cluster);
+      Cli cli = cluster.cli(folder);
+
+      readEveryJob(cli);
+      try (Permacode client = Permacode.connect(cluster.address())) {
+        Dictionary ticks = client.dictionary("ticks");
+        assertThat(ticks.at(100).find(Strings.of(StoredCluster.TICKS)).array())
+            .isEqualTo(
+                Arrays.copyOf(
+                    LongStream.rangeClosed(1, 100).toArray(), StoredCluster.TICKS.size()));
+      }
+      readMoved(cli);
+      cli.run("drop", "moved", "--confirm", "moved").succeeded();
+      cli.run("restore", "moved", "--from", "backup").succeeded();
+      readMoved(cli);
+    }
+  }
+
+  private void readMoved(Cli cli) throws Exception {
+    Files.writeString(folder.resolve("ids.txt"), "zoe\nbob\nann\ncy\n");
+    String codes = cli.run("encode", "moved", "ids.txt", "--out", "-").succeeded().out();
+    assertThat(codes).isEqualTo("1\n2\n5\n6\n");
+    Files.writeString(folder.resolve("codes.txt"), codes);
+    assertThat(cli.run("decode", "moved", "codes.txt", "--out", "-").succeeded().out())
+        .isEqualTo("\nbob\nann\ncy\n");
+    assertThat(cli.run("count", "days", "--by", "day").succeeded().out().lines())
+        .containsExactlyInAnyOrder("mon\t2", "tue\t3");
   }
 
   private void rerunAdoptedJobs(Cli cli) throws Exception {
@@ -362,7 +398,8 @@ final class StoredClusterTest {
     cli.run("decode", "pages", "bitmaps", "--out", "wrong").failed(1, "different dictionary");
   }
 
-  private void rerunOutputs(Cli cli, boolean inputsUnrecorded) throws Exception {
+  private void rerunOutputs(Cli cli, StoredCluster stored) throws Exception {
+    boolean inputsUnrecorded = stored.equals(StoredCluster.ofFormat("1"));
     List<String> input =
         Files.readAllLines(folder.resolve("table/visits.csv")).stream()
             .map(line -> line.substring(0, line.lastIndexOf(',')))
@@ -370,8 +407,10 @@ final class StoredClusterTest {
     List<String> load =
         List.of("load", "pages", "visits.csv", "--column", "page", "--out", "table", "--id");
     Files.write(folder.resolve("visits.csv"), input.subList(0, 5));
-    cli.run(load, "visited").failed(1, "permacode adopt table");
-    cli.run("adopt", "table", "bitmaps").succeeded();
+    if (!stored.equals(StoredCluster.ofFormat("4"))) {
+      cli.run(load, "visited").failed(1, "permacode adopt table");
+      cli.run("adopt", "table", "bitmaps").succeeded();
+    }
     cli.run(load, "visited").failed(1, "earlier run", "--revision 2");
     Files.write(folder.resolve("visits.csv"), input);
     cli.run(load, "visited", "--revision", inputsUnrecorded ? 2 : 1).succeeded();

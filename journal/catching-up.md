@@ -76,3 +76,31 @@ Repair unpacked every string at the source and packed it again at the receiver. 
 
 The times include the node's start and the polling of `status`. So half of the disk's speed is not shown: that needs a larger run on a quiet machine. The median hour beside a rebuild
 went from 1.07 to 1.34 times a usual one. Nothing slows a rebuild down for a load, except that it takes at most half of the cores.
+
+## Several files at once
+
+At 300 million strings the cores are not the limit: a warm node spends about 50 ns on a string. A pass fetched 64 million strings into one file, synced it, and then read it back on one thread
+while nothing else ran. Now a file has 16 million, two are filled while two more are read back, and the reading has a repair's priority. A pass that has gained something begins no file after 5 s.
+
+`bin/bench rebuild` on 32 quiet cores, with three nodes on one disk and 425 to 475 million UUIDs. Each is timed from the node's joining. The former code was not run at this size, so the change's own gain is not known.
+
+| | | | |
+|---|---|---|---|
+| Rebuilt, MB/s | 1,142 | 962 | 1,072 |
+| `dd` just before, writing only | 2,033 | 2,609 | 2,213 |
+| Share | 56% | 37% | 48% |
+
+Each byte is also read back, and the index adds a seventh. So the disk moved about as many bytes as under `dd`, and half is the ceiling where reads and writes share one limit. Skipping the reading where a file
+replaces nothing would pass it. That was not done: a wiped node often has a new disk, which is just when the reading is worth most.
+
+Sources were many already, since a shard's first holder varies. A wiped node has one disk to write to, and a dead one's replicas go to its neighbours in the ring.
+
+## Standing still for loads
+
+Only moves gave way, by resting three times as long as they had worked. That still leaves an hourly load a rival for its two seconds, and a rebuild never rested, since commits might be waiting for it.
+
+- Rest is now saved up, to 10 s. A short load meets no copying at all, and endless loads leave it a quarter of the time, as before.
+- The pulse names the nodes that hold a replica which is behind, so a node knows whether its shards have a majority without it. If one lacks it, or a proof is awaited, nothing on that node rests: all dictionaries share one repair.
+- Only the fetcher rests. A source that is not asked does nothing.
+
+In the same run, three hours beside a rebuild took 1.84, 1.81 and 1.78 s, each with all 256 replicas still to copy at its end. The three usual ones before, just after a restart, took 4.35, 2.28 and 1.77.

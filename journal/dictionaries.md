@@ -38,15 +38,41 @@ Three nodes and the command shared four cores of a busy machine, with no cache o
 
 The aim was half of the disk's speed, and both miss it, since the cores are full. Of a restoring node's samples, a sixth unpack and pack blocks for other nodes, an eighth pack them again, and a fifth read slabs back.
 
+## At full size
+
+A backup now checks each block a few hundred strings at a time, and runs in the local worker, which is warm. On four busy cores 480 MB had cost the cold command 16.6 core-seconds, a third of it compiling and a sixth clearing fresh memory.
+`bin/bench backups` on 32 quiet cores, with 300 million UUIDs, and three nodes and the backup on one disk:
+
+| | Seconds | MB/s |
+|---|---|---|
+| `dd`, 5.5 GB | | 2,946, 4,119, 3,568 |
+| Full backup, 4.8 GB | 2.90, 2.88, 3.03 | 1,655, 1,665, 1,583 |
+| An hour's, 400 MB: 0.99 of one replica's growth | 0.43 | |
+| `--check-only`, 5.2 GB | 1.67 | 3,110 |
+| Restore, three copies of 5.2 GB | 17.8, 18.0, 12.8 | 877, 867, 1,215 |
+
+A restore [reads back](catching-up.md#several-files-at-once) all that it writes, and used a third of the cores.
+
+## On workers
+
+The nodes could write a backup only if an admin's credential could make them write to any path, and each had the store's keys. Workers have roots and those keys already.
+
+- A `Carrier` moves bytes and decides nothing. For a backup it gets some shards' segments with their digests, so it needs no version record, and its files count only once the command's manifest names them.
+- For a restore the command still hears each node's wants, and tells a worker where that block lies. Giving each worker some nodes would have had all of them read every manifest. A block that a worker fails to deliver, the command delivers.
+- Only an admin with no limits may ask, since the worker reads as a node. It writes only where the command has left a backup's label.
+
+It has run only on one machine, in a test, and was not timed.
+
 ## Wrong guesses
 
 - "One leader never goes back" stopped being true. It can commit versions 6 and 7, and then another version 6 to a restore of version 5, and the marks of both would mix. A restored dictionary now folds its id into each era. Found by reading.
+- A count of files was to show a lost one, but a killed run's leftovers made up the number. The manifest now sums up the parts' names.
 - A voter waited for ever to see a dropped dictionary's last version in the witness, and reported trouble. The simulator found it.
 - A test expected a restore with two replicas to stall when a holder died. It finished, since the shards were moved as in any outage.
 
 ## Next
 
-- Share the bytes out among [workers](../docs/workers.md), which have roots and the store's credentials: `BackupRun.copyShards` and `RestoreRun.feed` are the units.
+- An earlier version is restored with the newest rule's `strays`, whose codes it may lack. What happens once `resume --after` retires those was not tried.
 - `Backup` holds every run's index in memory. Page it by run, or fold old runs together.
 - A node's repairs share one thread, so a client that dies in a restore holds the others up for 10 s, once.
 - Limits of credentials go by names, which a node learns with its next pulse. One that is cut off goes on serving reads under a dictionary's old name.

@@ -53,7 +53,7 @@ no node over twice its share.
 ## Giving way to loads
 
 - Each node receives at most 16 replicas at once, and at most 48 of its shards are being copied.
-- While a load is open, both ends of a copy rest three times as long as they worked (`Throttle`).
+- While a load was open, both ends of a copy rested three times as long as they worked. `Throttle` now [saves its rest up](catching-up.md#standing-still-for-loads).
 - A change of holders makes a staging load start its pass again, and the mover made one every half second. It now waits for the loads
   that are staging, for 10 s at first and twice as long after each interruption (`Lull`). This is from reading the code: no run was
   long enough to starve a load.

@@ -10,7 +10,7 @@ The only backup was a recipe that copied all three replicas' folders, and restor
 - **A restore gets a new id, and keeps the first as its origin.** Files, requests, nodes' evidence and the witness go by the id, so none of them had to change, and what a dead node keeps of the original can't pass for part of the restore.
   Only marks and the digest of version 0 go by the origin. The other way, one id with a counter beside it, would have touched every request.
 - **A tombstone covers codes up to a size.** A node or witness that knows of higher ones treats the dictionary as lost, as before, and keeps its files. The witness carries a dropped dictionary's head for ever, for a snapshot from before the drop.
-- **A `Dictionary` never follows a swapped name.** A program that appends codes to its own table would mix two numberings unawares. `Latest`, `ListVersions` and `Begin` carry the name, and the gateway opens it again when it is refused.
+- **A `Dictionary` [follows a swapped name](joined-loads.md#following-a-name).** `Latest`, `ListVersions` and `Begin` carry the name, so it learns of the swap before a call has had any effect.
 
 ## Restore is repair
 

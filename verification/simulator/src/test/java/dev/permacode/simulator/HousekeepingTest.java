@@ -89,8 +89,9 @@ class HousekeepingTest extends ScriptedCluster {
     assertThat(banana.codes().get(0)).isEqualTo(1);
     assertThat(client.<String>call(_ -> kept.at(banana.mark()).decode(banana.codes()).text(0)))
         .isEqualTo("banana");
-    assertThat(scene.finish(client.start(_ -> kept.at(pinned.version()))).exceptionNow())
-        .hasMessageContaining("now named 'old'");
+    CompletableFuture<Snapshot> byNumber = client.start(_ -> kept.at(pinned.version()));
+    assertThat(scene.finish(byNumber)).isCompletedExceptionally();
+    assertThat(byNumber.exceptionNow()).hasMessageContaining("now named 'old'");
     assertThat(scene.finish(client.start(_ -> kept.at(pinned.mark()))).exceptionNow())
         .hasMessageContaining("different dictionaries");
     assertThat(client.<Long>call(_ -> pinned.encode(Strings.of(List.of("apple"))).get(0)))

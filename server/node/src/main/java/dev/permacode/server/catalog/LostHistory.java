@@ -33,6 +33,11 @@ public final class LostHistory {
     return problems.contains(STOPPED);
   }
 
+  public static String unfinishedRestore(String name) {
+    return "'%s' is being restored. If that has stopped, run 'permacode restore' again, or drop it."
+        .formatted(name);
+  }
+
   /** Refuses to resume below a code that is known to be in use. */
   public static void requireAbove(long highestSeen, String name, long after) {
     if (after < highestSeen) {

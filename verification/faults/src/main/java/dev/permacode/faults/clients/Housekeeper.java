@@ -17,6 +17,7 @@ final class Housekeeper {
   private final SplittableRandom random;
   private final List<Lifetime> over = new CopyOnWriteArrayList<>();
   private volatile Lifetime current;
+  private volatile boolean beginsMore = true;
 
   Housekeeper(Library library, Recorder recorder, Path folder, SplittableRandom random) {
     this.library = library;
@@ -35,9 +36,14 @@ final class Housekeeper {
         recorder::expect);
   }
 
-  void step() {
-    attempt(() -> current.advance(library.permacode));
-    if (current.isOver()) {
+  private synchronized boolean isFinished() {
+    return current.isOver();
+  }
+
+  synchronized void step() {
+    if (!current.isOver()) {
+      attempt(() -> current.advance(library.permacode));
+    } else if (beginsMore) {
       over.add(current);
       current = newLifetime();
     }
@@ -53,9 +59,11 @@ final class Housekeeper {
     };
   }
 
+  /** The last one is finished too, since only its operator can end a restore. */
   void awaitEveryRestore() {
+    beginsMore = false;
     recorder.expectSoon(
-        "a dictionary is dropped and restored", () -> over.isEmpty() ? "None is." : "");
+        "a dictionary is dropped and restored", () -> isFinished() ? "" : "One is not.");
     for (Lifetime each : over) {
       recorder.expectSoon(
           "a restored dictionary can be read",

@@ -12,9 +12,11 @@ import dev.permacode.core.protocol.Strikes;
 import dev.permacode.core.values.RowTally;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -44,6 +46,7 @@ final class Roster {
   private final int parts;
   private final Map<Integer, Heard> byPart = new TreeMap<>();
   private final Map<Long, Long> workOfSecondRuns = new TreeMap<>();
+  private final Set<Long> listings = new HashSet<>();
   private Strikes strikes;
   private long lastHeardNanos;
   private long lastWorkNanos;
@@ -62,6 +65,7 @@ final class Roster {
       throw PermacodeException.invalid("The load has no part " + report.writer().part() + ".");
     }
     lastHeardNanos = scheduler.nanoTime();
+    listings.add(report.listing());
     Heard current = byPart.get(report.writer().part());
     if (current != null && !supersedes(report, current, layout)) {
       hearSecondRun(report, current.report());
@@ -154,6 +158,9 @@ final class Roster {
 
   /** Two parts that have read their shares of different listings, so that files may be left out. */
   synchronized Optional<List<Report>> disagreement() {
+    if (listings.size() < 2) {
+      return Optional.empty();
+    }
     List<Report> read =
         byPart.values().stream()
             .map(Heard::report)

@@ -1,7 +1,6 @@
 package dev.permacode.core.strings;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The distinct strings of several blocks of one shard, in segment order. While all have one shape,
@@ -18,11 +17,8 @@ public final class BlockUnion {
   private final int shards;
   private final Deduplicator deduplicator = new Deduplicator();
 
-  /** The strings; or if there is a table, what its first shape has packed them to. */
-  private Strings items = new Strings();
-
-  private Strings spare = new Strings();
-  private @Nullable Shapes table;
+  private final BlockBuffer added = new BlockBuffer();
+  private final BlockBuffer distinct = new BlockBuffer();
   private long[] hashes = new long[0];
   private int[] places = new int[0];
 
@@ -31,21 +27,18 @@ public final class BlockUnion {
   }
 
   public void clear() {
-    items.clear();
+    added.clear();
   }
 
   /** How many have been added. */
   public int count() {
-    return items.count();
+    return added.count();
   }
 
   /** Adds a block's strings {@code from} to {@code to}. */
   public void add(OpenBlock block, long[] itsHashes, int from, int to) {
     int first = count();
-    if (from == to) {
-      return;
-    }
-    addItems(block, from, to);
+    added.add(block, from, to);
     if (hashes.length < count()) {
       hashes = Arrays.copyOf(hashes, 2 * count());
       places = Arrays.copyOf(places, hashes.length);
@@ -56,39 +49,11 @@ public final class BlockUnion {
     }
   }
 
-  private void addItems(OpenBlock block, int from, int to) {
-    EvenKeys even = block.even();
-    if (count() == 0) {
-      table = even == null ? null : even.table();
-    }
-    if (table != null && even != null && table.shapes[0].isSameAs(even.shape())) {
-      int at = items.totalBytes();
-      items.extendEvenly(to - from, even.shape().packedLength);
-      System.arraycopy(
-          even.block(), even.startOf(from), items.bytes(), at, items.totalBytes() - at);
-      return;
-    } else if (table != null) {
-      Strings packed = items;
-      items = spare;
-      spare = packed;
-      items.clear();
-      blockOf(packed).unpack(items);
-      table = null;
-    }
-    block.unpack(from, to, items);
-  }
-
-  private OpenBlock blockOf(Strings list) {
-    return table == null
-        ? OpenBlock.of(list)
-        : OpenBlock.of(new EvenKeys(table, list.bytes(), 0, list.count()));
-  }
-
   public Distinct distinct() {
-    OpenBlock all = blockOf(items);
+    OpenBlock all = added.asBlock();
     int count =
         deduplicator.run(
-            items,
+            added.items(),
             places,
             (a, b) ->
                 hashes[a] == hashes[b]
@@ -99,8 +64,7 @@ public final class BlockUnion {
     for (int i = 0; i < count; i++) {
       chosenHashes[i] = hashes[chosen[i]];
     }
-    spare.clear();
-    spare.addChosen(items, chosen, 0, count);
-    return new Distinct(blockOf(spare), chosenHashes, deduplicator.ranks());
+    distinct.choose(added, chosen, count);
+    return new Distinct(distinct.asBlock(), chosenHashes, deduplicator.ranks());
   }
 }

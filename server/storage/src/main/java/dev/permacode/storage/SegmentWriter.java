@@ -2,8 +2,10 @@ package dev.permacode.storage;
 
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.StagingId;
+import dev.permacode.core.strings.BlockBuffer;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
+import dev.permacode.core.strings.PackedBlock;
 import java.util.Optional;
 
 /**
@@ -26,6 +28,7 @@ public final class SegmentWriter {
   private final KeyedHash hash;
   private final int shard;
   private final SlabWriter slab;
+  private final BlockBuffer waiting = new BlockBuffer();
   private long digest;
 
   SegmentWriter(PackWriter pack, int shard) {
@@ -38,17 +41,30 @@ public final class SegmentWriter {
 
   /** Adds strings that have these hashes, and returns the first one's ordinal. */
   public int add(OpenBlock strings, long[] hashes) {
-    int first = slab.count();
+    int first = slab.count() + waiting.count();
     for (int i = 0; i < hashes.length; i++) {
       digest += strings.digestTerm(hash, i, hashes[i]);
     }
-    Optional<byte[]> packed = hashes.length < LEAST_OWN_BLOCK ? Optional.empty() : strings.packed();
-    packed.ifPresentOrElse(block -> slab.addBlock(block, hashes.length), () -> slab.add(strings));
+    waiting.add(strings, 0, hashes.length);
+    // At half of a block, so that the last to be added still fit.
+    if (waiting.count() >= PackedBlock.MAX_COUNT / 2
+        || waiting.plainBytes() >= PackedBlock.TARGET_BYTES / 2) {
+      flush();
+    }
     return first;
+  }
+
+  private void flush() {
+    OpenBlock strings = waiting.asBlock();
+    Optional<byte[]> packed =
+        strings.count() < LEAST_OWN_BLOCK ? Optional.empty() : strings.packed();
+    packed.ifPresentOrElse(block -> slab.addBlock(block, strings.count()), () -> slab.add(strings));
+    waiting.clear();
   }
 
   /** Adds a block of strings with the sum of their digest terms, and returns the first ordinal. */
   public int addBlock(byte[] packed, int count, long digestTerms) {
+    flush();
     int first = slab.count();
     slab.addBlock(packed, count);
     digest += digestTerms;
@@ -57,6 +73,7 @@ public final class SegmentWriter {
 
   /** Throws {@code DAMAGED} if the segment is not as it was meant to be. */
   StagedSegment finish(StagingId id, Finder.Checked checked) {
+    flush();
     SlabHeader.Staged origin = new SlabHeader.Staged(id, checked.size(), checked.count(), digest);
     return slab.count() == 0
         ? StagedSegment.empty(pack, shard, origin)

@@ -92,13 +92,17 @@ final class Dispatch<R> {
         running.values().stream()
             .filter(attempt -> attempt.worker.isReady())
             .collect(Collectors.groupingBy(Attempt::item));
+    if (free.size() >= running.size()) {
+      running.keySet().forEach(Member::watch);
+    }
     List<Item> forAnyone = new ArrayList<>();
     List<Item> late = new ArrayList<>();
     for (Item item : unfinished) {
       List<Attempt<R>> attempts = underWay.getOrDefault(item, List.of());
       Member holder = failedOn.containsKey(item) ? null : item.holder;
       if (!attempts.isEmpty()) {
-        if (attempts.size() == 1 && isLate(attempts.getFirst())) {
+        Attempt<R> only = attempts.getFirst();
+        if (attempts.size() == 1 && (isLate(only) || only.worker.falters())) {
           late.add(item);
         }
       } else if (holder != null && free.remove(holder)) {

@@ -35,6 +35,9 @@ final class Team implements AutoCloseable {
   /** Passing a worker over costs only work, so this can be short. */
   private static final Duration PASSED_OVER_AFTER = Duration.ofMillis(900);
 
+  /** Where others stand idle, one of them then does its batch too. */
+  private static final Duration FALTERS_AFTER = Duration.ofMillis(150);
+
   private static final Duration SILENT_AFTER = Duration.ofMillis(1500);
 
   private static final Duration TO_HEAR_OF_THE_END = Duration.ofMillis(300);
@@ -88,6 +91,8 @@ final class Team implements AutoCloseable {
   final class Member {
     final WorkerStatus listed;
     private volatile long heardNanos = scheduler.nanoTime();
+    private volatile long askedNanos;
+    private volatile boolean isWatched;
     private volatile boolean hasAnswered;
     private volatile boolean hasPlace;
     private volatile @Nullable PermacodeException trouble;
@@ -104,7 +109,9 @@ final class Team implements AutoCloseable {
           (hasPlace && trouble == null)
               ? silence().compareTo(BETWEEN_JOINS) >= 0
               : turns++ % TURNS_BETWEEN_JOINS == 0;
-      if (isDue && joining.isDone()) {
+      if ((isDue || isWatched) && joining.isDone()) {
+        isWatched = false;
+        askedNanos = scheduler.nanoTime();
         CompletableFuture<byte[]> answer =
             send(calls.incrementAndGet(), new WorkerRequest.Join(timeout));
         joining = answer.whenComplete((_, _) -> hear(answer));
@@ -129,6 +136,15 @@ final class Team implements AutoCloseable {
     /** Whether it answers, and has a place for this job. */
     boolean isReady() {
       return answers() && hasPlace && silence().compareTo(PASSED_OVER_AFTER) < 0;
+    }
+
+    /** Has it asked how it is at the next turn. */
+    void watch() {
+      isWatched = true;
+    }
+
+    boolean falters() {
+      return !joining.isDone() && scheduler.since(askedNanos).compareTo(FALTERS_AFTER) > 0;
     }
 
     boolean answers() {

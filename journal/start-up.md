@@ -37,3 +37,4 @@ the launcher. So each state of the sources gets its own folder, named by a check
 shared lock on theirs. Times of files were not used, because copying a tree to another machine changes them.
 
 Before 0.5.0, with the cache, a whole `load` of 1,000 Parquet rows with `--out` took 0.40 s (32 cores, partly busy; mean of 10 runs).
+Once workers ran most commands, the setting up on spare cores [was deleted](writer.md#what-the-worker-made-needless).

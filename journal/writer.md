@@ -16,6 +16,23 @@ The nodes' engine was replaced meanwhile, so the hour and the join are not the w
 
 ## Stages
 
+Core-seconds of one warm standard hour in the worker, by async-profiler, on 32 quiet hyperthreads of Zen 3, which has only AVX2. The prototype's stages were timed only on Zen 5,
+so its column is those shares of its 13.8 core-seconds on this machine. The roofline is Zen 5's. The later profile is of an hour whose strings were all known, which spares the writer little.
+
+| Stage | 97747a31 | 2672a17d | Prototype | Roofline | What stops it |
+|---|---|---|---|---|---|
+| Read, two checksums | 1.2 | 1.1 | 1.6 | 0.12 | |
+| Snappy | 3.7 | 3.8 | 3.8 | 0.51 | With AVX2, each tag waits for the one before |
+| Values, checks, packing | 2.2 | 2.1 | 1.2 | 0.10 | 0.6 are the two scans for spellings, which the prototype lacks, and 0.65 a copy of each value |
+| Hash | 1.5 | 1.6 | 0.8 | 0.12 | The prototype's share is of a vector hash, which gains nothing with AVX2 |
+| Hot keys, partition | 2.8 | 2.6 | 1.2 | 0.12 | Three loops of checked, paged accesses. No other size of anything gains: see "Lanes" |
+| Deduplicate, make pieces | 3.1 | 2.7 | 2.4 | 0.18 | |
+| Row order, output | 2.8 | 1.7 | 2.7 | 0.17 | |
+| Sockets, collector, compilers, small parts | 4.5 | 2.9 | 0.1 | | The prototype has no sockets, and no heap |
+| **All** | **21.8** | **18.5** | **13.8** | 1.3 | |
+
+### On Zen 5, as the lanes and vectors came in
+
 Nanoseconds a row of the standard hour, by async-profiler, on four cores of a busy Zen 5. The rig read the files into `Waves` and made up the answers,
 so it has no socket or output. Each column is one profile, and such runs differ by a third or more: totals with AVX-512 were mostly 74 to 110, and once 192 under a load of 90.
 The first column had all 32 files, and the next three 10, 10 and 16.
@@ -49,6 +66,24 @@ in any order. Pages are pooled softly, and come back only after success.
 | 1,024 or 4,096 partitions, batches of 1,024 rows, not clearing a page first | No gain beyond the noise |
 | Writing mixed keys with no branch, and neighbours in one copy | The mixed hour's cutting, 57 to 41 ns |
 
+On 32 threads of Zen 3, the worker's core-seconds in its third to sixth load of one hour:
+
+| Variant | Core-seconds |
+|---|---|
+| 2,048 partitions, blocks of 32 (**kept**) | 17.4 to 18.5 |
+| 1,024 partitions; 512 | 18.7 to 19.1; 21.9 to 22.4 |
+| Blocks of 16; of 64 | 19.0 to 19.9; 17.7 to 18.9 |
+| Pages not cleared; batches of 1,024 rows; and steps of 256 | 17.1 to 19.1; 17.0 to 18.8; 17.7 to 19.0 |
+| More dead space left by the collector | 18.0 to 19.0 |
+
+**Codes by lane** (2672a17d). Codes lay in the order of the partitions, so each lane's rows read from 2,048 far-apart places. They are now written back where the slots were.
+Spreading and gathering went from 2.3 core-seconds to 1.4. Codes of 32 bits would halve the bytes, but a real dictionary outgrows them in two days, so that was not built.
+
+**Small pieces** (1223bae7). With 4,096 shards a piece has 50 keys, and each was unpacked to learn shapes of its own: 13% of a worker's time on 250 machines. It now keeps the first
+few shapes of the run's table. Its gain was not measured apart.
+
+**Waves end at 3.2 GB of slots,** about 100 million. In a first load of 300 million, ranking had taken three times as long a row as in an hour, and the worker touched 24 GB.
+
 A full collection after each task slid the pooled pages along, which cost 1 to 4 of the writer's core-seconds above. Without full compaction the rig's
 later pauses fell from 19-153 ms to 21-63. On 32 cores the writer then took 19 to 26 core-seconds, so no gain showed.
 
@@ -56,9 +91,9 @@ later pauses fell from 19-153 ms to 21-63. On 32 cores the writer then took 19 t
 
 - `--add-modules` prints a warning. So the module is loaded at run time, by the JDK's internal `Modules.loadModule`. If that fails the plain code stays.
 - Uncompiled vector code is far slower than plain. A thread runs the kernels until they allocate nothing, which takes 2.5 core-seconds or more, and only then are they used.
-- With `PerMethodTrapLimit=0` they never stopped allocating. Single commands keep that flag and the plain code, and so do Spark and other programs.
+- With `PerMethodTrapLimit=0` they never stopped allocating. That flag is gone. A single command prepares them after 15 million strings a core; Spark and other programs never do.
 - Every access is checked. Our Snappy only ever says yes or "ask the library", and beats that by 3.7 times with AVX-512 and 1.7 with AVX2, on Zen 5.
-- With AVX2 the hash stays plain, tags are followed one by one, and packing mixed ids gains nothing.
+- With AVX2 the hash stays plain, tags are followed one by one, and packing mixed ids gains nothing. A hash of four lanes, fed by plain loads, took 10.0 ns against the library's 8.9 (0793f1b6, on Zen 5).
 
 ## Outputs
 
@@ -68,20 +103,59 @@ later pauses fell from 19-153 ms to 21-63. On 32 cores the writer then took 19 t
 
 **Values.** Snappy took 130 ns a UUID to save a sixth, so pages are now stored as one literal unless a sample shrinks by a third.
 
-**Decode** marks a bitmap of the input's codes, fetches each once in order, and looks rows up by rank. If the values don't fit it goes batch by batch as before: it has no waves.
+**Decode** marks a bitmap of the input's codes, fetches each once in order, and looks rows up by rank.
 With that and the literals, worker and nodes together went from 1,700 to 680 ns a row, and an export from about 600 to 570: single runs at different sizes, the later ones a third compiling.
+
+**Flushing** starts in another thread after every 3 MB, so the disk works while pages are made. The hour's write phase was 0.17 to 0.19 s before, and 0.15 in one run after, with the codes by lane.
 
 ## Other inputs
 
-The rig's ns a row, before and with AVX-512: 1,000 distinct ids, 110 and 36; integers, 218-279 and 162; the mixed hour, 230-302 and 154; URLs of 300 bytes, 750 and 780.
-`bin/bench hourly --workload few|integer|url --files N --and-back --duckdb` compares these with DuckDB, but has not been run so on the new code.
+Each change's own effect, from single profiles or warm runs on four busy cores of Zen 5, where like runs differ by a third.
+
+| Change | Measured | Before | After |
+|---|---|---|---|
+| Nodes copy a stretch's packed keys, and neither unpack nor learn (78198fdc) | Nodes, ns a string of an export | 240 | 80 |
+| No sort of rising codes, pages filled in runs, a literal left in place | Worker, the same, less compiling | 123 | 114 |
+| Decoding in waves (f61e1de7) | Nodes, core-seconds for 8.3 million rows that don't fit; UUIDs before, integers after | 9.2 | 1.3 |
+| No offsets for values of one length; copying them in words (33baa7bd) | Finding and copying, ns a row | 113 | 55 |
+| A pattern for JSON lines that are like the last; eight digits at a time | Worker, ns a row | 470 | 210 to 240 |
+| The digits alone | The same for CSV | 290 | 200 to 210 |
+| One loop for dictionary pages | The same with 1,000 ids | 57 | 41 to 47 |
+| Files looked at on all cores; no check of bounds under a checksum | Preparing 2,000 files, s | 0.27 to 0.33 | 0.17 to 0.24 |
+
+- A wave of decoding is a range of codes. Its values are spilled in row order, and merged as the rows are written. Waves of files would have had to wait for each other, and would read each page of the nodes again.
+  Past 32 waves, or with no room to spill, it goes batch by batch.
+- A node sends a stored table of shapes only if the answer uses every one, since another might tell of erased strings.
+- `System.arraycopy` of a short value waited for memory although the value was fetched, presumably since it loads a whole vector.
+- Creating and renaming are serial within a folder, about 25 µs each. Threads now wait for their turn in Java, where in the kernel they spun.
+
+## What the worker made needless
+
+Commands with `--local`, in turns, on busy cores whose speed flipped by a factor of two. Seconds, and then core-seconds.
+
+| Variant | Input | With | Without | |
+|---|---|---|---|---|
+| A second set of flags for two cores | 2.6 million rows; median of 3 | 4.1; 4.7 | 4.0; 4.8 | deleted |
+| `Rehearsal` | 8.3 million; median of 5 | 3.7; 11.3 | 4.0; 12.2 | deleted |
+| Every preload | 1,000 rows; the same | 1.04; 2.0 | 1.21; 1.9 | deleted |
+| No uncommon traps | 8.3 million | 3.7; 11.3 | 4.0; 12.1 | deleted |
+| Native reflection | 8.3 million | 3.7; 11.3 | 3.8; 12.2 | deleted |
+| The quick compiler alone for small inputs | 2.6 million, two cores | 4.0; 4.8 | 5.6; 8.0 | kept |
+| A small young space for `decode` | 8.3 million | 7.4; 16.3 | 8.6; 18.3 | kept |
+| Less inlining | A worker's first two hours, on 32 quiet threads | 40, 24 core-seconds | 44, 27 | added |
+
+The five runs behind 3.7 s ranged from 2.5 to 4.4 s, so only the preloads showed a gain, of 0.1 to 0.2 s. A command with no worker now pays that. 30756200 removes them.
+The same trial on 32 quiet threads was lost to a mistake in its script, so the flags for allocation buffers were not tried, and stay.
+
+Outside the phases, a checkout's checksum of its sources took 25 ms, and is now skipped until a file is touched. Starting threads one by one took 15% of the commanding thread's time in a
+tenth of an hour, and they now start each other (e007addc). The front's JVM remains, at about 0.09 s with the launcher.
 
 ## What is left
 
-- On Zen 3 the writer's largest parts, in core-seconds, are Snappy (3.7), lanes (3.1), ranking and copying (3.5), row order (2.5) and the hash (1.5).
-- After a first load of 300 million the worker stays at 24 GB, where an hour needs about 4.
-- No string is sent until all are read, so the nodes idle for a quarter of the hour.
+- A worker's first two hours cost 44 and 27 core-seconds, and `--local` is always a first. That is compiling, plain code and fresh memory.
+- No string is sent until all are read. On one machine the cores are busy meanwhile, but on many the nodes idle.
 - `SpellingScan` and `Twins` each pass over every row. For URLs the scan takes 94 ns, and long keys miss the cache twice.
-- Codes travel as 64 bits from `WayBack` to the page. Half of that would do below 2^32.
-- A long single command, and Spark, could use the kernels. `Rehearsal` and the preloads are still there for single commands, and were not measured again.
-- Many small files cost about 1 ms each, much of it in creating, flushing and renaming. JSON calls cost the gateway 600 to 800 ns a row, in no one place.
+- A dictionary page's entries are hashed and packed for each row, where once would do.
+- A request to decode names each code and its shard, 9 bytes, where an export could name ranges.
+- Marking a decode's codes takes 40 ns a row, in atomic changes.
+- Spark could use the kernels.

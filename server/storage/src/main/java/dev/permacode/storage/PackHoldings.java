@@ -177,9 +177,6 @@ final class PackHoldings implements Holdings {
   @Override
   public synchronized void place(int[] placed) {
     Set<Integer> held = shards.keySet();
-    if (Arrays.equals(placed, held.stream().mapToInt(shard -> shard).toArray())) {
-      return;
-    }
     List<Slab> before =
         Stream.concat(slabsInUse().stream(), unconfirmed.stream()).distinct().toList();
     Map<Integer, ShardHolding> next = new TreeMap<>();
@@ -470,9 +467,7 @@ final class PackHoldings implements Holdings {
   }
 
   List<Slab> slabsInUse() {
-    List<Slab> slabs = new ArrayList<>();
-    shards().forEach(shard -> shard.addSlabsTo(slabs));
-    return slabs;
+    return shards().stream().flatMap(ShardHolding::slabs).toList();
   }
 
   Stream<Slab> slabsInUse(PackFile file) {

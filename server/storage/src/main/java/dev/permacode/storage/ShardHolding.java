@@ -346,22 +346,9 @@ public final class ShardHolding {
     staged.values().removeIf(each -> each.slab().filter(slab -> slab.file() == file).isPresent());
   }
 
-  Stream<Slab> slabs() {
-    List<Slab> slabs = new ArrayList<>();
-    addSlabsTo(slabs);
-    return slabs.stream();
-  }
-
-  /** Every sweep asks this of every shard, so it makes no stream. */
-  synchronized void addSlabsTo(List<Slab> slabs) {
-    for (Link link : chain.links()) {
-      slabs.add(link.slab());
-    }
-    for (Link link : spares) {
-      slabs.add(link.slab());
-    }
-    for (StagedSegment segment : staged.values()) {
-      segment.slab().ifPresent(slabs::add);
-    }
+  synchronized Stream<Slab> slabs() {
+    return Stream.concat(
+        committed().stream().map(Link::slab),
+        List.copyOf(staged.values()).stream().flatMap(segment -> segment.slab().stream()));
   }
 }

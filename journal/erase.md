@@ -31,6 +31,9 @@ Bytes hid in three more places:
 
 In [one small run](import.md#numbers), beside an hour's load, 10,000 of 18 million values were hidden after 3.2 s, the command's start included, and gone after 13 s. The aim for hiding was 2 s.
 
+A rewrite used to unpack and pack every block that held an erased string, which is most of them. In a block of one shape, the strings between tombstones now stay packed. Its own gain was not measured.
+In one later run of the same kind, 10,000 of 22.5 million imported values were hidden after 2.1 s and gone after 12.8. Under a profiler, the command's own samples were mostly its JVM starting, with no cache of classes.
+
 ## Not built
 
 - The list of erased positions is on the heap, and only grows.

@@ -80,6 +80,22 @@ The time runs from the fault until a load of 50,000 new strings has committed. A
 
 Those two runs showed a wrong guess. Copying for a move works a quarter of the time while a load is open, and the loads that wait for a rescue are open. A shard with no majority is now copied at full speed. What that gains was not measured.
 
+### Measured again
+
+With a shard that lacks its majority copied at full speed, on four cores of a busy machine, and one run each. The images are as above. The other rows are `bin/bench outage --nodes 5 --scale 0.0005 --node-memory 1g`, which checks every code.
+
+| Fault | Seen | Every shard has a majority | Every dictionary has taken a load |
+|---|---|---|---|
+| Two images fill; are shut down (codes not checked) | | | 14 s; 13 s |
+| Two nodes lose their `data/` | 1.0 s | 12.0 s | 12.4 s |
+| Two neighbours are killed | 0.4 s | 10.8 s | 11.2 s |
+| The same with 200 dictionaries of 256 shards | 0.3 s | 45.7 s | 64.9 s |
+| Again on later code, under a profiler | 0.2 s | 32.7 s | 48.3 s |
+| With d22d7d03 | 0.2 s | 29.9 s | 49.2 s |
+
+So 200 dictionaries miss 20 s, and not for the copying, which had under 1% of the samples with 100. Each new layout brings a pulse and makes every dictionary active, and each pulse has a node sweep all active ones and look for merges in them.
+That was nearly a third of the surviving nodes' samples over the whole run, and the collector a fifth. d22d7d03 made a sweep cheaper, gained nothing beyond the noise, and was taken back. The cure would be to sweep only dictionaries whose layout, head or files have changed.
+
 In simulated time, which doesn't depend on the machine, `FailedNodesTest` requires a load within 15 s of two disks filling or dying, or of the leader dying with its neighbour, and within 40 s of two disks hanging.
 `ManyDictionariesTest` requires 31 dictionaries to have their majorities back within 20 s.
 

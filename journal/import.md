@@ -51,6 +51,17 @@ A wrong guess: that a table of blocks' headers in a slab's contents needed no ch
 The imported dictionary came second, on warmer nodes, so the last row shows only that no large cost hides there. With no `--memory` the importer took 14.6 GB.
 With `--memory 3g` the same 15 million took 7.2 s to load and 15.4 s to import, under a profiler that showed no one hot spot.
 
+A later run, with `--scale 0.05 --node-memory 2g` on the same busy cores, had the import in the warm worker, and a load of the same 18.75 million strings just before it:
+
+| | Loaded | Imported | Aim |
+|---|---|---|---|
+| Building, s; the writer's core-seconds | 2.9; 2.6 | 14.1; 38.8 | 2.5 times |
+| Decoding 10 million | 2.9, 2.0, 1.5 s | 5.5, 4.9, 4.9 s | twice |
+| Three hours | 1.67, 1.12, 1.08 s | 0.82, 0.78, 0.84 s | 1.2 times |
+
+Both of the first two miss, since loads and decoding have become quicker. The importer sorts twice, copies each fragment four times, and grew the worker from 3 GB to 13.8, all of it memory touched for the first time.
+`decode` asks for codes in rising order, so a node reads a loaded dictionary's pages in turn. An imported one's positions are scattered, and each costs a page. The cure is to find a whole wave's positions first, and fetch in their order.
+
 ## Under faults
 
 An import first checked its pairs against `latest`, which is the last version that the witness has. Six seeds of 4,000 showed it refusing sound pairs for that. It now waits for the witness.
@@ -60,4 +71,4 @@ The trial `moving-in` ran once: 115 faults, 25 tables imported, loaded over and 
 ## What is left
 
 - Time `moving-in` at full size on a quiet machine, with the two dictionaries in turns.
-- An import takes about twice a load of the same strings, and is one process.
+- Decode imported codes in the order of their positions.

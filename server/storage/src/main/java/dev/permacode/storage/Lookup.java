@@ -27,12 +27,6 @@ final class Lookup {
   /** That distance is judged over so many strings, if they have it on average. */
   private static final int NEIGHBOURS = 8;
 
-  /** So many keys' pages are pulled into the processor's cache together. */
-  private static final int KEYS_IN_A_STEP = 64;
-
-  /** The processor sees longer ranges coming by itself. */
-  private static final int LONGEST_PREFETCHED = 3 * Pages.STORED_BYTES;
-
   /** The wanted {@code from} to {@code to}, which are at least one, and where to look for them. */
   record Probe(Ranks ranks, Run run, int from, int to) {}
 
@@ -60,8 +54,6 @@ final class Lookup {
 
   private final Pairs matches = new Pairs();
   private final List<Group> groups = new ArrayList<>();
-  private int fetched;
-  private int prefetched;
 
   Lookup(PackHoldings holdings, KeyedHash hash, Run.Copy copy, HeldPages held) {
     this.shards = holdings.spec().shards();
@@ -87,23 +79,13 @@ final class Lookup {
 
   /** Adds a match for each entry that has a key's fingerprint. */
   void probe(List<Probe> probes) {
-    int[] ends = new int[probes.size()];
-    for (int i = 0; i < ends.length; i++) {
-      Probe probe = probes.get(i);
+    for (Probe probe : probes) {
       index.want(probe.run, wanted, probe.from, probe.to, ranges);
-      ends[i] = ranges.count();
     }
-    fetch();
-    for (int i = 0; i < probes.size(); i++) {
-      Probe probe = probes.get(i);
+    cache.fetch(ranges, Priority.LOAD);
+    for (Probe probe : probes) {
       int before = matches.count();
-      // A probe has one range for all of its keys, or about one for each.
-      int first = i == 0 ? 0 : ends[i - 1];
-      int step = ends[i] - first > 1 ? KEYS_IN_A_STEP : probe.to - probe.from;
-      for (int from = probe.from; from < probe.to; from += step) {
-        prefetchThrough(Math.min(ends[i], first + from + step - probe.from));
-        index.probe(probe.run, wanted, from, Math.min(probe.to, from + step), matches);
-      }
+      index.probe(probe.run, wanted, probe.from, probe.to, matches);
       if (matches.count() > before) {
         matches.sortFrom(before);
         groups.add(new Group(probe.ranks, probe.run, before, matches.count()));
@@ -126,20 +108,6 @@ final class Lookup {
     wanted.sortFrom(first);
   }
 
-  private void fetch() {
-    fetched = ranges.count();
-    prefetched = 0;
-    cache.fetch(ranges, priority);
-  }
-
-  private void prefetchThrough(int range) {
-    if (range > prefetched) {
-      int end = Math.min(fetched, Math.max(range, prefetched + KEYS_IN_A_STEP));
-      ranges.prefetch(prefetched, end, LONGEST_PREFETCHED);
-      prefetched = end;
-    }
-  }
-
   int matchCount() {
     return matches.count();
   }
@@ -156,7 +124,7 @@ final class Lookup {
         wantCells(group, hashes);
       }
     }
-    fetch();
+    cache.fetch(ranges, Priority.LOAD);
     for (Group group : groups) {
       if (group.run.isExact()) {
         compareRanks(group, strings, outcome);
@@ -189,11 +157,10 @@ final class Lookup {
       end--;
     }
     for (int from = group.from; from < end; ) {
-      int to = Math.min(end, from + KEYS_IN_A_STEP);
-      prefetchThrough((int) ((long) fetched * to / matches.count()));
+
       from =
           stored.compare(
-              group.ranks, group.run.firstRank(), matches.array(), from, to, strings, outcome);
+              group.ranks, group.run.firstRank(), matches.array(), from, end, strings, outcome);
     }
   }
 

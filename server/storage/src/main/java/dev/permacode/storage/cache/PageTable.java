@@ -129,9 +129,7 @@ final class PageTable {
   /** See {@link Memory#prefetch}. */
   int prefetch(long key, int at, int length) {
     int frame = find(key);
-    return frame == NONE
-        ? 0
-        : evictions.getPlain(frame) + memory.prefetch(startOf(frame) + at, length);
+    return frame == NONE ? 0 : memory.prefetch(startOf(frame) + at, length);
   }
 
   /** Like {@link #raise}, and gives the page a second chance. */

@@ -51,21 +51,13 @@ public final class Ranges {
 
   /** See {@link CachedFile#prefetch}. For no more ranges than the processor's caches hold. */
   public void prefetch() {
-    prefetch(0, count, Integer.MAX_VALUE);
-  }
-
-  /**
-   * The same for those of the ranges {@code from} to {@code to} that are short. They stay in place
-   * after the list is cleared, until others are added.
-   */
-  public void prefetch(int from, int to, int longest) {
     // One byte of each comes first. The less there is between them, the more overlap.
     int sum = 0;
-    for (int i = from; i < to; i++) {
+    for (int i = 0; i < count; i++) {
       sum += files[i].prefetch(positions[i], 1);
     }
-    for (int i = from; i < to; i++) {
-      sum += files[i].prefetch(positions[i], lengths[i] <= longest ? lengths[i] : 0);
+    for (int i = 0; i < count; i++) {
+      sum += files[i].prefetch(positions[i], lengths[i]);
     }
     sink = sum;
   }

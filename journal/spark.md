@@ -146,3 +146,26 @@ variant, at full size:
 - Spark never speculates on the same host, so `local-cluster` can't test it. The tests start two workers on two loopback addresses.
 - Soft references looked right for forgotten pools, but the cleaner that closes a pool would keep its memory alive. They are counted and timed out instead.
 - `byteStringAsMb` read the tests' `512k` as 0, which meant the default, so the first fault tests sent nothing early. Sizes are now bytes.
+
+## How a load runs, and fails
+
+1. A job reads the frame into Spark's cache, in memory or on disk. The tasks on one executor put their strings in one *pool*, and end.
+   There can be any number of them.
+2. One short task on each executor sends its pool to the shards, and the driver commits. Another fetches the codes.
+3. The returned frame joins the cached rows with the codes that their executor kept. Rows that have moved, or had to be read again, are
+   looked up by string, as `encode` does.
+
+| If | Then |
+|---|---|
+| A task fails, or loses to a speculative one | None of its strings is committed. If it had entered the pool, that is thrown away, and its partitions are read again. |
+| An executor dies, or is too busy for the short task | Its partitions are read again: up to 16 are each sent by themselves, and more go into new pools. |
+| A partition that is read again has other rows than it had, as it can behind a shuffle that is not deterministic; or Spark retried the stage | The whole query is run anew, shuffles included. If that gives other values in all than the first run did, or after eight jobs, the load fails and commits nothing. |
+| A node dies | Executors send what it held to another replica, without reading again. |
+| The job fails | Nothing is committed. |
+| The driver dies, or the kind is `OUTCOME_UNKNOWN` | Run it again with the same id. |
+| Cached rows are lost after the commit | They are read again. If they differ in any column from those that were loaded, the job fails, and never doubles or drops rows. |
+
+Kept codes serve one use of the frame. They go after 15 idle minutes, or when three more loads have begun; a pool that is still being filled then sends its strings early. `rowsLookedUp()`, and an
+accumulator in Spark's UI, count the rows that went without them.
+
+A query of `loaded.frame` may name a column that is not cached, such as `_metadata`. The input is then read twice more (`PermacodeReadAgain` in `explain`), and must have the rows that were loaded.

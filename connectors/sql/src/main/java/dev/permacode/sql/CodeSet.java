@@ -13,7 +13,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A 32-bit bitmap for each top half of some codes. The library's own 64-bit sets read and write
- * only through streams, a member at a time, which is several times slower.
+ * only through streams, a member at a time.
  */
 final class CodeSet implements Serializable {
   static final BinaryOperator<RoaringBitmap> AND = (one, other) -> RoaringBitmap.and(one, other);

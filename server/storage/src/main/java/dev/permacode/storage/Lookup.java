@@ -82,7 +82,7 @@ final class Lookup {
     for (Probe probe : probes) {
       index.want(probe.run, wanted, probe.from, probe.to, ranges);
     }
-    cache.fetch(ranges, Priority.LOAD);
+    cache.fetch(ranges, priority);
     for (Probe probe : probes) {
       int before = matches.count();
       index.probe(probe.run, wanted, probe.from, probe.to, matches);
@@ -124,7 +124,7 @@ final class Lookup {
         wantCells(group, hashes);
       }
     }
-    cache.fetch(ranges, Priority.LOAD);
+    cache.fetch(ranges, priority);
     for (Group group : groups) {
       if (group.run.isExact()) {
         compareRanks(group, strings, outcome);

@@ -102,3 +102,17 @@ what a decode answers, against 0.7 s here.
 
 Not tried: looking rows up while later ones are still arriving. It could hide at most the 0.1 to 0.2 s between the last row and the first
 code.
+
+## JSON calls of 20,000 rows
+
+They were once seen to cost 15 times Flight's core-seconds. These are nanoseconds of the gateway's processor time a row, for 2 million UUIDs in the last three of seven rounds, taken in turns on four cores of a busy machine. Every answer was checked.
+
+| | Encode | Decode | The nodes' encode; decode |
+|---|---|---|---|
+| Flight, one call | 165, 176, 161 | 206, 200, 174 | 137; 589 |
+| Flight, calls of 20,000 | 441, 462, 468 | 326, 356, 298 | 856; 812 |
+| JSON as a tree | 588, 590, 536 | 594, 611, 520 | 848; 852 |
+| **JSON as a stream** | 529, 459, 465 | 500, 552, 494 | 823; 855 |
+
+So most of the gap is the size of the call, not its format. A ratio like 15 appeared only in a gateway's first hundred JSON calls, at 2,700, while it compiles. The tree was a wrong guess: it had 60% of the samples, and removing it gained a sixth.
+`bin/bench gateway --small-rows 20000` prints the gateway's time for each call.

@@ -34,6 +34,16 @@ In the gateway a call trades its turn for room by its bytes once it has been rea
 
 The first stage was 27% of the nodes' samples, and looked up what the load then looked up again. Callers in a loop fell into two halves that took turns. Waiting for them gained nothing alone, probably because the full lookup took longer than the wait.
 
+On a quiet 32-core EPYC, with `--scale 0.1` (30 million strings), in turns:
+
+| | Thousand rows a second | p99, ms |
+|---|---|---|
+| A load for each call | 63, 65, 67 | 1,155, 1,031, 1,022 |
+| Joined in the client | 651, 738, 548 | 168, 177, 199 |
+| Joined by a gateway, as JSON | 558, 479, 606 | 179, 291, 182 |
+
+The aim was 540 and 250. Eight times the cores gained little on five times the dictionary, since one load runs at a time. Two in flight would be the next thing to try.
+
 ## Following a name
 
 A `Dictionary` used to fail once its name had gone to another. Now it opens the name again, from the leader, and the mark of each answer tells whose codes it has. A version's number doesn't, so `at(version)` never follows, and `at(mark)` does.

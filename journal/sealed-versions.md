@@ -1,0 +1,50 @@
+# Sealed versions
+
+## The problem
+
+A load each second makes 604,800 versions a week, at about 10 bytes for each shard that one adds to. Every snapshot rewrote them all, every start copied them to a temporary file, and every `Begin` scanned their ids.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fold old versions together | A pinned read, a rerun by id and a repair each need the very version. |
+| Append to the snapshot's file | One stream still goes to other voters. But damage in the old part can't be rewritten from memory, so the voter would lose its whole log and its vote. |
+| **Files that a snapshot only names** | Chosen. Where a file ends, and its id, follow from the records alone, so any voter's copy mends another's. |
+
+Only the last was built.
+
+- A follower fetches the files **before** it installs the snapshot. Otherwise it would count towards a majority for versions that it has thrown away.
+- A voter that is asked for a file which it has yet to seal takes a snapshot, so an idle cluster heals too.
+- Files grow from 64 KB to 2 MB. With one size, a thousand quiet dictionaries would leave gigabytes to each snapshot, or a busy one would have thousands of files a week.
+- A 32-bit hash of each load id stays in memory and in the snapshot, so neither a start nor a new load reads a sealed file.
+- Snapshots are now small, so one is taken once the log outweighs the last, and 2 MB. That is most of what took an aged voter's heap after a restart from 60 MB to 24.
+
+The price: an only voter can no longer mend old records from memory. `status` names the file, and any older copy of it will do.
+
+## Ageing a cluster
+
+Real loads would take hours. `bin/bench history` works out the versions that they would commit, and gives them to the cluster as a restore. Voters log and seal every record, and nodes check every segment. The pack files are a repair's, merged as usual, and so not just those that loads would leave.
+
+`history --scale 0.05 --dictionary 8000000 --loads 100 --node-memory 2g` has 11.8 million strings, so 19 new ones in a version. It ran on four cores of a busy machine. The new cluster was measured again afterwards, since the machine had become quieter.
+
+| | New, before | New, afterwards | 604,800 versions |
+|---|---|---|---|
+| Hours, s | 1.61, 1.50, 1.11 | 1.08, 1.28, 0.97 | 1.21, 1.11, 1.16 |
+| Restarts, s | 4.6, 4.5, 4.3 | 3.9, 3.7, 4.1 | 3.9, 4.1, 3.8 |
+| A voter's live heap; after a restart, MB | 27; 18 | 27; 18 | 43; 24 |
+| Its resident memory, MB | 502 | 616 | 1,041, in the process that took the restore |
+
+The release before was not measured so. With 62 strings a version, on 32 cores, `catalog/` had 443 MB in 248 files, of which the snapshot was 3.9 MB. That run was cut off before the nodes had all of the strings.
+
+## Wrong guesses
+
+- Half of a catching-up node's samples were the codec's, on `Change`. Sending its segments as columns took that to a quarter, but the ageing only from 1,230 core-seconds to 1,100, in single runs. Each version is fetched several times, by `Repair` and by `Shards.follow`.
+- A draft that a crash left was deleted only by the next seal. The simulator found it.
+
+## Next
+
+- Rebuilding an aged node is bound by its versions, not its bytes: seven minutes for 240 MB on each of three nodes. Fetch each window once.
+- Nodes keep about a byte of heap for each segment. With hundreds of new strings in each load, and all shards on each of three nodes, a week would be about 120 MB. That is worked out, and would be more than twice a new node's heap.
+- The hashes of load ids grow by 126 MB a year at a load a second. Tiered index files would bound that.
+- `Backup` holds every version's record in memory.

@@ -39,6 +39,11 @@ public record Progress(
 
   /** Whether the attempt has a recorded outcome: aborted, or committed at or before the head. */
   public boolean isClosed(long attempt) {
-    return attempt <= lastAttempt && Arrays.stream(openAttempts).noneMatch(id -> id == attempt);
+    for (long open : openAttempts) {
+      if (open == attempt) {
+        return false;
+      }
+    }
+    return attempt <= lastAttempt;
   }
 }

@@ -14,7 +14,7 @@ import java.util.SequencedSet;
  * queues, and then all time out (R12).
  */
 final class Entrance {
-  private static final int AT_ONCE = 32;
+  private static final int AT_ONCE = 6;
 
   /** After this a load, which may be large or stalled, keeps no other waiting. */
   private static final Duration LEASE = Duration.ofSeconds(3);

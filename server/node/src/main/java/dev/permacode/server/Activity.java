@@ -34,11 +34,18 @@ public final class Activity {
 
   /** Those that are not quiet, and those whose turn it is. */
   public static <T> List<T> due(Scheduler scheduler, Collection<T> all, Function<T, Activity> of) {
+    return dueWithin(Duration.ZERO, scheduler, all, of);
+  }
+
+  /** The same, for a caller that has slept for so long, and has missed the turns in that time. */
+  public static <T> List<T> dueWithin(
+      Duration slept, Scheduler scheduler, Collection<T> all, Function<T, Activity> of) {
+    long missed = slept.dividedBy(TURN);
     List<T> items = List.copyOf(all);
     int turns = Math.clamp(Math.ceilDiv(items.size(), FEWEST_IN_A_TURN), 1, TURNS_IN_A_ROUND);
     int turn = Math.floorMod(scheduler.nanoTime() / TURN.toNanos(), turns);
     return IntStream.range(0, items.size())
-        .filter(i -> i % turns == turn || !of.apply(items.get(i)).isQuiet())
+        .filter(i -> Math.floorMod(turn - i, turns) <= missed || !of.apply(items.get(i)).isQuiet())
         .mapToObj(items::get)
         .toList();
   }

@@ -4,6 +4,7 @@ import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.WorkQueue;
 import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.Member;
+import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.server.Activity;
 import java.time.Duration;
 import java.util.HashMap;
@@ -53,7 +54,8 @@ final class Movers {
       lastMembers = members;
       all.forEach(mover -> mover.activity.note());
     }
-    for (Mover mover : Activity.due(office.scheduler, all, it -> it.activity)) {
+    Duration slept = office.rest.isOn() ? NodeRequest.SamePulse.INTERVAL : Duration.ZERO;
+    for (Mover mover : Activity.dueWithin(slept, office.scheduler, all, it -> it.activity)) {
       long dictionary = mover.dictionary;
       CompletableFuture<Boolean> last = steps.get(dictionary);
       if (last == null || (last.isDone() && office.scheduler.join(last))) {

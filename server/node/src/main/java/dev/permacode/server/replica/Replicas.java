@@ -8,6 +8,7 @@ import dev.permacode.core.protocol.Reply.Sighting;
 import dev.permacode.server.Activity;
 import dev.permacode.storage.Holdings;
 import dev.permacode.storage.PackFile;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +121,22 @@ final class Replicas implements AutoCloseable {
   /** Those that background work should look at now. */
   List<Replica> due() {
     return Activity.due(machine.scheduler(), allOpen(), replica -> replica.activity);
+  }
+
+  /**
+   * All that a resting node does: it wakes the dictionaries whose files have vanished or changed.
+   */
+  void watchWhileResting(Duration slept) {
+    for (Replica replica :
+        Activity.dueWithin(slept, machine.scheduler(), allOpen(), it -> it.activity)) {
+      try {
+        if (replica.shards.holdings.files().stream().anyMatch(PackFile::hasChangedSize)) {
+          replica.activity.note();
+        }
+      } catch (PermacodeException upkeepWillTell) {
+        replica.activity.note();
+      }
+    }
   }
 
   void noteActivity() {

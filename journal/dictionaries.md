@@ -61,7 +61,7 @@ The nodes could write a backup only if an admin's credential could make them wri
 - For a restore the command still hears each node's wants, and tells a worker where that block lies. Giving each worker some nodes would have had all of them read every manifest. A block that a worker fails to deliver, the command delivers.
 - Only an admin with no limits may ask, since the worker reads as a node. It writes only where the command has left a backup's label.
 
-It has run only on one machine, in a test, and was not timed.
+It has run only in tests on one machine, with a folder and with MinIO, and was not timed.
 
 ## Wrong guesses
 

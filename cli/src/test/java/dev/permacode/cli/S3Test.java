@@ -92,6 +92,9 @@ final class S3Test extends Workbench {
       workers.start(2, "--root", lake + "/ours");
       run("load", lake + "/ours-not", "--on-workers").failed(1, "--root");
       run("load", lake + "/ours/i*", "--on-workers", "--out", lake + "/ours/out").succeeded();
+      run("backup", "--to", lake + "/ours/backup", "--on-workers").succeeded();
+      run("drop", "--confirm", dictionary).succeeded();
+      run("restore", "--from", lake + "/ours/backup", "--on-workers").succeeded();
     }
     model.load(values);
     assertThat(minio.curl(bucket + "/ours/out/b.txt").lines().toList())

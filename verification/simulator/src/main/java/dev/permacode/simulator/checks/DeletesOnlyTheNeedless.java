@@ -1,5 +1,6 @@
 package dev.permacode.simulator.checks;
 
+import dev.permacode.core.protocol.Layout;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
@@ -72,7 +73,9 @@ final class DeletesOnlyTheNeedless extends Check {
       return;
     }
     for (int shard : layout().shardsOf(after.member())) {
-      if (after.holdsAllOf(shard) || !examine(with).readsAllOf(shard, ledger.latestKept())) {
+      if (after.holdsAllOf(shard)
+          || !examine(with).readsAllOf(shard, ledger.latestKept())
+          || wasHandedOn(shard, after.member())) {
         continue;
       }
       String deed = process.name() + " deletes " + file + ", which its shard " + shard + " needs";
@@ -82,6 +85,17 @@ final class DeletesOnlyTheNeedless extends Check {
           others >= cluster.settings.majority(),
           () -> deed + ", while " + others + " other holders can read those strings");
     }
+  }
+
+  /** Whether it has been moved since history was lost, to holders of which one can read it. */
+  private boolean wasHandedOn(int shard, int deleter) {
+    Layout now = cluster.truth.layoutSinceTheLoss(ledger).orElse(layout());
+    return !now.holds(deleter, shard)
+        && cluster.hosts().stream()
+            .map(host -> examine(host.drive().durableImage()))
+            .anyMatch(
+                disk ->
+                    now.holds(disk.member(), shard) && disk.readsAllOf(shard, ledger.latestKept()));
   }
 
   private long otherHoldersThatRead(int shard, int version, int deleter) {

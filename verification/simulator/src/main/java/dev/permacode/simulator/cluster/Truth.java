@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +48,7 @@ public final class Truth implements Observer {
 
   private boolean frozen;
   private boolean resumed;
+  private final Map<Long, Layout> placedWhileFrozen = new HashMap<>();
 
   private final Set<SimProcess> askers = new HashSet<>();
 
@@ -94,6 +96,11 @@ public final class Truth implements Observer {
   /** The log has lost history. What was true until now stays true. */
   public void freeze() {
     frozen = true;
+  }
+
+  /** Until it reaches its witness, a catalog that has lost history goes on moving replicas. */
+  public Optional<Layout> layoutSinceTheLoss(Ledger of) {
+    return Optional.ofNullable(placedWhileFrozen.get(layout(of).spec().id()));
   }
 
   public boolean isFrozen() {
@@ -165,6 +172,9 @@ public final class Truth implements Observer {
     world.log("catalog", () -> TraceText.describe(command));
     if (frozen) {
       resumed |= command instanceof Command.Resume;
+      if (command instanceof Command.Place place) {
+        placedWhileFrozen.put(place.layout().spec().id(), place.layout());
+      }
       if (command instanceof Command.Commit && !resumed) {
         throw new Violation("OneCodeEach", "a catalog that lost history got as far as a commit");
       }

@@ -1,5 +1,6 @@
 package dev.permacode.server.relay;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Deadline;
 import dev.permacode.core.env.Scheduler;
 import java.time.Duration;
@@ -29,11 +30,21 @@ final class Shared<K, V> {
   }
 
   V get(K key, Supplier<V> work) {
+    CompletableFuture<V> own = new CompletableFuture<>();
+    try {
+      return doOrJoin(key, work, own);
+    } catch (PermacodeException e) {
+      if (own.isDone() || e.kind() != PermacodeException.Kind.HALTED) {
+        throw e;
+      }
+      // An operator may have resumed between the start of that work and this call.
+      return doOrJoin(key, work, new CompletableFuture<>());
+    }
+  }
+
+  private V doOrJoin(K key, Supplier<V> work, CompletableFuture<V> value) {
     Result<V> own =
-        new Result<>(
-            new CompletableFuture<>(),
-            new Deadline(scheduler, freshFor),
-            new Deadline(scheduler, JOINED_FOR));
+        new Result<>(value, new Deadline(scheduler, freshFor), new Deadline(scheduler, JOINED_FOR));
     Result<V> earlier;
     synchronized (this) {
       results.values().removeIf(Result::isSpent);

@@ -120,7 +120,10 @@ final class Balancer {
     if (now.busyNanos() > past.getLast().busyNanos() / 8 * 9) {
       past.add(now);
     }
-    return past.stream().takeWhile(it -> it.busyNanos() <= now.busyNanos() / 2).toList().getLast();
+    // A node whose clock has stepped back may tell of a time below zero.
+    return past.stream()
+        .takeWhile(it -> it.busyNanos() <= now.busyNanos() / 2)
+        .reduce(Work.NONE, (_, later) -> later);
   }
 
   private void forget(Call<?> call) {

@@ -10,16 +10,93 @@
 | Mixed operators need brackets | SQL ranks `&` above `-`, and Python the other way | Choosing one |
 | `=` refuses a cell in another spelling | `hour=7` would silently miss `hour=07` | Comparing numbers, which makes releases 7.1 and 7.10 one |
 | Spark and Trino use the RoaringBitmap library | They need a mutable set on Java 17, and the engine's own cost dominates | Our own bitmaps |
-| Spark's lookups in SQL are generators | Spark itself then gives each a node, which the connector already runs in batches | A rule that pulls them out of any expression |
+| A rule gives each lookup in Spark SQL a node of its own | It works in `GROUP BY`, `WHERE`, joins and windows | Generators (d99ae6a9). They had to be whole items of a `SELECT`, and Spark moves their arguments into an aggregate, where the lookup failed with a message about another session |
 
 `Union` looked at every part for every key, which is quadratic for 200,000 small cells. Parts now queue by their next key.
 
-## What the profile showed
+## The first profile
 
 20.8 million rows from pyarrow, on 8 busy cores, one run each.
 
 - In 1,000 groups, about half of the samples held each row against its page's bounds. A dictionary page's entries are now checked once.
 - In 200,000 groups, naming, ranking and checking the spellings of the groups ran on one core or under one lock. Those are now parallel.
-  `Groups.find` remains, with three misses of the processor's cache for each row of a plain page.
 
 Neither change's own gain was timed.
+
+## Counting without listing
+
+Thirty days of 4 million rows in 1,000 groups are 277 MB of tables. That is over 100 million members, in an estimated 13 million containers.
+The roofline, by estimate: two reads with checksums and one pass of Snappy, 0.3 core-s; a nanosecond for each member, and 5 for each container's missed branch, 0.17.
+On 32 cores that is 0.015 s. The count took 0.66 s, and allocated 2.2 GB. A fifth of its samples listed unions that were only to be counted.
+
+Core-seconds of a warm process on 4 busy cores, in three turns. Every version printed the same. *Users* is that question.
+*Retention* is two days of 21 million rows in 200,000 groups, where most containers have one member, and *bitmap* is one of those days.
+
+| After | Users | Retention | Bitmap |
+|---|---|---|---|
+| d99ae6a9 | 2.8, 2.8, 3.2 | 5.5, 7.1, 8.1 | 10.3, 11.5, 11.9 |
+| Blocks of 32 keys, which each thread keeps; neighbouring lists copied and checked together | 1.7, 1.8, 2.0 | | |
+| Names in a flat table, and stems only on demand; no hash keys that share their low byte | | | 6.6, 7.1, 7.8 |
+| A thousand names looked up at once, so that their cache misses overlap | | 2.1, 2.2, 2.6 | 5.4, 6.1, 7.2 |
+| Formulas counted in the blocks, with a bit for each used word | | 4.0, 4.2, 4.9 | |
+| A list of used words in place of those bits (kept) | 1.2, 1.6, 1.6 | 2.9, 3.1, 3.7 | |
+
+**A wrong guess:** counting in blocks was expected to win everywhere. For two sparse cells it loses to sifting one list through the other, which touches one block and not two.
+It stayed because a question over weeks has many cells in each set. The row with bits was never committed; the sieve is in d99ae6a9.
+
+### Against the targets
+
+[The page](../docs/counts.md#speed) has the figures of 8f15c942. "Before" is one earlier run on another machine of that kind, and not in turns. DuckDB's own times differed by up to a third between the two.
+
+| Work | Before, s | After, s | Times its rival | Target |
+|---|---|---|---|---|
+| `bitmap`, 1,000 groups | 0.47 | 0.53 | 3.1 | 2 |
+| `bitmap`, 200,000 groups | 1.40 | 1.20 | **1.9** | 2 |
+| Users, 30 days of 4 million | 0.66 | 0.24 | **12** | 20 |
+| Retention between their halves | 0.74 | 0.27 | **12.5** | 20 |
+| Users in Spark SQL | | 1.02 | 12.5 | 10 |
+
+Both questions take about a thirtieth of DuckDB's core-seconds. They miss on wall time because a count of almost nothing takes 0.15 to 0.17 s, which is all that 20 times allows at this size.
+Larger days should pass, but that is **not measured**: the run of 30 days of 17 million rows stalled in a load, most likely on the bug that 5a672db4 fixed.
+
+For `bitmap`, the last profile has a fifth in finding names, a tenth in dealing, and a tenth in Snappy. Its gain on 32 cores is far below that on 4, and was not profiled there.
+
+## Our Roaring against the library's
+
+`AgainstTheLibrary`, among the tests of `pipeline/formats`, runs 30 days of random codes on one core, from and to bytes. RoaringBitmap 1.6.30 gets 32-bit sets and the best of its ways to merge, and unlike ours checks nothing that it reads.
+Nanoseconds for a member, ours and then the library's, as medians of seven turns. The first figures include compiling.
+
+| Codes a day | Of | Make | Count a union | Retention |
+|---|---|---|---|---|
+| 50 | 50 million | 260, 386 | 38, 124 | 38, 79 |
+| 5,000 | 50 million | 13, 23 | 9.6, 29 | 16, 38 |
+| 200,000 | 50 million | 11, 21 | **1.7, 1.4** | 2.0, 8.9 |
+| 50 | 2 billion | 21, 35 | 41, 112 | **83, 87** |
+| 5,000 | 2 billion | 18, 36 | 29, 87 | 44, 86 |
+| 200,000 | 2 billion | 14, 217 | 9.0, 33 | 13, 35 |
+
+Ours is mostly two to three times as quick at each, so it stays. It loses once and draws once.
+
+## Spark's aggregate
+
+Each cell was read, written and read again on its way through the shuffle, and merged into a growing union. Cells now wait as bytes, are read from buffers, and merge in pairs.
+On the 30 days that took 12.1, 13.6 and 14.0 core-s, against 19.6, 25.8 and 27.3 (4 busy cores, one version after the other). Of what is left, a quarter merges and a quarter writes the shuffle.
+
+## Python
+
+Its share of the Java client's rate, on one stream with TLS, from `bin/bench gateway --tls`: medians of three turns.
+
+| Rows | Cores | Load | Encode | Decode |
+|---|---|---|---|---|
+| 83,000 | 32, idle | 97% | 103% | 45% |
+| 16.6 million | 4, busy | 61% | 55% | 107% |
+
+The target of 60% is for the large input on 32 cores, whose run met the same stall. Expect the old miss there ([30 to 47%](gateway.md#speed)), since nothing on that path was changed for it.
+On a busy machine, for 4 million rows, Python's thread took 0.25 core-s and the gateway's one network thread 0.26, while the Java client uses every core.
+Fixed-width cells, and gRPC's options for larger frames and reads, gained nothing above the noise. Batches of 4 MiB saved Python's thread a fifth or more in two noisy runs, with no sure gain in wall time, and were not kept.
+
+## Next
+
+- Run `bin/bench counts --nodes 1 --dictionary 10000000 --days 30 --scale 0.2`, and `bin/bench gateway --tls --dictionary 10000000 --scale 0.2`, on 32 cores.
+- A count reads its manifests on one core, and starts fresh threads for each of its steps.
+- The package could split a large table over several connections. A load's parts wait for each other, so that needs care with `--calls`.

@@ -49,6 +49,15 @@ A store that ignores `If-None-Match` is found by sending a process's first such 
 The SDK's 35 jars are on the class path only if an argument has `s3://`, so other commands start as before. A small load from S3 loaded 2,685 classes
 that the usual cache lacks. Adding them to that cache would slow every command, so S3 has its own, which is trained against a small stand-in, and leaves 243.
 
+## Requests in turn
+
+A proxy counted 125 requests for a load of one small file on one worker, nearly all one after another. 42 were the worker looking for keys, backups and nodes' folders, and 20 the command looking for tables above its input.
+One listing of each folder now rules most names out, and a folder that is absent takes one request. That leaves 66. On loopback the time was within the noise (0.93 s, then 0.85); a store across a network has not been timed.
+
+## The fault check
+
+The trial `s3` keeps inputs, outputs and the witness in MinIO, behind a link that fails. Its first run had 169 faults, 1,406 confirmed loads and no violation. No bug was planted to try it.
+
 ## Figures
 
 Four cores ran the command, three nodes and MinIO, on a host that took about half of their time. Runs were in turns. Each output's rows were compared with its

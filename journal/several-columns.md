@@ -68,6 +68,25 @@ No change here was aimed at that. The 1.7 times of [the first trial](s3.md) was 
 A wrong guess: that the files' own work was most of a cold command. The optimising compiler took 43% of its processor time, and without it one run took 9.1 s against 14.2.
 The launcher leaves it out only under 32 MiB, and should also count the files.
 
+## On 32 cores
+
+`bin/bench columns`, `s3`, `small-files` and `workers` at f0185c78, on an EPYC of family 25, with every code checked. The host took much: the cores waited 1,220 s during the 280 s of `s3`, and 230 s in each other part.
+
+| Seconds, in the order run | | Against | Ratio of medians; goal |
+|---|---|---|---|
+| One pass: 12.5 million rows, into two dictionaries of 45 million and one of 1,000 | 1.63, 1.69, 1.47 | Three loads: 3.81, 2.92, 2.96 | 0.55; 0.5 |
+| | | DuckDB on its `UUID` type, in one untuned plan: 3.85, 3.30, 2.89, 2.79, 2.92, 3.19 | 0.53; 0.33 |
+| The standard hour from and to MinIO | 13, 4.64, 5.71, 2.85 | Local: 3.10, 4.87, 2.51, 2.25 | 1.8; 1.3 |
+| 50,000 files | 9.22, 8.08, 7.75 | 5,000: 3.24, 1.17, 1.10 | 6.9; 10 |
+| One large file on 16 workers, after a first hour of 5.86 | 3.93, 3.32, 3.13, 3.04 | Even, after 9.92: 5.89, 2.81, 2.75, 2.80 | 1.15; 1.5 |
+
+- **One pass saves only two copies of the table and two starts.** Its reading (0.40 s), joining (0.53) and one write (0.44) are work that three loads do too, so it takes 24 core-seconds against 30. The phases follow one another, and keep half of the cores busy.
+  Joining one column while the next is read, or copying the table during the join, is what is left to try. Nothing was changed for this row.
+- **The S3 hour was still warming up,** from a cold SDK in the first to 1.27 times in the fourth. The run was cut off there by its time limit, which lost its phases and the store's own time. On four cores, at a twentieth of the size, the seventh took 2.2 s against 1.4:
+  0.3 s more in each of preparing, reading and writing, where curl moved those bytes in 0.3 s in all.
+- **The large file's cost is its one writer:** 0.60 s against 0.23. Reading was level.
+- Small objects in MinIO ran only on four busy cores: 3.7 s (worst 6.9) for 500, and 17.5 s (27.5) for 5,000.
+
 ## What is left
 
 - Listing, the checks of the outputs' names, and renaming run on one thread, and are about half of a warm run of small files.

@@ -19,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
  * that there was no later leader when it began, which is what a barrier needs.
  */
 final class Heartbeats {
-  static final Duration RESTING_INTERVAL = Duration.ofSeconds(3);
+  /** An only voter's start takes longer than this, so that a resting leader can call it. */
+  static final Duration RESTING_INTERVAL = Duration.ofMillis(1500);
 
   private static final Duration REST_AFTER = Duration.ofSeconds(30);
   private static final Duration INTERVAL = Duration.ofMillis(100);

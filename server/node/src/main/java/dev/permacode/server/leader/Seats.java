@@ -123,7 +123,7 @@ final class Seats {
     Optional<Member> successor =
         choose(
             members.stream().filter(it -> staying.contains(it.address())).toList(),
-            candidates(members, voters),
+            successors(members, voters, leaving.filter(this::isVacant).isPresent()),
             member -> timesAsked.getOrDefault(member.address(), 0));
     if (successor.isEmpty()) {
       return Optional.empty();
@@ -133,6 +133,16 @@ final class Seats {
     staying.add(address);
     change = office.consensus.changeVoters(voters, staying);
     return Optional.of(change);
+  }
+
+  /** A voter that was drained as it moved keeps its vote, like any other that has no successor. */
+  private List<Member> successors(List<Member> members, List<Address> voters, boolean isVacant) {
+    List<Member> fit = candidates(members, voters);
+    return fit.isEmpty() && isVacant
+        ? members.stream()
+            .filter(it -> !voters.contains(it.address()) && pulses.isUp(it.id()))
+            .toList()
+        : fit;
   }
 
   private List<Member> candidates(List<Member> members, List<Address> voters) {

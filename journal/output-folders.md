@@ -315,3 +315,9 @@ to no rows; a PATH that is a link and has moved; reruns, restating and counts ov
 
 Left as they are, since nothing in the folders tells: a new id, or none, with new file names adds its rows to the hour that it was meant to restate; and
 a glob such as `day/*/*.csv` never touches the folder of an hour that failed before it had a file. `day` and `day/*` are refused.
+
+## A retry with fewer files
+
+Any later run of an id and revision used to end a dead run's notes. So a load of three files that died after its commit was made good by a run with one, and the folder counted a third of the rows.
+A load now leaves one more note just before it commits, whose name has its number of files, and a run with fewer is refused. Notes stay empty, so names are not compared.
+Putting the count in the survey's note would save that write, but would also refuse the rerun that leaves out a damaged file.

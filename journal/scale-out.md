@@ -311,6 +311,8 @@ passed the check.
 
 ## The results, before the cache and the new index
 
+![The hour on 4 to 32 machines, and on 250 with and without faults](scaling.svg)
+
 The machines were virtual: AMD EPYC, 4 GiB a core, on shared hosts. Their speeds differ by up to a factor of 2, and their network
 runs through tunnels that take a tenth of the processor time. They ran [these commands](../docs/benchmarks.md#on-many-machines), with
 `--insecure` and default settings; [TLS costs more](security.md#the-cost). A time runs from the second at which all writers

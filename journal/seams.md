@@ -4,14 +4,13 @@ The cache, the index, the stored format, the loads' routing and the writer were 
 
 | Subject | Seam | Design | Tags | Not built |
 |---|---|---|---|---|
-| Memory | `Cache`, `Budget` | [cache](cache.md) | 200-299 | A cache of pairs; priorities for writes; one budget inside the heap |
-| Index | `Finder` | [index-runs](index-runs.md) | 300-399 | Comparing packed keys. A young hour costs the nodes more than the old index did |
-| Stored format | `Holdings` | [format](format.md), [import](import.md), [erase](erase.md), [catching-up](catching-up.md) | 400-499 | Import on workers; a rebuild that gives way to loads; erased positions off the heap |
-| Loads | `Routing` | [moving-work](moving-work.md), [idle-cost](idle-cost.md) | 500-599 | Moving only unstarted shards; deadlines and priority for small reads; fewer round trips; stretched heartbeats; joined small loads |
-| Writer | `Kernels` | [writer](writer.md) | 600-699 | Waves in decoding |
-| Workers | `Invocation`, `Coder` | [workers](workers.md), [several-columns](several-columns.md) | 700-799 | Sections of one file on several workers; `bitmap` on workers; roots for limited credentials; kept connections |
-| Dictionaries | | [dictionaries](dictionaries.md) | 800-899 | Backups by the nodes; sealed version records |
-| Counts | | [bitmap-tables](bitmap-tables.md) | | Timings against DuckDB at full size, and any of the SQL functions or the Python package |
+| Memory | `Cache`, `Budget` | [cache](cache.md) | 200-299 | |
+| Index | `Finder` | [index-runs](index-runs.md) | 300-399 | Copying merged runs between replicas; packed merging of mixed ids; staging before the last wave |
+| Stored format | `Holdings` | [format](format.md), [import](import.md), [erase](erase.md), [catching-up](catching-up.md) | 400-499 | Erased positions off the heap; an import that sorts on workers |
+| Loads | `Routing` | [moving-work](moving-work.md), [idle-cost](idle-cost.md), [hour-at-scale](hour-at-scale.md), [many-workers](many-workers.md) | 500-599 | Moving only unstarted shards |
+| Writer | `Kernels` | [writer](writer.md) | 600-699 | |
+| Workers | `Invocation`, `Coder` | [workers](workers.md), [several-columns](several-columns.md) | 700-799 | Splitting text files, or any in `decode`; warming the S3 client |
+| Dictionaries | | [dictionaries](dictionaries.md), [joined-loads](joined-loads.md), [sealed-versions](sealed-versions.md) | 800-899 | Backups by the nodes: workers make them |
+| Counts | | [bitmap-tables](bitmap-tables.md) | | Several threads for one Flight stream |
 
-Format 4 has no mixed clusters, so new fields take plain tags. A stored zero must mean what 0.4.0 did. The tests hold no cluster of format 4 yet: `MakeStoredCluster` makes one,
-and has not been run since outputs got revisions.
+Format 4 has no mixed clusters, so new fields take plain tags. A stored zero must mean what 0.4.0 did.

@@ -6,6 +6,7 @@ import dev.permacode.client.Permacode;
 import dev.permacode.client.Snapshot;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Address;
+import dev.permacode.core.protocol.Version;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.simulator.cluster.Cluster;
@@ -65,13 +66,15 @@ final class ColdStart {
     Strings strings = Strings.of(Arrays.stream(codes).mapToObj(ledger::value).toList());
     Strings decoded = snapshot.decode(new Codes(codes.clone()));
     // The copy's logs may hold an erasure that the original has yet to commit.
+    boolean erasedMore =
+        latest > ledger.latest()
+            && dictionary.versions().stream()
+                .skip(ledger.latest())
+                .anyMatch(it -> it.kind() == Version.Kind.ERASE);
     boolean right =
         IntStream.range(0, codes.length)
                 .filter(
-                    i ->
-                        !(latest > ledger.latest()
-                            && decoded.isNull(i)
-                            && ledger.isProposedToErase(codes[i])))
+                    i -> !(erasedMore && decoded.isNull(i) && ledger.isProposedToErase(codes[i])))
                 .allMatch(i -> ledger.mayDecode(codes[i], version, decoded.text(i)))
             && Arrays.equals(snapshot.codes(0, Long.MAX_VALUE).toArray(), codes)
             && Arrays.equals(snapshot.find(strings).array(), codes);

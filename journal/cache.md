@@ -105,7 +105,7 @@ Four nodes at `--shrink 60`, on 4 cores of a busy machine. These are the median 
   packing them would gain as little, so neither was built. New strings are not admitted, because their segments are kept, at a third of the bytes.
 - **`HeldPages`.** Where the index doesn't fit, the second search read it all again.
 
-Three of those 20 steady hours had about 100 more reads a node, which the rig multiplies by 60. They came seven or eight hours apart, as merges of small packs do. That was not traced.
+Three of those 20 steady hours had about 100 more reads a node, which the rig multiplies by 60. They came seven or eight hours apart, as merges of small packs do, and at 45 days too. That was not traced.
 
 A pair's owner is one dictionary's holdings, which a drop, restore or `resume` closes. An erasure or a doubt closes it too. A keyed hash in place of the owner's exact number would have
 let two dictionaries' pairs meet by chance. Only loads ask the table, so `verify` can't be fooled by it. Four plants guard it. A bit that flips in a code on the heap, between a search and
@@ -117,6 +117,7 @@ the entry's checksum, is not caught, and would be repeated while the pair stays.
   A page that is cached when a search plans can still be gone when it is used.
 - **That test's strike of a node twice as slow came from the cache.** It failed without these changes too: at twice, `Stragglers`' two estimates are equal. It now needs a margin of 1.5.
 - **Going second is enough for background work.** With `verify` running, the worst hour took 26.0, 19.4 and 29.5 s. Its lookups ran as a load's do. It also needs the index of shards that the node doesn't serve, hence `keepDuring`.
+  With both changes the hour takes 1.12 to 1.20 times as long as without `verify`. That stands in for the year's largest merge, which the rig can't place in an hour.
 
 ## Ranked writes, and the heap
 

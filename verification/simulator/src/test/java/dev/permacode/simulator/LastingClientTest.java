@@ -72,7 +72,8 @@ class LastingClientTest {
     restore(copy.subList(0, 3));
     scene.cluster.addHost(copy.get(3));
     awaitPlacementOn(4);
-    LoadResult load = client.call(_ -> ids.load(Strings.of(List.of("new"))).result());
+    List<String> forEveryNode = IntStream.range(0, 200).mapToObj(row -> "new-" + row).toList();
+    LoadResult load = client.call(_ -> ids.load(Strings.of(forEveryNode)).result());
     assertThat(load.strikes()).as("strikes against the fourth node's former address").isZero();
   }
 

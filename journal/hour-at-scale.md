@@ -51,7 +51,14 @@ A slow disk was also missed: its mean pace included the time before it slowed. I
 
 Untouched shards still acknowledge the commit, with a count of 0. That keeps R7 and promise 5 whole, and costs one message for each node.
 
-BOX
+Loads of one row into 256 shards on three nodes, in three turns each. The first two columns are loads 401 to 600 of one client.
+
+| | Loads a second | Nodes' core-ms a load | Loads a second from 16 clients |
+|---|---|---|---|
+| 97747a31 | 26, 26, 27 | 81, 78, 77 | 34, 35, 32 |
+| 6619b6e0 | 29, 27, 29 | 62, 70, 67 | 42, 42, 43 |
+
+The nodes were still compiling. After 1,000 loads, single runs cost 65 before and 38 after.
 
 What is left of one row is spread thin: three log and witness writes, a file on each replica, and its merge. A load of 1,000 rows touches nearly all 256 shards, and pays for 200 slabs.
 With 64 of them at once, sweeping and collecting 32 staged loads took a third of the time, so only 6 now stage together (12 loads a second before, 14 and 19 after, on 4 cores).
@@ -60,11 +67,12 @@ With 64 of them at once, sweeping and collecting 32 staged loads took a third of
 
 Small reads have their own queue, and a node drops a read whose caller has given up, which is a deadline that needs no clock.
 
-READS
+That is not enough. On 4 shared cores, `bin/bench reads --scale 0.1 --clients 40 --rate 250` had a p99 of 307 ms during loads, in both of two runs, where the target is 15. The nodes' collections paused them for 10 to 200 ms then.
+It was not run on quiet cores, nor before these changes.
 
 ## Next
 
-1. Reads: a short scheduler slice for the network and small-read threads (`sched_setattr`, Linux 6.12). Lowering the bulk threads fails, since the pool's threads inherit it.
+1. Reads: measure on quiet cores. Then try a goal for pauses, and a short scheduler slice for the network and small-read threads (`sched_setattr`, Linux 6.12). Lowering the bulk threads would not do, since the threads that they start inherit that.
 2. The tail: a slow machine's node and writer are both late. Moving only its unstarted shards needs a set of shards beside the strikes, and partial answers to offers.
 3. A crew does not use the grid, since a contribution doesn't know how many there are.
 4. A leader whose one network thread is busy with a first load can lose the lead. It happened once on 250 machines.

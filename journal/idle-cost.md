@@ -15,5 +15,23 @@ Core-seconds an hour for each of three nodes, with dictionaries of 256 shards. S
 
 **Cost.** A quiet dictionary's vanished file is noticed in its turn, and not within a second.
 
-**Left.** The target of 30 for three nodes needs the voters' heartbeats (100 ms), pulses (250 ms) and a dozen polling loops to stretch together, and elections to start on a caller's demand.
-None of that is built. Pulses and their answers still list every dictionary, which is a quarter of what remains. While any node is down or full, the leader plans for all dictionaries.
+## Resting
+
+After 30 s with no change the log's heartbeats stretch from 0.1 s to 1.5. The leader sends a whole pulse every two minutes, and an empty one (`SamePulse`) every 8 s. Nodes only look for vanished files.
+There is no lease: a voter that gets a caller's request wakes the others, and from then on the usual timeouts run. Only timeouts depend on the rest.
+
+Core-seconds an hour, from one sample of 4 minutes each, on a crowded machine, with TLS. The worker is a local one. Each began 1 to 2 minutes after the last load.
+
+| Voters are called every | Dictionaries | Three voters | With the worker (target 30) | A fourth node (target 4) |
+|---|---|---|---|---|
+| 0.8 s | 1 | 31, 20, 19 | 73 | 7.5 |
+| 3 s | 1 | 11, 7, 8; 11, 10, 7 | 26; 28 | 5.1; 8.9 |
+| 3 s, before nodes looked for files at rest | 1,000, of 16 shards | 21, 13, 13 | 47 | 8.9 |
+| **1.5 s** | 1 | 13, 8, 8 | 30 | 5.5 |
+
+**Why not 3 s.** An only voter listens at its start, in case its disk is old and the cluster has grown, so it must outwait a resting leader. With a start of 4.2 s, a node that
+restarted every 3 s never got to mend its files, and the simulator failed. A cluster that recorded that it never had an only voter could rest for longer.
+
+**A wrong guess.** Nodes at first did nothing between whole pulses. Dictionaries' turns go by the clock, so some were never looked at. Other duties of a quiet dictionary still get only the turn in which a whole pulse falls.
+
+**Left.** The collector's refinement thread takes 1 to 5 of each figure, and the compilers 1 to 2. A worker with a root adds its own heartbeats to the leader's cost.

@@ -53,9 +53,6 @@ final class Repair {
    */
   private static final Duration TURN = Duration.ofSeconds(5);
 
-  /** Fewer cost a load too little to make way for it. */
-  private static final long MANY_STRINGS = 1 << 20;
-
   private static final int MOST_WAITING_THREADS = 8;
   private static final int INDEX_BYTES = 8;
 
@@ -78,7 +75,7 @@ final class Repair {
 
   private final Queue<RepairFile> files = new ConcurrentLinkedQueue<>();
   private volatile boolean hasGained;
-  private volatile boolean givesWay;
+  private volatile long missingStrings;
   private volatile String trouble = "";
 
   private Repair(Shards shards, long reserve, boolean asksEveryNode, Set<Integer> silent) {
@@ -157,7 +154,7 @@ final class Repair {
         behind.stream()
             .flatMap(s -> s.gap(window.from(), window.steps(s.shard())).stream())
             .toList();
-    givesWay = gaps.stream().mapToLong(RepairWriter.Gap::strings).sum() >= MANY_STRINGS;
+    missingStrings = gaps.stream().mapToLong(RepairWriter.Gap::strings).sum();
     List<List<RepairWriter.Gap>> byFile = byFile(gaps);
     int threads = Math.ceilDiv(threads(), Math.clamp(byFile.size(), 1, FILES_FILLED_AT_ONCE));
     Permits filling = new Permits(machine.scheduler(), FILES_FILLED_AT_ONCE);
@@ -240,9 +237,7 @@ final class Repair {
                     .formatted(gap.shard(), shards.spec.name());
             return;
           }
-          if (givesWay) {
-            machine.throttle().giveWay(shards.spec, writer.wantedFirstCodes()[0]);
-          }
+          machine.throttle().giveWay(shards.spec, writer.wantedFirstCodes()[0], missingStrings);
           writer.add(block);
           shards.backup.copied.addAndGet(count);
           misses = 0;

@@ -18,6 +18,9 @@ final class Throttle {
   /** The rest that each unit of other time earns. */
   private static final int REST = 3;
 
+  /** Fewer cost a load too little to make way for it. */
+  private static final long MANY_STRINGS = 1 << 20;
+
   private static final long MOST_SAVED_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long SHORTEST_REST_NANOS = Duration.ofMillis(150).toNanos();
   private static final Duration LOOK_AGAIN = Duration.ofMillis(25);
@@ -60,8 +63,8 @@ final class Throttle {
   }
 
   /** Comes before the work on a block of strings that starts at the code. */
-  void giveWay(DictionarySpec spec, long code) {
-    while (isOld(spec, code) && isResting()) {
+  void giveWay(DictionarySpec spec, long code, long missingStrings) {
+    while (missingStrings >= MANY_STRINGS && isOld(spec, code) && isResting()) {
       scheduler.sleep(LOOK_AGAIN);
     }
   }

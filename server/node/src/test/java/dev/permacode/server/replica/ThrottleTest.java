@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ThrottleTest {
   private static final DictionarySpec SPEC = new DictionarySpec(1, "users", 1, 2, 1, 64, 1);
   private static final long OLD_CODE = 500;
+  private static final long MANY = 10_000_000;
 
   private Duration now = Duration.ZERO;
   private boolean lacksAMajority;
@@ -49,7 +50,7 @@ class ThrottleTest {
   void onlyOldStringsThatNoCommitNeedsGiveWay(int loads, long code, boolean lacking, long rest) {
     open(loads);
     lacksAMajority = lacking;
-    throttle.giveWay(SPEC, code);
+    throttle.giveWay(SPEC, code, MANY);
     assertThat(now).hasSeconds(rest);
   }
 
@@ -57,14 +58,21 @@ class ThrottleTest {
   void aLoadCountsBeforeAnyPulseTellsOfIt() {
     open(0);
     throttle.noteRequestOfALoad();
-    throttle.giveWay(SPEC, OLD_CODE);
+    throttle.giveWay(SPEC, OLD_CODE, MANY);
     assertThat(now).hasMillis(500);
+  }
+
+  @Test
+  void aHolderThatHasMissedLittleDoesNotRest() {
+    open(1);
+    throttle.giveWay(SPEC, OLD_CODE, 300_000);
+    assertThat(now).isZero();
   }
 
   @Test
   void nothingRestsWhileAProofIsAwaited() {
     open(1);
-    throttle.hurry(() -> throttle.giveWay(SPEC, OLD_CODE));
+    throttle.hurry(() -> throttle.giveWay(SPEC, OLD_CODE, MANY));
     assertThat(now).isZero();
   }
 
@@ -72,7 +80,7 @@ class ThrottleTest {
   void endlessLoadsLeaveAQuarterOfTheTime() {
     open(1);
     for (int block = 0; block < 10_000; block++) {
-      throttle.giveWay(SPEC, OLD_CODE);
+      throttle.giveWay(SPEC, OLD_CODE, MANY);
       now = now.plusMillis(10);
     }
     assertThat(now.toSeconds()).isBetween(400L, 450L);

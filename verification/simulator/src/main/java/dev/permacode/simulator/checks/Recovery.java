@@ -7,6 +7,7 @@ import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Request;
 import dev.permacode.core.protocol.StagingId;
+import dev.permacode.server.catalog.LostHistory;
 import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Ledger;
@@ -46,12 +47,21 @@ public final class Recovery extends Check {
       boolean alarming =
           switch (failure.kind()) {
             case INTERNAL, TOO_NEW, TOO_OLD -> true;
-            case HALTED -> !cluster.truth.explains(to, failure.message());
+            case HALTED ->
+                !cluster.truth.explains(to, failure.message()) && !tellsOfARestore(failure);
             case INVALID -> request instanceof NodeRequest;
             default -> false;
           };
       require(!alarming, () -> from.name() + " answered " + failure);
     }
+  }
+
+  /** Only one that is still unfinished, so a node that answers from stale knowledge is caught. */
+  private boolean tellsOfARestore(Reply.Failure refusal) {
+    return cluster.truth.catalog().topology().layouts().stream()
+        .map(Layout::spec)
+        .filter(spec -> cluster.truth.catalog().isRestoring(spec.id()))
+        .anyMatch(spec -> refusal.message().equals(LostHistory.unfinishedRestore(spec.name())));
   }
 
   /** Runs the world until nothing is named as unfinished. */

@@ -65,6 +65,10 @@ final class CheckLog {
     return whole < oldest || checked.values().stream().anyMatch(at -> at < oldest);
   }
 
+  synchronized boolean isAPeriodBehind() {
+    return whole < oldestGood() - period.toMillis();
+  }
+
   synchronized boolean isDue(String name) {
     return oldestGood() > checked.getOrDefault(name, whole);
   }

@@ -64,6 +64,10 @@ final class Scrub {
     }
   }
 
+  boolean isAPeriodBehind() {
+    return log.isAPeriodBehind();
+  }
+
   /** Cheap enough for every second: checks the files that have vanished or changed their size. */
   void watch() {
     replicas.measureRoom();

@@ -81,6 +81,7 @@ The nodes took 27 to 39 of the standard hour's core-seconds, where five times Du
 | 97747a31 | 6 | 34.7; 28 to 38 | 1.94; 2.21 | 0.96 | 19.5; 313 |
 | f7bcad67 | 8 | 21.6; 18 to 26 | 1.65; 1.90 | 0.77 | 25.2; 375 |
 | f7bcad67 | 8 | 22.2; 19 to 30 | 1.75; 2.23 | 0.81 | 32.8; 189 |
+| 9947576a, in a later run | 8 | 21.1; 19 to 36 | 1.75; 2.90 | 0.82 | 29.6; 266 |
 
 The worst hour is each run's first. Those with merges took at most 1.08 and 1.15 times the median. The first load was no faster, and its spread is not explained: its slowest run
 used the least processor time, and waited 25 s for staging. Three copies take that disk about 6 s, and none is written before the last wave.

@@ -3,8 +3,22 @@
 **Problem.** Two thirds of the standard hour's processor time were the writer's. A throw-away prototype did that work in 90 ns a row, off the
 heap and with no bounds checks, waves or spilling. The product must keep all of those, and Java 17 for its library.
 
-**Where it stands.** The aim of five times DuckDB's speed is **missed**: at 2f2ae428 it was [2.8 times](../docs/performance.md#the-hour), and 1.9 times the last release's. On a quiet machine with 32 hyperthreads of Zen 3, which has
-only AVX2, three earlier runs of four checked hours had medians of 1.99, 1.86 and 1.92 s, and a worst hour of 2.14. DuckDB was not run beside them.
+**Where it stands.** The aim of five times DuckDB's speed is **missed**: at 9947576a it is [3.1 times](../docs/performance.md#the-hour), in one run of eight hours. DuckDB's own took 4.4 to 7.4 s, and against its usual 4.8
+it would be 2.7.
+
+| Miss | Cause |
+|---|---|
+| The hour | 20 core-seconds in the writer and 21 on the nodes, where five times allows 26 in all. The writer's prototype alone takes 14 on this processor |
+| `--local` | 50 core-seconds in a cold writer |
+| A tenth | 0.2 of its 0.47 s are the front, preparing, the commit and flushes |
+| The first load | The writer is done after 8.7 s, where it took 15 at 97747a31 under a profiler. The commit then waited 20.6 s for staging. The nodes wrote 18.8 GB, which is 11 s at `dd`'s rate |
+| Small files | Each output is created and renamed in turn, where DuckDB writes 32. Preparing and writing are 0.5 of 0.94 s |
+| `export` of UUIDs | It flushes about 4.6 GB, at the disk's rate, and DuckDB flushes nothing. Its 300 ns a string, twice those of Zen 5, are not explained |
+
+**Not measured against DuckDB,** for lack of time: the mixed hour, URLs, 20,000 files, DuckDB's text plan for the other inputs, and this commit in turns with 0.4.0. At 97747a31 the mixed hour took 1.9 to 2.0 s
+against 100 million strings, unchecked. The only second size was `inputs --scale 0.025 --files 8` on four busy cores: 0.7 times DuckDB's speed for small files, and 1.2 to 2.2 for the rest.
+
+Earlier, on 32 hyperthreads of Zen 3:
 
 | Same kind of machine, not in turns | Hour, s | Writer, core-s | Read, s | Join | Codes | Write |
 |---|---|---|---|---|---|---|
@@ -12,7 +26,7 @@ only AVX2, three earlier runs of four checked hours had medians of 1.99, 1.86 an
 | 97f2b53a: lanes | 2.73-2.93 | 27-28 | 0.65 | 1.38 | 0.14 | 0.26 |
 | e0f2606c: AVX2, smaller pages of codes | 1.86-1.99 | 20-24 | 0.44 | 0.90 | 0.12 | 0.18 |
 
-The nodes' engine was replaced meanwhile, so the hour and the join are not the writer's doing alone. The nodes now cost more than it does.
+The nodes' engine was replaced meanwhile, so the hour and the join are not the writer's doing alone.
 
 ## Stages
 

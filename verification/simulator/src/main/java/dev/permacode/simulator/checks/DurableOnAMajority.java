@@ -44,9 +44,9 @@ final class DurableOnAMajority extends Check {
     if (ledger.latestKept() == 0) {
       return;
     }
-    Layout layout = layout();
     // A restored catalog never had the lost layout, and may have made another.
-    Layout sinceTheLoss = cluster.truth.layoutSinceTheLoss(ledger).orElse(layout);
+    Layout layout = cluster.truth.layoutSinceTheLoss(ledger).orElse(layout());
+    Topology topology = cluster.truth.catalog().topology();
     List<Autopsy> disks =
         cluster.hosts().stream()
             .map(Host::drive)
@@ -54,10 +54,14 @@ final class DurableOnAMajority extends Check {
             .toList();
     for (int each = 0; each < layout.spec().shards(); each++) {
       int shard = each;
-      long machines = machinesThatHold(disks, layout, shard);
+      long machines =
+          Arrays.stream(layout.holdersOf(shard))
+              .filter(holder -> cluster.harmed.contains(holder) || holds(disks, holder, shard))
+              .mapToObj(holder -> topology.member(holder).address())
+              .distinct()
+              .count();
       require(
-          machines >= cluster.settings.majority()
-              || machinesThatHold(disks, sinceTheLoss, shard) >= cluster.settings.majority(),
+          machines >= cluster.settings.majority(),
           () ->
               "version %d of shard %d is durable on %d of the holders %s"
                   .formatted(
@@ -66,15 +70,6 @@ final class DurableOnAMajority extends Check {
                       machines,
                       Arrays.toString(layout.holdersOf(shard))));
     }
-  }
-
-  private long machinesThatHold(List<Autopsy> disks, Layout layout, int shard) {
-    Topology topology = cluster.truth.catalog().topology();
-    return Arrays.stream(layout.holdersOf(shard))
-        .filter(holder -> cluster.harmed.contains(holder) || holds(disks, holder, shard))
-        .mapToObj(holder -> topology.member(holder).address())
-        .distinct()
-        .count();
   }
 
   private static boolean holds(List<Autopsy> disks, int member, int shard) {

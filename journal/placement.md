@@ -55,7 +55,7 @@ no node over twice its share.
 - Each node receives at most 16 replicas at once, and at most 48 of its shards are being copied.
 - While a load was open, both ends of a copy rested three times as long as they worked. `Throttle` now [saves its rest up](catching-up.md#standing-still-for-loads).
 - A change of holders makes a staging load start its pass again, and the mover made one every half second. It now waits for the loads
-  that are staging, for 10 s at first and twice as long after each interruption (`Lull`). This is from reading the code: no run was
+  that are staging, for 10 s at first and twice as long after each interruption (`GapBetweenLoads`). This is from reading the code: no run was
   long enough to starve a load.
 
 One of 4 nodes was drained, with 30 to 50 million UUIDs, on a shared machine with other work running. The large loads' counts of new

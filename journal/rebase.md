@@ -115,7 +115,7 @@ message named the two right ones. No replica has been seen to be wrong: it takes
 The odd replica needs no help to get the right segment, since it adopts none that differs from the catalog's digest and then repairs the gap.
 But that leaves the cause in place, and an index that misses a rival's string would also give a known string a second code. So it *doubts*
 the shard: it rereads the chain as `verify` does, and forgets the drops that it had worked out. It learns of the doubt from its own failed
-adoption, since a round ends at the majority and may never hear it. With one against one the leader tells both (`Doubt`). Sending them
+adoption, since a round ends at the majority and may never hear it. With one against one the leader tells both (`Recheck`). Sending them
 `Verify` was the first idea, but a stuck load would queue another every turn. Having them discard the staged slab would break R8: an
 earlier round's commit may still be on its way.
 

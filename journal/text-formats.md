@@ -155,7 +155,7 @@ a UUID that is in the dictionary already, and a campaign (in `.txt`, the UUID al
 | `.jsonl.gz` | 4.2-4.9 |
 | `.jsonl.gz`, as 32 files | 1.4-1.5 |
 
-## The exact conditions of each doubt
+## The exact conditions of each suspicion
 
 | The file has | Settled by |
 |---|---|

@@ -8,6 +8,6 @@
 
 **Fix.** A voter that has doubts votes for no earlier release.
 
-**Test.** `DoubtTest`.
+**Test.** `LossWarningTest`.
 
 **Cost.** If that voter has the best log, there is no leader until it is upgraded. `status` says so.

@@ -8,6 +8,6 @@
 
 **Fix.** A relay shares no request that is over 2 s old. A node takes the topology afresh whenever a pulse has a lower revision than the node had at the pulse before.
 
-**Test.** `SharedTest`, and `MembershipTest.aPlacementThatStaysAheadOfTheLeadersIsDoubted`.
+**Test.** `SharedTest`, and `MembershipTest.aPlacementThatStaysAheadOfTheLeadersMayBeLost`.
 
 **Cost.** One request to the leader after a pulse that is very late.

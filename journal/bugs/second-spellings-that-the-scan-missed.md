@@ -14,7 +14,7 @@ release's scan, and took a load for scanned if one of its parts was.
 lacks this release's scan, and its rerun scans them. A load counts as scanned only if all of its parts were. A third-release writer's own rows can be judged only by
 what its scan tells.
 
-**Test.** `RulingTest`: `oneRowInASecondSpellingIsRefusedWhicheverCameFirst`, `sixteenBytesAreDoubtedWhereIdsAreHeldAsIntegers` and
+**Test.** `RulingTest`: `oneRowInASecondSpellingIsRefusedWhicheverCameFirst`, `sixteenBytesAreSuspectWhereIdsAreHeldAsIntegers` and
 `aLoadIsOfThisReleaseOnlyIfAllOfItsValuesHadItsScan`. `ConditionsTest`.
 
 **Cost.** A column that mixes integers and raw UUIDs is asked about once, whichever comes first.

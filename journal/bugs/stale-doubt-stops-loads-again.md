@@ -8,6 +8,6 @@
 
 **Fix.** It tells them only to a candidate that has no entry from after its gate opened.
 
-**Test.** `StrangersTest.aCopyThatWasCutOffRaisesNoDoubtThatHasBeenRaised`.
+**Test.** `StrangersTest.aCopyThatWasCutOffRepeatsNoLossWarning`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix:** The first integer is refused in a dictionary with no kind that holds ids of 16 raw bytes, and no variety of names. That holds for every format, since
 the numbers may come as text too.
 
-**Test:** `RulingTest.integersAreDoubtedWhereIdsAreHeldAsSixteenBytes`.
+**Test:** `RulingTest.integersAreSuspectWhereIdsAreHeldAsSixteenBytes`.
 
 **Cost:** A column that mixes raw UUIDs and integers is asked about once. A dictionary made `--as bytes` is not guarded.

@@ -1,4 +1,4 @@
-"""Reads what a job found. Whatever is in doubt counts as a failure."""
+"""Reads what a job found. Whatever is unclear counts as a failure."""
 
 import re
 from collections import defaultdict

@@ -48,7 +48,7 @@ final class CodeColumnsTest extends Workbench {
   }
 
   @Test
-  void aColumnThatIsOnlyNamedAsCodesAreIsDoubted() throws Exception {
+  void aColumnThatIsOnlyNamedAsCodesAreIsSuspect() throws Exception {
     write("shops.csv", "page,zip_code\n/home,1\n");
     run("encode", "shops.csv", "--column", "page", "--out", "shops").succeeded();
     decode(pages, "shops", "zip_code").failed(1, "not known to hold", "page_code", "--as-is");

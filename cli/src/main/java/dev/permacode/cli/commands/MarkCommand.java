@@ -42,7 +42,7 @@ final class MarkCommand extends FileCommand {
 
   @Override
   void run(Permacode permacode) throws IOException, InterruptedException {
-    // Each value has its code beside it, which settles any doubt about it.
+    // Each value has its code beside it, which shows how it was read.
     values.exact = true;
     MarkTask.Result result =
         runTask(

@@ -17,7 +17,7 @@ final class RuleOptions {
       names = "--as",
       paramLabel = "uuid|integer|bytes",
       description =
-          "Read every spelling of an id as one value; or take exact bytes, and doubt none.")
+          "Read every spelling of an id as one value; or take exact bytes, and suspect none.")
   @Nullable ValueKind kind;
 
   @Option(names = "--null", paramLabel = "TEXT", description = "This value is a null. Repeatable.")

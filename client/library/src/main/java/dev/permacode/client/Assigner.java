@@ -158,7 +158,7 @@ public final class Assigner {
     List<Call> joined = calls;
     LoadOptions options = new LoadOptions(dictionary.randomLoadId(), 0, 1, true, 0, reading);
     try (Load load = dictionary.begin(options)) {
-      joined = calls.size() == 1 ? calls : withoutTheDoubtful(calls, load.base());
+      joined = calls.size() == 1 ? calls : withoutTheSuspect(calls, load.base());
       if (!joined.isEmpty()) {
         commit(load, joined);
       }
@@ -189,7 +189,7 @@ public final class Assigner {
     return failure;
   }
 
-  private List<Call> withoutTheDoubtful(List<Call> calls, Snapshot base) {
+  private List<Call> withoutTheSuspect(List<Call> calls, Snapshot base) {
     Map<Boolean, List<Call>> admitted =
         calls.stream().collect(Collectors.partitioningBy(call -> base.surelyAdmits(call.cells)));
     ownLoads.add(admitted.getOrDefault(false, List.of()));

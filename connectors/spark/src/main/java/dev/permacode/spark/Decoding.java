@@ -31,15 +31,15 @@ record Decoding(Target target, Mark mark, String column, boolean assumeSame) imp
   @Override
   public void inspect(Provenance cells) {
     Evidence evidence = Evidence.of(cells);
-    if (assumeSame && !evidence.doubts().isEmpty()) {
+    if (assumeSame && !evidence.caveats().isEmpty()) {
       evidence.addShown(cells);
     }
     evidence.checkMixesWith(mark, target.name());
-    if (!assumeSame && !evidence.doubts().isEmpty()) {
+    if (!assumeSame && !evidence.caveats().isEmpty()) {
       throw PermacodeException.invalid(
           ("The codes in column '%1$s' are not verified, since %2$s. If you know that they are"
                   + " those of '%3$s', decode snapshot.vouch(frame, \"%1$s\") instead.")
-              .formatted(column, evidence.doubts().get(0), target.name()));
+              .formatted(column, evidence.caveats().get(0), target.name()));
     }
   }
 

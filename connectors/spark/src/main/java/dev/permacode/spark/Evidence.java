@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What is known of whose codes a column holds. They are <i>verified</i> if there is no doubt.
+ * What is known of whose codes a column holds. They are <i>verified</i> if there is no caveat.
  *
  * @param marks each with what has it. Codes of these are among the cells, or may be.
- * @param doubts why other codes may be among them too. Each can follow "since".
+ * @param caveats why other codes may be among them too. Each can follow "since".
  */
-record Evidence(Map<Mark, String> marks, List<String> doubts) implements Serializable {
+record Evidence(Map<Mark, String> marks, List<String> caveats) implements Serializable {
   Evidence() {
     this(new LinkedHashMap<>(), new ArrayList<>());
   }
@@ -26,7 +26,7 @@ record Evidence(Map<Mark, String> marks, List<String> doubts) implements Seriali
     cells.lookups().stream()
         .flatMap(Marks::in)
         .forEach(mark -> all.marks.put(mark, "a lookup at version " + mark.version()));
-    cells.breaks().forEach(node -> all.doubts.add("they come through " + node));
+    cells.breaks().forEach(node -> all.caveats.add("they come through " + node));
     return all;
   }
 
@@ -37,20 +37,20 @@ record Evidence(Map<Mark, String> marks, List<String> doubts) implements Seriali
     return all;
   }
 
-  /** One doubt is enough, of what may be a million files. */
+  /** One caveat is enough, of what may be a million files. */
   void add(Evidence other) {
     other.marks.forEach(marks::putIfAbsent);
-    if (doubts.isEmpty()) {
-      doubts.addAll(other.doubts);
+    if (caveats.isEmpty()) {
+      caveats.addAll(other.caveats);
     }
   }
 
-  /** Refuses codes that are known not to be a version's. Marks too far apart become a doubt. */
+  /** Refuses codes that are known not to be a version's. Marks too far apart become a caveat. */
   void checkMixesWith(Mark version, String dictionary) {
     Map<Mark, String> all = new LinkedHashMap<>(marks);
     all.put(version, "version %d of '%s'".formatted(version.version(), dictionary));
     try {
-      Mark.mergeAll(all, gap -> doubts.add("their marks are too far apart to compare"));
+      Mark.mergeAll(all, gap -> caveats.add("their marks are too far apart to compare"));
     } catch (PermacodeException doNotMix) {
       throw PermacodeException.invalid(
           doNotMix.getMessage()

@@ -65,12 +65,12 @@ record Footers(SerializableConfiguration hadoop, String column, boolean wereRead
         file -> {
           Evidence own = new Evidence();
           try {
-            doubtOf(file, logs, own.marks()).ifPresent(own.doubts()::add);
+            caveatOf(file, logs, own.marks()).ifPresent(own.caveats()::add);
           } catch (PermacodeException damagedMark) {
             throw PermacodeException.invalid(file.path() + ": " + damagedMark.getMessage());
           } catch (IOException | RuntimeException unreadable) {
             // The scan may still get rows from it: out of a cache, or once the fault has passed.
-            own.doubts().add("%s can't be read (%s)".formatted(file.path(), unreadable));
+            own.caveats().add("%s can't be read (%s)".formatted(file.path(), unreadable));
           }
           all.add(own);
         });
@@ -78,7 +78,7 @@ record Footers(SerializableConfiguration hadoop, String column, boolean wereRead
   }
 
   /** Nothing, if the file's marks vouch for all of its codes. It adds them to {@code found}. */
-  private Optional<String> doubtOf(Listed listed, TableLogs logs, Map<Mark, String> found)
+  private Optional<String> caveatOf(Listed listed, TableLogs logs, Map<Mark, String> found)
       throws IOException {
     Path file = new Path(listed.path());
     FileStatus status = file.getFileSystem(hadoop.value()).getFileStatus(file);

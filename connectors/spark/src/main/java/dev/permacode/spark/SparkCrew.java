@@ -29,7 +29,7 @@ import org.apache.spark.api.java.JavaRDD;
  * which pools may be committed. The partitions of a pool that is lost or spoilt are read again.
  */
 final class SparkCrew {
-  private interface Errand extends Serializable {
+  private interface Visit extends Serializable {
     Deliveries run(String place);
   }
 
@@ -99,8 +99,8 @@ final class SparkCrew {
                     Share::place, groupingBy(Share::pool, mapping(Share::attempt, toSet()))));
     Set<String> lost = asked.stream().map(Share::pool).collect(toSet());
     Duties tasks = duties;
-    Errand errand = place -> tasks.deliver(poolsOfPlace.getOrDefault(place, Map.of()), ticket);
-    for (Deliveries deliveries : visit(poolsOfPlace.keySet(), errand)) {
+    Visit visit = place -> tasks.deliver(poolsOfPlace.getOrDefault(place, Map.of()), ticket);
+    for (Deliveries deliveries : visit(poolsOfPlace.keySet(), visit)) {
       for (Duties.Failure failure : deliveries.failures()) {
         throw new PermacodeException(failure.kind(), failure.message());
       }
@@ -122,10 +122,10 @@ final class SparkCrew {
   }
 
   /** Runs one task for each place. If Spark runs it elsewhere, it finds none of its pools. */
-  private List<Deliveries> visit(Set<String> places, Errand errand) {
+  private List<Deliveries> visit(Set<String> places, Visit visit) {
     List<String> stops = List.copyOf(places);
     int[] all = IntStream.range(0, stops.size()).toArray();
-    JavaRDD<Deliveries> tasks = passes.context().parallelize(stops, stops.size()).map(errand::run);
+    JavaRDD<Deliveries> tasks = passes.context().parallelize(stops, stops.size()).map(visit::run);
     return passes.run(() -> Jobs.collect(PlacedRdd.of(tasks, stops), all));
   }
 

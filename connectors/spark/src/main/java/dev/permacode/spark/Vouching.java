@@ -6,7 +6,7 @@ import dev.permacode.spark.plan.Provenance;
 
 /** The same codes, with the mark of the version that the user says they are of. */
 record Vouching(Target target, Mark mark) implements MarkedCodes {
-  /** The user's word settles doubts, but not what the marks disprove. */
+  /** The user's word settles caveats, but not what the marks disprove. */
   @Override
   public void inspect(Provenance column) {
     Evidence.of(column).checkMixesWith(mark, target.name());

@@ -51,25 +51,25 @@ final class WrittenMarks implements WrittenColumns.Correction {
       return column.metadata();
     }
     Evidence evidence = Evidence.of(cells);
-    if (!evidence.doubts().isEmpty() || evidence.marks().isEmpty()) {
+    if (!evidence.caveats().isEmpty() || evidence.marks().isEmpty()) {
       evidence.addShown(cells);
     }
     if (evidence.marks().isEmpty()) {
       return column.metadata();
     }
-    List<String> doubts = new ArrayList<>(evidence.doubts());
+    List<String> caveats = new ArrayList<>(evidence.caveats());
     if (Target.assumesSame(SparkSession.active())) {
-      doubts.clear();
+      caveats.clear();
     }
-    Optional<Mark> merged = merged(evidence.marks(), doubts);
-    if (doubts.isEmpty()) {
+    Optional<Mark> merged = merged(evidence.marks(), caveats);
+    if (caveats.isEmpty()) {
       return Marks.replacedIn(column.metadata(), merged.orElseThrow());
     }
     LoggerFactory.getLogger(WrittenMarks.class)
         .warn(
             "Readers will refuse the codes in column '{}', since {}. If you know whose they are, write snapshot.vouch(frame, column).",
             column.name(),
-            doubts.get(0));
+            caveats.get(0));
     String dictionary = evidence.marks().keySet().iterator().next().dictionary();
     return Marks.replacedIn(column.metadata(), Mark.ofNoCode(dictionary));
   }
@@ -85,7 +85,7 @@ final class WrittenMarks implements WrittenColumns.Correction {
   }
 
   /** Abridged marks that are too far apart to compare are joined by their dictionary's own. */
-  private static Optional<Mark> merged(Map<Mark, String> marks, List<String> doubts) {
+  private static Optional<Mark> merged(Map<Mark, String> marks, List<String> caveats) {
     List<String> gaps = new ArrayList<>();
     try {
       Mark latest = Mark.mergeAll(marks, gaps::add);
@@ -94,11 +94,11 @@ final class WrittenMarks implements WrittenColumns.Correction {
               .map(Supplier::get)
               .filter(whole -> marks.keySet().stream().allMatch(whole::mixesWith))
               .isEmpty()) {
-        doubts.add("their marks are too far apart to compare");
+        caveats.add("their marks are too far apart to compare");
       }
       return Optional.of(latest);
     } catch (PermacodeException doNotMix) {
-      doubts.add(0, "they are of several dictionaries or histories");
+      caveats.add(0, "they are of several dictionaries or histories");
       return Optional.empty();
     }
   }

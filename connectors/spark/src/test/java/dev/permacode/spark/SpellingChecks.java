@@ -154,7 +154,7 @@ class SpellingChecks extends Checks {
   }
 
   @Test
-  void exactAndARerunRaiseNoDoubt() {
+  void exactAndARerunRaiseNoSuspicion() {
     Dataset<Row> withMarkers = ids("if(id % 9 = 0, 'NULL', " + UUID + ")");
     assertRefused(users(), withMarkers, "--null 'NULL'");
 

@@ -55,7 +55,7 @@ public final class Canonizer {
   }
 
   /**
-   * Like {@link #values(Strings, IntConsumer)}, for a dictionary that may settle a doubt.
+   * Like {@link #values(Strings, IntConsumer)}, for a dictionary that may settle a suspicion.
    *
    * @param notHeld of cells that may be raw UUIDs or text, gives those whose UUID has no code
    */
@@ -66,8 +66,8 @@ public final class Canonizer {
     }
     Strings values = new Strings(cells.count(), cells.totalBytes());
     values.addAll(cells, 0, row);
-    Set<String> doubted = kind == ValueKind.UUID ? RawCells.doubtedIn(cells) : Set.of();
-    Set<String> texts = doubted.isEmpty() ? doubted : notHeld.apply(doubted);
+    Set<String> suspects = kind == ValueKind.UUID ? RawCells.suspectsIn(cells) : Set.of();
+    Set<String> texts = suspects.isEmpty() ? suspects : notHeld.apply(suspects);
     while (row < cells.count()) {
       byte[] text = canonical(cells, row, texts);
       if (text == null && !isNull(cells.bytes(), cells.start(row), cells.length(row))) {

@@ -22,7 +22,7 @@ final class RawCells {
   private RawCells() {}
 
   /** The cells of 16 bytes that nothing in this batch shows to be UUIDs. */
-  static Set<String> doubtedIn(Strings cells) {
+  static Set<String> suspectsIn(Strings cells) {
     byte[] bytes = cells.bytes();
     boolean anySure = false;
     boolean anyInText = false;
@@ -40,7 +40,7 @@ final class RawCells {
     boolean mayBeRaw = anySure || !anyInText;
     // Only among ids with no version, such as digests, is one now and then text by chance.
     boolean amongDigests = 2 * withVersion < binary || binary - withVersion >= SOME_DIGESTS;
-    Set<String> doubted = new LinkedHashSet<>();
+    Set<String> suspects = new LinkedHashSet<>();
     for (int row = 0; row < cells.count(); row++) {
       int start = cells.start(row);
       if (cells.length(row) != Uuids.BYTES
@@ -49,10 +49,10 @@ final class RawCells {
       }
       String cell = Cells.of(cells, row);
       if (!mayBeRaw || !amongDigests || WORDS.matcher(cell).matches()) {
-        doubted.add(cell);
+        suspects.add(cell);
       }
     }
-    return doubted;
+    return suspects;
   }
 
   private static boolean isSure(byte[] bytes, int start) {

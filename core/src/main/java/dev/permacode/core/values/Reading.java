@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * What one run adds to its dictionary's {@link Rule}.
  *
- * @param exact raise no doubt. The rule applies all the same.
+ * @param exact raise no suspicion. The rule applies all the same.
  * @param nulls more texts that stand for a null
  * @param kind what to read the cells as, if the dictionary holds bytes
  */

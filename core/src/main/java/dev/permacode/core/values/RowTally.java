@@ -41,7 +41,7 @@ public record RowTally(
   /** At least so many rows have this invalid cell. */
   public record Invalid(@Tag(1) Example example, @Tag(2) long rows) {}
 
-  /** The first value with a spelling. One that is excused is recorded, but raises no doubt. */
+  /** The first value with a spelling. One that is excused is recorded, but raises no suspicion. */
   public record Sighting(
       @Tag(1) Spelling spelling, @Tag(2) boolean excused, @Tag(3) Example example) {
     private Sighting mergedWith(List<Spelling> censuses) {

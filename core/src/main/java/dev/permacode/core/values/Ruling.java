@@ -25,7 +25,7 @@ public final class Ruling {
   private final Spellings all;
 
   /** The first value of each spelling that is new, and not excused. */
-  private final List<Sighting> doubted;
+  private final List<Sighting> suspects;
 
   private final long added;
 
@@ -42,7 +42,7 @@ public final class Ruling {
     this.tally = tally;
     Spellings both = held.plus(tally.spellings());
     this.all = tally.isScanned() ? both.withoutRare(held.scanned() + added) : both;
-    this.doubted =
+    this.suspects =
         tally.sightings().stream()
             .filter(each -> !each.excused() && isOpen(rule, each.spelling()))
             .filter(each -> !held.all().contains(each.spelling()))
@@ -86,7 +86,7 @@ public final class Ruling {
 
   /** Whether the rows bring a spelling that strings which are yet to be scanned could rival. */
   public boolean needsEveryScan() {
-    return doubted.stream().anyMatch(each -> each.spelling().aspect() != Spelling.Aspect.NONE);
+    return suspects.stream().anyMatch(each -> each.spelling().aspect() != Spelling.Aspect.NONE);
   }
 
   private Optional<String> tooManyNew() {
@@ -135,7 +135,7 @@ public final class Ruling {
 
   private Optional<String> nullMarkers() {
     List<Example> markers =
-        doubted(Style.NULL_MARKER)
+        suspects(Style.NULL_MARKER)
             .filter(each -> !all.isChance(each.spelling()))
             .map(Sighting::example)
             .toList();
@@ -148,7 +148,7 @@ public final class Ruling {
   }
 
   private Optional<String> rounded() {
-    return doubted(Style.ROUNDED)
+    return suspects(Style.ROUNDED)
         .findFirst()
         .flatMap(
             found ->
@@ -163,7 +163,7 @@ public final class Ruling {
    * Parquet's integers of 128 bits were once read as their bytes, as other programs may send them.
    */
   private Optional<String> rawIntegers() {
-    return doubted(Style.WHOLE)
+    return suspects(Style.WHOLE)
         .findFirst()
         .filter(found -> held.mayBeRawIntegers())
         .flatMap(
@@ -177,7 +177,7 @@ public final class Ruling {
   }
 
   private Optional<String> rawAfterDigits() {
-    return doubted(Style.RAW)
+    return suspects(Style.RAW)
         .filter(each -> each.spelling().family() == Spelling.Family.UUID)
         .findFirst()
         .filter(found -> held.mayBeWideIntegers())
@@ -192,7 +192,7 @@ public final class Ruling {
 
   /** No {@link Form} writes any notation but Java's, so a kind could not be given afterwards. */
   private Optional<String> scientific() {
-    return doubted(Style.EXPONENT)
+    return suspects(Style.EXPONENT)
         .filter(each -> each.spelling().isDetail() && !each.spelling().text().equals("E"))
         .findFirst()
         .filter(found -> !held.has(each -> each.style() == Style.EXPONENT))
@@ -213,7 +213,7 @@ public final class Ruling {
   }
 
   private Optional<String> twin() {
-    return doubted.stream()
+    return suspects.stream()
         .filter(each -> each.spelling().equals(ByteOrder.TWIN))
         .findFirst()
         .flatMap(
@@ -235,7 +235,7 @@ public final class Ruling {
     if (!one.isShownBy(all) || !other.isShownBy(others) || ByteOrder.NEITHER.isShownBy(all)) {
       return Optional.empty();
     }
-    return doubted.stream()
+    return suspects.stream()
         .filter(each -> one.everyLevel().contains(each.spelling()))
         .findFirst()
         .flatMap(
@@ -251,14 +251,14 @@ public final class Ruling {
 
   /** From the last, since a load's first rows are more likely to be the right ones. */
   private Optional<String> rivalsIn(Spellings others) {
-    for (int i = doubted.size() - 1; i >= 0; i--) {
-      Spelling spelling = doubted.get(i).spelling();
+    for (int i = suspects.size() - 1; i >= 0; i--) {
+      Spelling spelling = suspects.get(i).spelling();
       Optional<Spelling> rival = all.rivalOf(spelling, others);
       if (rival.isPresent()) {
         return say(
             "%s is %s, and one id could get two codes. %s. %s If each spelling is an id of its"
                 + " own, %s.",
-            theValue(doubted.get(i).example()),
+            theValue(suspects.get(i).example()),
             spelling,
             whoHas(rival.get()),
             all.all().contains(Spelling.UNREAD_PADDING)
@@ -272,8 +272,8 @@ public final class Ruling {
     return Optional.empty();
   }
 
-  private Stream<Sighting> doubted(Style style) {
-    return doubted.stream().filter(each -> each.spelling().style() == style);
+  private Stream<Sighting> suspects(Style style) {
+    return suspects.stream().filter(each -> each.spelling().style() == style);
   }
 
   private String whoHas(Spelling spelling) {

@@ -136,7 +136,7 @@ public record Spelling(
     @Tag(36)
     PERCENT_ENCODED(Aspect.CASE, "with percent-encoding"),
 
-    // These are a doubt by themselves.
+    // These are a suspicion by themselves.
     @Tag(23)
     NULL_MARKER,
     /** A float that may have lost digits. */

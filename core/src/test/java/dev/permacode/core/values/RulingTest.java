@@ -353,7 +353,7 @@ final class RulingTest {
   }
 
   @Test
-  void integersAreDoubtedWhereIdsAreHeldAsSixteenBytes() {
+  void integersAreSuspectWhereIdsAreHeldAsSixteenBytes() {
     hold(ids(0, 300, n -> digest(n, 8) + "\0".repeat(8)));
     assertThat(judge(List.of("4611686018427387904"))).contains("128 bits");
     hold(List.of("7"));
@@ -361,7 +361,7 @@ final class RulingTest {
   }
 
   @Test
-  void sixteenBytesAreDoubtedWhereIdsAreHeldAsIntegers() {
+  void sixteenBytesAreSuspectWhereIdsAreHeldAsIntegers() {
     List<String> raw = ids(0, 300, n -> digest(n, 8) + "\0".repeat(8));
     hold(List.of("4611686018427387904"));
     assertThat(judge(raw)).contains("128 bits");

@@ -57,8 +57,8 @@ final class Applier {
     return needsRestore() ? Position.NONE : applied;
   }
 
-  byte[] doubt() {
-    return machine.doubt();
+  byte[] lossWarning() {
+    return machine.lossWarning();
   }
 
   boolean mayBePutAside(Predicate<Position> rivalHolds) {

@@ -24,8 +24,10 @@ final class Elections {
   private final Applier applier;
   private final Consumer<Leadership> duties;
 
-  /** Whether any voter that answered the last poll has doubts: see {@link Voter#doubts}. */
-  private boolean heardOfDoubts;
+  /**
+   * Whether any voter that answered the last poll suspects a loss: see {@link Voter#suspectsLoss}.
+   */
+  private boolean anySuspectsLoss;
 
   Elections(Voter voter, Post post, Applier applier, Consumer<Leadership> duties) {
     this.voter = voter;
@@ -107,7 +109,7 @@ final class Elections {
                 voter,
                 post,
                 applier,
-                heardOfDoubts || voter.doubts() ? applier.doubt() : new byte[0]);
+                anySuspectsLoss || voter.suspectsLoss() ? applier.lossWarning() : new byte[0]);
         voter.lead(won);
         duties.accept(won);
       }
@@ -133,7 +135,7 @@ final class Elections {
     asked.values().forEach(sent -> sent.future().cancel(false));
     List<Reply.Ack> acks = asked.values().stream().flatMap(sent -> sent.ack().stream()).toList();
     acks.forEach(ack -> voter.observe(ack.term()));
-    heardOfDoubts = acks.stream().anyMatch(Reply.Ack::doubts);
+    anySuspectsLoss = acks.stream().anyMatch(Reply.Ack::suspectsLoss);
     return roster.isQuorum(agrees);
   }
 

@@ -37,7 +37,7 @@ public interface StateMachine {
    * A command that says that the log may lack some that were committed, as it comes from copies. It
    * is applied before any leader serves.
    */
-  byte[] doubt();
+  byte[] lossWarning();
 
   /** Whether it is stopped, and nobody has chosen it over a rival history. Any thread may ask. */
   default boolean mayBePutAside(Predicate<Position> rivalHolds) {

@@ -17,7 +17,7 @@ final class Counter implements StateMachine {
   }
 
   @Override
-  public byte[] doubt() {
+  public byte[] lossWarning() {
     return new byte[0];
   }
 

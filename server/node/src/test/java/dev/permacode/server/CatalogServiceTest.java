@@ -29,7 +29,7 @@ class CatalogServiceTest {
   private static final Address SELF = new Address("self", 1);
 
   /** A log whose voters can't prove their history. */
-  private static final class InDoubt implements Consensus {
+  private static final class AwaitingWordOnLoss implements Consensus {
     long outage;
     int lossesAccepted;
 
@@ -99,7 +99,7 @@ class CatalogServiceTest {
   @Test
   void aResumeFromAnEarlierOutageGivesNoHistoryUp(@TempDir Path root) {
     Scheduler scheduler = new SystemScheduler();
-    InDoubt log = new InDoubt();
+    AwaitingWordOnLoss log = new AwaitingWordOnLoss();
     try (CatalogService service =
         new CatalogService(
             NodeOptions.defaults(SELF, List.of(SELF)),

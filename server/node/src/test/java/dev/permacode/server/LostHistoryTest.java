@@ -198,7 +198,7 @@ class LostHistoryTest {
   }
 
   @Test
-  void theNewestCatalogsEndTheDoubtWithNothingLost() throws IOException {
+  void theNewestCatalogsEndTheStopWithNothingLost() throws IOException {
     whileStopped(ALL, node -> save(node, "old"));
     Loaded second = users().load(ids(100, 200));
     awaitWhole();

@@ -234,7 +234,7 @@ class RuleTest {
   }
 
   @Test
-  void aBlankIsDoubtedOnlyWhereItMayBeANull() {
+  void aBlankIsSuspectOnlyWhereItMayBeANull() {
     Dictionary users = create(Rule.DEFAULT);
     try (Load load = users.begin(LoadOptions.defaults())) {
       Origin text =

@@ -122,7 +122,7 @@ public final class Finder {
    * doesn't find (R4). They may come in any order, but segment order is the fastest.
    */
   public Found findNew(int shard, Chain chain, long size, OpenBlock strings, long[] hashes) {
-    // Taken first, so that it is closed if anything casts doubt on the search.
+    // Taken first, so that it is closed if the search proves wrong.
     RecentStrings recent = holdings.recent();
     List<Part> all = List.of(new Part(shard, chain, 0, hashes.length));
     long[] codes = find(all, size, strings, hashes, into -> recent.find(strings, hashes, into));

@@ -120,7 +120,7 @@ public interface Holdings extends AutoCloseable {
    */
   void noteErased(int[] shards, long[] positions);
 
-  /** Clears the cache of what searches have found, when there is reason to doubt them. */
+  /** Clears the cache of what searches have found, when there is reason to distrust them. */
   void forgetRecent();
 
   Erased erased();

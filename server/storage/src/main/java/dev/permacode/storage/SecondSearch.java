@@ -38,7 +38,7 @@ final class SecondSearch {
         chain
             .intactRanks()
             .orElseThrow(
-                () -> doubt("The list of slabs of shard %d of '%s' has changed in memory."));
+                () -> mismatch("The list of slabs of shard %d of '%s' has changed in memory."));
     if (!chain.isChecked()) {
       chain.between(0, size).forEach(link -> SlabCheck.require(spec, link));
     }
@@ -71,7 +71,7 @@ final class SecondSearch {
     List<Lookup.Probe> probes = new ArrayList<>();
     for (long reached = 0; reached < covered; ) {
       if (probes.size() == runs.size() || runs.get(probes.size()).firstRank() != reached) {
-        throw doubt("The index of shard %d of '%s' has a gap.");
+        throw mismatch("The index of shard %d of '%s' has a gap.");
       }
       Run run = runs.get(probes.size());
       run.requireIntact();
@@ -84,7 +84,7 @@ final class SecondSearch {
   private void requireMiss(Finder.Misses misses, int key, long code) {
     boolean found = code != Codes.NONE && code <= size;
     if (found) {
-      throw doubt("Two searches of shard %d of '%s' disagree.");
+      throw mismatch("Two searches of shard %d of '%s' disagree.");
     }
     // Both searches compared these bytes, which may have changed since they were hashed.
     KeyedHash hash = misses.hash();
@@ -94,9 +94,9 @@ final class SecondSearch {
     }
   }
 
-  private PermacodeException doubt(String form) {
+  private PermacodeException mismatch(String form) {
     holding.index.dropFrom(0);
-    holding.doubt();
+    holding.askForRecheck();
     String fault = form.formatted(holding.shard(), spec.name()) + " Test this machine's memory.";
     LOG.log(Level.WARNING, fault);
     return PermacodeException.damaged(fault);

@@ -34,7 +34,7 @@ public final class ShardHolding {
   /**
    * Set when a rebase here gave other content than on another replica, until that is looked into.
    */
-  private volatile boolean doubted;
+  private volatile boolean needsRecheck;
 
   /** The last step that this disk could not take. */
   private volatile @Nullable Step awaited;
@@ -99,20 +99,20 @@ public final class ShardHolding {
     return Optional.ofNullable(awaited).map(step -> step.staging().attempt());
   }
 
-  public void doubt() {
-    doubted = true;
+  public void askForRecheck() {
+    needsRecheck = true;
   }
 
-  public boolean isDoubted() {
-    return doubted;
+  public boolean needsRecheck() {
+    return needsRecheck;
   }
 
-  /** Ends a doubt: all that was worked out from the files and the catalog will be again. */
+  /** The recheck: all that was worked out from the files and the catalog will be again. */
   public synchronized void forgetRebases() {
     staged.replaceAll((_, segment) -> segment.afresh());
     slabs().forEach(Slab::forgetContents);
     cutAfter(chain.soundLinks());
-    doubted = false;
+    needsRecheck = false;
   }
 
   public synchronized Optional<StagedSegment> staged(StagingId id) {
@@ -236,7 +236,7 @@ public final class ShardHolding {
         link.ifPresent(this::add);
         return Optional.empty();
       } else if (link.isEmpty()) {
-        doubt();
+        askForRecheck();
       }
       return link;
     } catch (PermacodeException unreadable) {

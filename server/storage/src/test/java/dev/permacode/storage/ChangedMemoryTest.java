@@ -28,7 +28,7 @@ class ChangedMemoryTest {
   }
 
   private void assertHeals() {
-    assertThat(shard.isDoubted()).isTrue();
+    assertThat(shard.needsRecheck()).isTrue();
     shard.forgetRebases();
     assertThat(replica.repairFrom(replica)).isTrue();
     replica.assertAnswers(reference.head());

@@ -98,7 +98,7 @@ class DamageTest {
   }
 
   @Test
-  void aReplicaWhoseSegmentIsNotTheCommittedOneDoubtsItselfAndCopiesThat() {
+  void aReplicaWhoseSegmentIsNotTheCommittedOneRechecksItselfAndCopiesThat() {
     TestReplica sound = new TestReplica(reference, 1);
     TestReplica odd = new TestReplica(reference, 2);
     Reference.Load load = reference.begin(numbered(0, 300));
@@ -108,8 +108,8 @@ class DamageTest {
 
     assertThat(sound.follow()).isTrue();
     assertThat(odd.follow()).isFalse();
-    assertThat(sound.holdings.shards()).noneMatch(ShardHolding::isDoubted);
-    assertThat(odd.holdings.shards()).filteredOn(ShardHolding::isDoubted).hasSize(1);
+    assertThat(sound.holdings.shards()).noneMatch(ShardHolding::needsRecheck);
+    assertThat(odd.holdings.shards()).filteredOn(ShardHolding::needsRecheck).hasSize(1);
     assertThat(odd.repairFrom(odd, sound)).isTrue();
     odd.assertAnswers(reference.head());
   }

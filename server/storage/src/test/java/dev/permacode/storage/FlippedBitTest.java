@@ -171,7 +171,7 @@ class FlippedBitTest {
     candidates.add(Reference.value(500));
     assertThatThrownBy(() -> replica.confirmMisses(0, candidates))
         .hasMessageContaining("Two searches");
-    assertThat(replica.holdings.shard(0).isDoubted()).isTrue();
+    assertThat(replica.holdings.shard(0).needsRecheck()).isTrue();
   }
 
   @Test
@@ -245,7 +245,7 @@ class FlippedBitTest {
     replica.assertAnswers(reference.head());
 
     assertThat(server.follow()).isFalse();
-    assertThat(server.holdings.shard(0).isDoubted()).isTrue();
+    assertThat(server.holdings.shard(0).needsRecheck()).isTrue();
     server.holdings.shard(0).forgetRebases();
     assertThat(server.repairFrom(replica)).isTrue();
     server.assertAnswers(reference.head());

@@ -116,7 +116,7 @@ final class Simulation {
   }
 
   private void storm() {
-    nemesis.lull();
+    nemesis.letTimePass();
     Duration span = chance.millis(20, 4_000);
     workloads.forEach(each -> each.start(span));
     // The drills, which follow only for a lone dictionary, know nothing of gaps or erasures.

@@ -129,8 +129,8 @@ public final class Sorted {
     return !frames.isEmpty();
   }
 
-  private Router.Errand<Piece> offer(List<Piece> some, long attempt) {
-    return new Router.Errand<>(
+  private Router.Shipment<Piece> offer(List<Piece> some, long attempt) {
+    return new Router.Shipment<>(
         new NodeRequest.Offer(
             workspace.shardMap.spec.id(),
             attempt,

@@ -96,16 +96,16 @@ final class Lane {
     }
     geometry.hash().ofRange(batch, from, to, hashes, 0);
     boolean hasLongKeys = packer.packSlots(batch, from, to, hashes, geometry.shards(), keys, words);
-    int doubted = 0;
+    int guessed = 0;
     freshCount = 0;
     for (int row = from, end; row < to; row = end + 1) {
       end = Math.min(to, batch.nextNull(row));
-      doubted = guessRepeats(row - from, end - from, doubted);
+      guessed = guessRepeats(row - from, end - from, guessed);
       if (end < to) {
         slotOfRow[end - from] = NO_SLOT;
       }
     }
-    confirmRepeats(doubted);
+    confirmRepeats(guessed);
     assignSlots();
     if (hasLongKeys) {
       keepLongKeys();

@@ -38,7 +38,7 @@ final class Ranker {
   private long bitsPerPlace;
 
   private long[] inHand = new long[0];
-  private final int[] doubted = new int[Strings.STRIDE];
+  private final int[] toCompare = new int[Strings.STRIDE];
 
   /** Pairs: the slot that has a rank, and another that wants it. */
   private long[] clashes = new long[2 * WORDS];
@@ -162,7 +162,7 @@ final class Ranker {
       owners[at] = head;
       owners[at + 1] = second;
       owners[at + 2] = third;
-      doubted[differing] = i;
+      toCompare[differing] = i;
       differing += (int) ((difference | -difference) >>> 63);
     }
     return differing;
@@ -172,24 +172,24 @@ final class Ranker {
   private void confirm(int differing, int before) {
     int longOnes = 0;
     for (int next = 0; next < differing; next++) {
-      int i = doubted[next];
+      int i = toCompare[next];
       int owner = WORDS * ranks[before + i];
       long head = inHand[WORDS * i];
       if (Slots.isLong(head) && head == kept[owner] && inHand[WORDS * i + 1] == kept[owner + 1]) {
-        doubted[longOnes++] = i;
+        toCompare[longOnes++] = i;
       } else {
         addClash(i, before);
       }
     }
     int endsDiffer = 0;
     for (int next = 0; next < longOnes; next++) {
-      int i = doubted[next];
+      int i = toCompare[next];
       endsDiffer |=
           Slots.ends(inHand, i, partitions.longKeys)
               ^ Slots.ends(kept, ranks[before + i], partitions.longKeys);
     }
     for (int next = 0; next < longOnes; next++) {
-      int i = doubted[next];
+      int i = toCompare[next];
       if (endsDiffer != 0 || !sameLongKey(i, ranks[before + i])) {
         addClash(i, before);
       }

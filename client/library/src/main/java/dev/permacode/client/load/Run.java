@@ -92,7 +92,7 @@ public final class Run {
         frame,
         pieces -> {
           long attempt = openAttempt.getAsLong();
-          return new Router.Errand<>(
+          return new Router.Shipment<>(
               new NodeRequest.Offer(
                   shardMap.spec.id(),
                   attempt,
@@ -169,7 +169,7 @@ public final class Run {
     router.deliver(
         frame,
         pieces ->
-            new Router.Errand<>(
+            new Router.Shipment<>(
                 new NodeRequest.Resolve(
                     shardMap.spec.id(),
                     attempt,

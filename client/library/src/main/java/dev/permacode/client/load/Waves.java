@@ -280,7 +280,7 @@ public final class Waves implements AutoCloseable {
     router.deliver(
         frame,
         pieces ->
-            new Router.Errand<>(
+            new Router.Shipment<>(
                 new NodeRequest.Encode(
                     shardMap.spec.id(), version, pieces.stream().map(Piece::strings).toList()),
                 (blocks, route) -> {

@@ -122,7 +122,7 @@ final class ImportedCodes {
           int[] places = Stretch.places(some);
           long[] asked = new long[places.length];
           Arrays.setAll(asked, i -> keys[places[i]]);
-          return new Router.Errand<>(
+          return new Router.Shipment<>(
               new NodeRequest.ReadLabels(
                   shardMap.spec.id(), version.head(), Stretch.shards(some), asked, byPosition),
               (blocks, route) -> {

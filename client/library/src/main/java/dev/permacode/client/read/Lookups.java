@@ -98,12 +98,12 @@ public final class Lookups {
     return strings;
   }
 
-  private Router.Errand<Stretch> encoding(
+  private Router.Shipment<Stretch> encoding(
       Head version, Keys keys, int[] distinct, int[] ranks, long[] found) {
     int[] chosen = new int[ranks.length];
     Arrays.setAll(chosen, i -> distinct[ranks[i]]);
     byte[] block = new Packer(keys, chosen, 0, chosen.length, Integer.MAX_VALUE).block();
-    return new Router.Errand<>(
+    return new Router.Shipment<>(
         new NodeRequest.Encode(shardMap.spec.id(), version, List.of(block)),
         (blocks, route) -> {
           long[] codes = PackedCodes.unpack(blocks.get(0), ranks.length);
@@ -289,13 +289,13 @@ public final class Lookups {
     return values;
   }
 
-  private Router.Errand<Stretch> decoding(
+  private Router.Shipment<Stretch> decoding(
       Head version, List<Stretch> stretches, long[] distinct, Strings found, int[] indexOfRank) {
     int[] ranks = Stretch.places(stretches);
     long[] codes = new long[ranks.length];
     Arrays.setAll(codes, i -> distinct[ranks[i]]);
     int[] shards = Stretch.shards(stretches);
-    return new Router.Errand<>(
+    return new Router.Shipment<>(
         new NodeRequest.Decode(shardMap.spec.id(), version, shards, codes),
         (blocks, route) -> {
           int first = found.count();

@@ -1,10 +1,10 @@
 package dev.permacode.client.routing;
 
-import dev.permacode.client.routing.Router.Errand;
-import dev.permacode.client.routing.Router.Errands;
 import dev.permacode.client.routing.Router.Parcel;
 import dev.permacode.client.routing.Router.Receiver;
 import dev.permacode.client.routing.Router.Route;
+import dev.permacode.client.routing.Router.Shipment;
+import dev.permacode.client.routing.Router.Shipments;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.PermacodeException.Kind;
 import dev.permacode.core.env.Deadline;
@@ -53,7 +53,7 @@ final class Delivery<P extends Parcel> {
   private final ShardMap shardMap;
   private final Scheduler scheduler;
   private final ServerChoice choice;
-  private final Errands<P> errands;
+  private final Shipments<P> shipments;
   private final Deadline deadline;
   private final Queue<Trip> open = new ArrayDeque<>();
   private final List<Retry<P>> retries = new ArrayList<>();
@@ -73,15 +73,15 @@ final class Delivery<P extends Parcel> {
     List<Trip> secondTry = List.of();
 
     Trip(List<P> parcels, Route route, int failures) {
-      Errand<P> errand = errands.of(parcels);
+      Shipment<P> shipment = shipments.of(parcels);
       this.parcels = parcels;
       this.keys = parcels.stream().mapToLong(Parcel::count).sum();
       this.route = route;
       this.failures = failures;
-      this.receiver = errand.receiver();
-      this.call = shardMap.call(route.node(), errand.request());
+      this.receiver = shipment.receiver();
+      this.call = shardMap.call(route.node(), shipment.request());
       this.watch = router.liveness.watch(route, call);
-      this.mayTryTwice = errand.request() instanceof NodeRequest.Pinned;
+      this.mayTryTwice = shipment.request() instanceof NodeRequest.Pinned;
       if (mayTryTwice) {
         var unused = call.future().thenRun(this::noteAnswer);
       }
@@ -112,12 +112,12 @@ final class Delivery<P extends Parcel> {
     }
   }
 
-  Delivery(Router router, ShardMap shardMap, Errands<P> errands) {
+  Delivery(Router router, ShardMap shardMap, Shipments<P> shipments) {
     this.router = router;
     this.shardMap = shardMap;
     this.scheduler = shardMap.context.scheduler();
     this.choice = router.choice;
-    this.errands = errands;
+    this.shipments = shipments;
     this.deadline = shardMap.context.newDeadline();
   }
 

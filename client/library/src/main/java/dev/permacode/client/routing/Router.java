@@ -37,14 +37,14 @@ public final class Router {
   }
 
   /** A request, with what to do about its answer. That returns the parcels to be sent again. */
-  public record Errand<P>(NodeRequest<Reply.Blocks> request, Receiver<P> receiver) {}
+  public record Shipment<P>(NodeRequest<Reply.Blocks> request, Receiver<P> receiver) {}
 
   public interface Receiver<P> {
     List<P> receive(List<byte[]> blocks, Route route);
   }
 
-  public interface Errands<P> {
-    Errand<P> of(List<P> parcels);
+  public interface Shipments<P> {
+    Shipment<P> of(List<P> parcels);
   }
 
   public final Grid grid;
@@ -100,22 +100,22 @@ public final class Router {
   }
 
   /** Returns when every parcel has been answered; throws if the timeout passes with no answer. */
-  public <P extends Parcel> void deliver(List<P> parcels, Errands<P> errands) {
-    new Delivery<>(this, shardMap, errands)
-        .run(grid.isInUse() ? tryGrid(parcels, errands) : parcels);
+  public <P extends Parcel> void deliver(List<P> parcels, Shipments<P> shipments) {
+    new Delivery<>(this, shardMap, shipments)
+        .run(grid.isInUse() ? tryGrid(parcels, shipments) : parcels);
   }
 
   /** Returns the parcels that are still to be sent. */
-  private <P extends Parcel> List<P> tryGrid(List<P> parcels, Errands<P> errands) {
+  private <P extends Parcel> List<P> tryGrid(List<P> parcels, Shipments<P> shipments) {
     Routing routing = choice.routing();
     Map<Integer, List<P>> byNode = choice.byServer(parcels, routing);
     Map<Integer, Receiver<P>> receivers = new TreeMap<>();
     List<NodeRequest.Stop> stops = new ArrayList<>();
     byNode.forEach(
         (node, load) -> {
-          Errand<P> errand = errands.of(load);
-          receivers.put(node, errand.receiver());
-          if (errand.request() instanceof NodeRequest.Shuffled request) {
+          Shipment<P> shipment = shipments.of(load);
+          receivers.put(node, shipment.receiver());
+          if (shipment.request() instanceof NodeRequest.Shuffled request) {
             stops.add(new NodeRequest.Stop(node, request));
           }
         });

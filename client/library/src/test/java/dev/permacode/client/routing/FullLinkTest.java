@@ -71,7 +71,7 @@ class FullLinkTest extends InlineScheduler implements Transport {
     router.deliver(
         List.of(new OneKey(0, 1)),
         keys ->
-            new Router.Errand<>(
+            new Router.Shipment<>(
                 new NodeRequest.Encode(1, SPEC.emptyHead(), List.of()),
                 (blocks, route) -> List.of()));
   }

@@ -127,7 +127,7 @@ class LargeClusterTest implements Transport {
     router.deliver(
         stretches,
         some ->
-            new Router.Errand<>(
+            new Router.Shipment<>(
                 new NodeRequest.Encode(1, SPEC.emptyHead(), List.of()),
                 (blocks, route) -> {
                   assertThat(some)

@@ -201,7 +201,7 @@ class LateNodesTest extends InlineScheduler implements Transport {
     router.deliver(
         parcels,
         some ->
-            new Router.Errand<>(
+            new Router.Shipment<>(
                 request,
                 (blocks, route) -> {
                   answered.addAll(some);

@@ -57,10 +57,10 @@ public final class Origins {
     return new Origin(names.getOrDefault(all.dictionary(), ""), all);
   }
 
-  public static void needWord(boolean assumeSame, String doubt) {
+  public static void needWord(boolean assumeSame, String whyUnverified) {
     if (!assumeSame) {
       throw PermacodeException.invalid(
-          doubt + " If you know that they are the same, use --assume-same.");
+          whyUnverified + " If you know that they are the same, use --assume-same.");
     }
   }
 

@@ -19,7 +19,7 @@ import java.util.function.IntFunction;
 /**
  * Which values are to get codes, and how their files are read.
  *
- * @param asIs raise no doubt about the files, but still about the spellings of their values
+ * @param asIs raise no suspicion about the files, but still about the spellings of their values
  * @param layout of the outputs, if there are any
  */
 public record Coding(

@@ -40,7 +40,7 @@ abstract class SectionReader<T> implements Batches<T> {
     return repeating(section, value, section.open());
   }
 
-  /** No cell becomes a value, so none is doubted. */
+  /** No cell becomes a value, so none is suspect. */
   static OfValues repeating(Section section, byte @Nullable [] value, Rows parser) {
     return new OfValues(
         section,

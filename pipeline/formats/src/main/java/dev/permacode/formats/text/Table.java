@@ -43,7 +43,7 @@ record Table(TextFile file, RowShape shape, List<String> names, long start) {
   }
 
   /** The refusal of a table that can be read in two ways from its first row on. */
-  PermacodeException doubtAtTop(String problem) {
+  PermacodeException suspicionAtTop(String problem) {
     return file.errorAt(start, 0, BadRow.unlessExact(problem));
   }
 

@@ -136,7 +136,7 @@ final class TableCheck implements RowCheck {
     if (evidence.values.count() == 0) {
       checkFirst(row);
     } else if (startsWithName) {
-      throw table.doubtAtTop(
+      throw table.suspicionAtTop(
           "the first row looks like a header. If it is one, give its name with --column"
               + (table.isLines() ? "; if not, use --no-header." : ", and leave out --no-header."));
     }

@@ -45,7 +45,7 @@ final class TableEvidence implements FileEvidence.Part<TableEvidence> {
     wholeRows.judge(table, values.count());
     totals.judge(file, values);
     if (firstLine != null && firstLine.mayBeHeader(values) && !file.options().kindGuardsValues()) {
-      throw table.doubtAtTop(
+      throw table.suspicionAtTop(
           "the first row is unlike the others. If it is a header, use --skip-rows 1; if not, use"
               + " --no-header.");
     }

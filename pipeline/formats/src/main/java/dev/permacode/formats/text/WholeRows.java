@@ -35,7 +35,7 @@ final class WholeRows {
 
   void judge(Table table, long values) {
     if (returns > values) {
-      throw table.doubtAtTop(
+      throw table.suspicionAtTop(
           "most of its lines seem to end in a carriage return alone. Save it with LF or CRLF line breaks.");
     }
     for (int i = 0; i < DELIMITERS.length(); i++) {
@@ -43,13 +43,14 @@ final class WholeRows {
       if (isMost(withDelimiter[i], values)
           && (values > 1 || delimiter == '\t')
           && delimiter != table.shape().delimiter().first) {
-        throw table.doubtAtTop(
+        throw table.suspicionAtTop(
             "its values look like whole rows of a table. If they are, use --delimiter %s and --column, with --no-header if it has none."
                 .formatted(delimiter == '\t' ? "tab" : "'" + delimiter + "'"));
       }
     }
     if (isMost(objects, values)) {
-      throw table.doubtAtTop("its lines look like JSON objects. If they are, use --format jsonl.");
+      throw table.suspicionAtTop(
+          "its lines look like JSON objects. If they are, use --format jsonl.");
     }
   }
 

@@ -6,21 +6,22 @@ import java.util.Arrays;
 /**
  * A dictionary's head and open attempts at one moment of the catalog.
  *
- * @param inDoubt whether the catalog may have lost some of its history, and so can't be gone by
+ * @param mayLackHistory whether the catalog may have lost some of its history, and so can't be gone
+ *     by
  */
 public record Progress(
     @Tag(1) long dictionary,
     @Tag(2) Head head,
     @Tag(3) long lastAttempt,
     @Tag(4) long[] openAttempts,
-    @Tag(5) boolean inDoubt,
+    @Tag(5) boolean mayLackHistory,
     @Tag(600) boolean isRestoring) {
   public Progress(
-      long dictionary, Head head, long lastAttempt, long[] openAttempts, boolean inDoubt) {
-    this(dictionary, head, lastAttempt, openAttempts, inDoubt, false);
+      long dictionary, Head head, long lastAttempt, long[] openAttempts, boolean mayLackHistory) {
+    this(dictionary, head, lastAttempt, openAttempts, mayLackHistory, false);
   }
 
-  public Progress doubted() {
+  public Progress markedAsLackingHistory() {
     return new Progress(dictionary, head, lastAttempt, openAttempts, true, isRestoring);
   }
 
@@ -28,7 +29,7 @@ public record Progress(
   public boolean isQuietLike(Progress other) {
     return head.equals(other.head)
         && lastAttempt == other.lastAttempt
-        && inDoubt == other.inDoubt
+        && mayLackHistory == other.mayLackHistory
         && isRestoring == other.isRestoring
         && openAttempts.length + other.openAttempts.length == 0;
   }

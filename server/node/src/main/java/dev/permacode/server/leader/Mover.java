@@ -51,7 +51,7 @@ final class Mover {
   private final Loads loads;
   private final Outages outages;
   private final Placements placements;
-  private final Lull lull;
+  private final GapBetweenLoads gap;
   private final Chase chase;
   private volatile @Nullable Target target;
   private @Nullable Target targetWithoutTheLost;
@@ -74,7 +74,7 @@ final class Mover {
     this.placements = placements;
     this.dictionary = dictionary;
     this.activity = new Activity(office.scheduler);
-    this.lull = new Lull(office.scheduler);
+    this.gap = new GapBetweenLoads(office.scheduler);
     this.chase = new Chase(office.scheduler);
     this.laidOutIn = office.catalog.topology();
   }
@@ -88,7 +88,7 @@ final class Mover {
   void step(boolean anyRescuing) {
     boolean replaces = !chase.isResting() && !copied(topology()).isEmpty();
     if (replaces) {
-      if (!isLull()) {
+      if (!mayChangeHolders()) {
         return;
       }
       office.turn(dictionary).run(this::replaceHolders);
@@ -107,7 +107,7 @@ final class Mover {
     int[] holders = found.get().reordered();
     int[] ring = found.get().target.ring();
     List<Move> moves = found.get().next(rescuing || anyRescuing);
-    if (!Arrays.equals(holders, layout.holders()) && (replaces || isLull())) {
+    if (!Arrays.equals(holders, layout.holders()) && (replaces || mayChangeHolders())) {
       Layout next = new Layout(layout.spec(), layout.epoch() + 1, holders, moves, ring);
       office.turn(dictionary).run(() -> place(topology, office.catalog.head(dictionary), next));
     } else if (!moves.equals(layout.moves()) || !Arrays.equals(ring, layout.ring())) {
@@ -125,8 +125,8 @@ final class Mover {
   }
 
   /** No load can finish before a rescue has. */
-  private boolean isLull() {
-    return rescuing || lull.hasCome(loads.busyIn(dictionary));
+  private boolean mayChangeHolders() {
+    return rescuing || gap.hasCome(loads.busyIn(dictionary));
   }
 
   /** Empty if too few nodes are left for any move to help. */

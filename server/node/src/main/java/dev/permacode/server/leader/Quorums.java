@@ -108,7 +108,7 @@ final class Quorums<T> {
   }
 
   /** The holders that a majority has contradicted or, while there is none, that any other has. */
-  int[] doubted(int shard) {
+  int[] contradicted(int shard) {
     T truth = agreed.get(shard);
     return answers(shard)
         .filter(

@@ -141,7 +141,7 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   String waitingFor(IntPredicate isUp) {
     return acknowledged
         .unreached()
-        .filter(shard -> acknowledged.doubted(shard).length > 0)
+        .filter(shard -> acknowledged.contradicted(shard).length > 0)
         .mapToObj(shard -> describeDispute(shard) + " Start its other nodes, if any are down.")
         .findFirst()
         .orElseGet(() -> acknowledged.explain(topology, trouble, isUp));
@@ -151,7 +151,7 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
     return "Replicas of shard %d disagree on a load's new strings. Their files are being checked on %s."
         .formatted(
             shard,
-            Arrays.stream(acknowledged.doubted(shard))
+            Arrays.stream(acknowledged.contradicted(shard))
                 .mapToObj(node -> topology.member(node).toString())
                 .collect(Collectors.joining(" and ")));
   }
@@ -159,16 +159,16 @@ final class RebaseRound implements Poll.Listener<Reply.Rebased>, AutoCloseable {
   /**
    * Should this not arrive, the next round sends it again, or the commit itself shows the error.
    */
-  private void voiceDoubt(int shard) {
+  private void askForRecheck(int shard) {
     LOG.log(Level.ERROR, describeDispute(shard));
-    for (int node : acknowledged.doubted(shard)) {
-      office.call(topology, node, new NodeRequest.Doubt(request.dictionary(), shard));
+    for (int node : acknowledged.contradicted(shard)) {
+      office.call(topology, node, new NodeRequest.Recheck(request.dictionary(), shard));
     }
   }
 
   @Override
   public void close() {
-    acknowledged.disputed().forEach(this::voiceDoubt);
+    acknowledged.disputed().forEach(this::askForRecheck);
     poll.close();
   }
 }

@@ -59,7 +59,7 @@ final class Departures {
   void settle(Progress progress, boolean needsRoom) {
     Head head = progress.head();
     // A proof of the surviving versions says nothing of the later ones, which may yet return.
-    boolean mayRelease = !progress.inDoubt() && !shards.isInDoubt();
+    boolean mayRelease = !progress.mayLackHistory() && !shards.hasSeenMoreThanCatalog();
     List<Integer> toRelease = mayRelease ? worthReleasing(needsRoom) : List.of();
     Set<Integer> proved = new TreeSet<>();
     Layout layout = shards.layout();

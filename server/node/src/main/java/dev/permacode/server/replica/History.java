@@ -118,7 +118,7 @@ final class History {
 
   /**
    * The changes of those versions, seen committed by this node, that the catalog still has. The
-   * others become doubts.
+   * others are noted as missing.
    */
   Map<Head, Change> recall(List<Head> seen, int[] shards) {
     Map<Head, Change> changes = new HashMap<>();
@@ -138,7 +138,7 @@ final class History {
       askAll(numbers(seen.stream().filter(surviving::contains)), shards, keep);
     }
     SeenVersions seenVersions = machine.seenVersions();
-    seenVersions.doubt(
+    seenVersions.noteMissing(
         dictionary, seen.stream().filter(head -> !changes.containsKey(head)).distinct().toList());
     seenVersions.saw(dictionary, lineage.head());
     return changes;

@@ -101,8 +101,8 @@ final class Repair {
       boolean asksEveryNode,
       Set<Integer> silent) {
     shards.holdings.shards().stream()
-        .filter(chosen.and(ShardHolding::isDoubted))
-        .forEach(shard -> settleDoubt(shards, shard));
+        .filter(chosen.and(ShardHolding::needsRecheck))
+        .forEach(shard -> recheck(shards, shard));
     shards.retryBehind();
     Repair repair = new Repair(shards, reserve, asksEveryNode, silent);
     if (repair.pass(chosen)) {
@@ -117,7 +117,7 @@ final class Repair {
   }
 
   /** The fault was in the shard's files, which are then marked for repair, or else in memory. */
-  private static void settleDoubt(Shards shards, ShardHolding shard) {
+  private static void recheck(Shards shards, ShardHolding shard) {
     try {
       shards.holdings.readingChain(
           shard::chain, chain -> shards.holdings.checks().verify(chain, chain.through().size()));

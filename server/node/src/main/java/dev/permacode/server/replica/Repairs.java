@@ -54,7 +54,7 @@ final class Repairs {
   private boolean isDue() {
     return shards.holdings.shards().stream()
         .filter(chosen)
-        .anyMatch(shard -> shard.isBehind() || shard.isDoubted());
+        .anyMatch(shard -> shard.isBehind() || shard.needsRecheck());
   }
 
   boolean fails() {

@@ -65,7 +65,7 @@ final class Room {
   }
 
   private boolean isTrusted() {
-    return !progress.inDoubt() && !shards.isInDoubt();
+    return !progress.mayLackHistory() && !shards.hasSeenMoreThanCatalog();
   }
 
   private boolean areVerified(Set<Integer> wanted) {

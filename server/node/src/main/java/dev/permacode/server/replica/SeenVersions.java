@@ -28,7 +28,7 @@ final class SeenVersions {
   private volatile List<Sighting> saved;
 
   /** By dictionary, the versions that this node's files tell of and the catalog seems to lack. */
-  private final Map<Long, List<Head>> doubts = new TreeMap<>();
+  private final Map<Long, List<Head>> missingFromCatalog = new TreeMap<>();
 
   SeenVersions(Scheduler scheduler, Disk disk) {
     this.file = new RecordFile<>(scheduler, disk, "witness", SeenVersionsRecord.class);
@@ -42,21 +42,21 @@ final class SeenVersions {
     return file;
   }
 
-  /** A version in doubt is evidence, and no later one of another history replaces it. */
+  /** A missing version is evidence, and no later one of another history replaces it. */
   synchronized void saw(long dictionary, Head head) {
     Optional<Head> known = newest(dictionary);
     if (head.version() > known.map(Head::version).orElse(0L)
-        && known.filter(doubts(dictionary)::contains).isEmpty()) {
+        && known.filter(missingFromCatalog(dictionary)::contains).isEmpty()) {
       seen.put(dictionary, new Sighting(dictionary, head));
     }
   }
 
-  synchronized void doubt(long dictionary, List<Head> versions) {
-    doubts.put(dictionary, versions);
+  synchronized void noteMissing(long dictionary, List<Head> versions) {
+    missingFromCatalog.put(dictionary, versions);
   }
 
-  synchronized List<Head> doubts(long dictionary) {
-    return doubts.getOrDefault(dictionary, List.of());
+  synchronized List<Head> missingFromCatalog(long dictionary) {
+    return missingFromCatalog.getOrDefault(dictionary, List.of());
   }
 
   synchronized void forget(Sighting abandoned) {
@@ -65,16 +65,16 @@ final class SeenVersions {
 
   synchronized void forgetAllOf(long dropped) {
     seen.remove(dropped);
-    doubts.remove(dropped);
+    missingFromCatalog.remove(dropped);
   }
 
   /** All that the leader must hold against the catalog. */
   synchronized List<Sighting> evidence() {
-    Stream<Sighting> doubted =
-        doubts.entrySet().stream()
+    Stream<Sighting> missing =
+        missingFromCatalog.entrySet().stream()
             .flatMap(
                 each -> each.getValue().stream().map(head -> new Sighting(each.getKey(), head)));
-    return Stream.concat(seen.values().stream(), doubted).distinct().toList();
+    return Stream.concat(seen.values().stream(), missing).distinct().toList();
   }
 
   synchronized Optional<Head> newest(long dictionary) {

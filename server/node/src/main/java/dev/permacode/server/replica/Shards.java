@@ -105,7 +105,7 @@ final class Shards {
   void retryUnreadable() {
     holdings.retryUnreadable();
     holdings.takeBackDeparted();
-    if (!holdings.unconfirmed().isEmpty() || isInDoubt()) {
+    if (!holdings.unconfirmed().isEmpty() || hasSeenMoreThanCatalog()) {
       confirmWhatWasFound(placed(layout, machine.membership().id()));
     }
   }
@@ -129,8 +129,8 @@ final class Shards {
   }
 
   /** Whether this node has seen versions that the catalog seems to lack. */
-  boolean isInDoubt() {
-    return !machine.seenVersions().doubts(spec.id()).isEmpty();
+  boolean hasSeenMoreThanCatalog() {
+    return !machine.seenVersions().missingFromCatalog(spec.id()).isEmpty();
   }
 
   /** Such a slab may also hold the only copy of earlier versions, until its shard is repaired. */
@@ -172,7 +172,7 @@ final class Shards {
   synchronized void aimAt(Progress progress) {
     announced = progress.head().version();
     backup.isRestoring = progress.isRestoring();
-    if (progress.inDoubt()) {
+    if (progress.mayLackHistory()) {
       // That catalog may lack the later ones, and a repair that asked for them would get nothing.
       confirmed = Math.min(confirmed, announced);
     }

@@ -20,7 +20,7 @@ final class WriteTrial {
   private final DiskWatch watch;
   private final Chore trying;
 
-  /** The size of file that is in doubt. */
+  /** The size of file that may not fit. */
   private long fileBytes;
 
   WriteTrial(Scheduler scheduler, Disk disk, DiskWatch watch) {

@@ -31,7 +31,7 @@ class RebaseRoundTest {
   @TempDir Path folder;
   private final ManualClock clock = new ManualClock();
   private final Map<Integer, Acknowledgement> running = new HashMap<>();
-  private final List<Integer> doubted = new ArrayList<>();
+  private final List<Integer> askedToRecheck = new ArrayList<>();
 
   private Reply answer(Address to, Envelope envelope) {
     Acknowledgement content = running.get(envelope.node());
@@ -41,8 +41,8 @@ class RebaseRoundTest {
       return new Reply.Rebased(
           envelope.node(), rebase.rebase(), rebase.parent().digest(), List.of(content));
     }
-    assertThat(envelope.request()).isEqualTo(new NodeRequest.Doubt(1, 0));
-    doubted.add(envelope.node());
+    assertThat(envelope.request()).isEqualTo(new NodeRequest.Recheck(1, 0));
+    askedToRecheck.add(envelope.node());
     return new Reply.Done();
   }
 
@@ -68,7 +68,7 @@ class RebaseRoundTest {
       assertThat(round.commit().counts()).containsExactly(RIGHT.count());
       assertThat(round.commit().segmentDigests()).containsExactly(RIGHT.digest());
     }
-    assertThat(doubted).containsExactly(odd);
+    assertThat(askedToRecheck).containsExactly(odd);
   }
 
   @Test
@@ -80,7 +80,7 @@ class RebaseRoundTest {
           .contains("disagree", "node:1", "node:2")
           .doesNotContain("node:3");
     }
-    assertThat(doubted).containsExactlyInAnyOrder(0, 1);
+    assertThat(askedToRecheck).containsExactlyInAnyOrder(0, 1);
   }
 
   @Test

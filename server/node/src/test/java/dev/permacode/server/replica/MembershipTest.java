@@ -69,12 +69,12 @@ class MembershipTest {
 
   /** As when the answer of a lost history is read after the restored leader's first pulse. */
   @Test
-  void aPlacementThatStaysAheadOfTheLeadersIsDoubted() {
+  void aPlacementThatStaysAheadOfTheLeadersMayBeLost() {
     Membership membership = startAndJoinAs(0);
     membership.noteRevision(0);
-    assertThat(membership.doubtsTopology()).as("one pulse may be older").isFalse();
+    assertThat(membership.topologyMayBeLost()).as("one pulse may be older").isFalse();
     membership.noteRevision(0);
-    assertThat(membership.doubtsTopology()).isTrue();
+    assertThat(membership.topologyMayBeLost()).isTrue();
   }
 
   @Test

@@ -102,8 +102,8 @@ public final class LogTap {
       }
 
       @Override
-      public byte[] doubt() {
-        return machine.doubt();
+      public byte[] lossWarning() {
+        return machine.lossWarning();
       }
 
       @Override

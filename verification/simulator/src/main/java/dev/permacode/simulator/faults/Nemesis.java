@@ -56,7 +56,7 @@ public final class Nemesis {
   }
 
   /** Now and then lets minutes pass, so that the next storm brings messages that are that late. */
-  public void lull() {
+  public void letTimePass() {
     if (hasLatecomers && chance.oneIn(8)) {
       latecomers.age();
     }

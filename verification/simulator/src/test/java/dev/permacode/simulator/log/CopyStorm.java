@@ -14,7 +14,7 @@ import java.util.List;
 final class CopyStorm {
   private CopyStorm() {}
 
-  /** Returns whether the log was doubted, and whether it lost anything. */
+  /** Returns whether the log warned of a loss, and whether it lost anything. */
   static String play(World world) {
     Chance chance = world.chance();
     int size = chance.pickOf(1, 3, 3, 5);
@@ -41,7 +41,7 @@ final class CopyStorm {
       }
     }
     if (2 * restored > size) {
-      cluster.allowLossAtADoubt();
+      cluster.allowLossAtAWarning();
     }
     cluster.network.mendAll();
     for (int crashes = chance.below(8); crashes > 0; crashes--) {
@@ -57,11 +57,12 @@ final class CopyStorm {
     cluster.nodes.forEach(LogNode::losePower);
     cluster.nodes.forEach(LogNode::start);
     cluster.settle(size);
-    boolean doubted = after.contains(LogCluster.DOUBT);
-    if (doubted != (2 * restored > size)
-        || cluster.history().lastIndexOf(LogCluster.DOUBT) >= after.size()) {
-      throw new Violation("Doubt", restored + " of " + size + " are copies: " + cluster.history());
+    boolean warned = after.contains(LogCluster.LOSS_WARNING);
+    if (warned != (2 * restored > size)
+        || cluster.history().lastIndexOf(LogCluster.LOSS_WARNING) >= after.size()) {
+      throw new Violation(
+          "LossWarning", restored + " of " + size + " are copies: " + cluster.history());
     }
-    return !doubted ? "healed" : after.containsAll(before) ? "doubted" : "doubted, and lost";
+    return !warned ? "healed" : after.containsAll(before) ? "warned" : "warned, and lost";
   }
 }

@@ -41,8 +41,8 @@ final class LogStorm {
     for (int round = 0; round < 4; round++) {
       storm.round();
     }
-    if (storm.cluster.history().contains(LogCluster.DOUBT)) {
-      throw new Violation("Doubt", "copies of a minority needed an operator");
+    if (storm.cluster.history().contains(LogCluster.LOSS_WARNING)) {
+      throw new Violation("LossWarning", "copies of a minority needed an operator");
     }
     return storm.cluster;
   }

@@ -158,11 +158,11 @@ class StrangersTest {
   @Test
   void copiesLoseNothingWithoutAWord() {
     assertThat(Storms.play(150, CopyStorm::play))
-        .containsOnlyKeys("healed", "doubted", "doubted, and lost");
+        .containsOnlyKeys("healed", "warned", "warned, and lost");
   }
 
   @Test
-  void aCopyThatWasCutOffRaisesNoDoubtThatHasBeenRaised() {
+  void aCopyThatWasCutOffRepeatsNoLossWarning() {
     Stories.tell(
         3,
         0,
@@ -179,7 +179,7 @@ class StrangersTest {
           cluster.leader().losePower();
           cluster.network.mendAll();
           cluster.commit(1);
-          assertThat(cluster.history()).containsOnlyOnce(LogCluster.DOUBT);
+          assertThat(cluster.history()).containsOnlyOnce(LogCluster.LOSS_WARNING);
         });
   }
 

@@ -6,13 +6,13 @@ import dev.permacode.server.ManualClock;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-class LullTest {
+class GapBetweenLoadsTest {
   private final ManualClock clock = new ManualClock();
-  private final Lull lull = new Lull(clock);
+  private final GapBetweenLoads gap = new GapBetweenLoads(clock);
 
   private long secondsUntilItInterrupts(long attempt) {
     long start = clock.seconds;
-    while (!lull.hasCome(Set.of(attempt))) {
+    while (!gap.hasCome(Set.of(attempt))) {
       clock.seconds++;
     }
     return clock.seconds - start;
@@ -20,10 +20,10 @@ class LullTest {
 
   @Test
   void aChangeWaitsForTheLoadsThatWereStagingButNotForLaterOnes() {
-    assertThat(lull.hasCome(Set.of())).isTrue();
-    assertThat(lull.hasCome(Set.of(1L, 2L))).isFalse();
-    assertThat(lull.hasCome(Set.of(2L, 3L))).isFalse();
-    assertThat(lull.hasCome(Set.of(3L))).isTrue();
+    assertThat(gap.hasCome(Set.of())).isTrue();
+    assertThat(gap.hasCome(Set.of(1L, 2L))).isFalse();
+    assertThat(gap.hasCome(Set.of(2L, 3L))).isFalse();
+    assertThat(gap.hasCome(Set.of(3L))).isTrue();
   }
 
   @Test
@@ -31,7 +31,7 @@ class LullTest {
     assertThat(secondsUntilItInterrupts(1)).isEqualTo(10);
     assertThat(secondsUntilItInterrupts(1)).isEqualTo(20);
     assertThat(secondsUntilItInterrupts(1)).isEqualTo(40);
-    assertThat(lull.hasCome(Set.of())).isTrue();
+    assertThat(gap.hasCome(Set.of())).isTrue();
     assertThat(secondsUntilItInterrupts(2)).isEqualTo(10);
   }
 }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three voters whose logs are copies. */
-class DoubtTest {
+class LossWarningTest {
   private static final long CLUSTER = 7;
   private static final List<Peer> PEERS =
       LongStream.of(1, 3, 5).mapToObj(id -> new Peer(id, new Address("n" + id, 1))).toList();
@@ -48,7 +48,7 @@ class DoubtTest {
   }
 
   @Test
-  void votersOnCopiesDoubtTheirHistory() throws IOException {
+  void votersOnCopiesSuspectALoss() throws IOException {
     Voter voter = startOnACopy(PEERS.getFirst());
     Reply.Status own = status(voter, voter);
     Map<Address, Reply.Status> answers = new HashMap<>(Map.of(own.address(), own));
@@ -58,6 +58,6 @@ class DoubtTest {
     Survey survey = new Survey(own, answers, Map.of(), Absences.Word.NONE, List.of());
     voter.heard(survey);
     voter.heard(survey);
-    assertThat(voter.doubts()).isTrue();
+    assertThat(voter.suspectsLoss()).isTrue();
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * so the change waits for those that were staging when it became due. It doesn't wait for ever, but
  * twice as long each time that it has to interrupt, so that a load of any size gets through.
  */
-final class Lull {
+final class GapBetweenLoads {
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(10);
 
   private record Wait(Set<Long> attempts, Deadline end) {}
@@ -21,7 +21,7 @@ final class Lull {
   private Duration patience = FIRST_PATIENCE;
   private @Nullable Wait pending;
 
-  Lull(Scheduler scheduler) {
+  GapBetweenLoads(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 

@@ -133,9 +133,7 @@ public final class Packer {
 
   private byte[] asItIs() {
     byte[] block = isUniform() ? uniform() : varied();
-    return keys.hasLabels()
-        ? PackedBlock.withLabels(block, i -> keys.label(chosen[from + i]))
-        : block;
+    return keys.hasLabels() ? LabelledBlock.of(block, i -> keys.label(chosen[from + i])) : block;
   }
 
   private static byte[] header(byte layout, Shapes shapes, int count, int plainBytes) {

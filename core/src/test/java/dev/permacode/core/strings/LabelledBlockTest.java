@@ -38,7 +38,7 @@ class LabelledBlockTest {
   }
 
   /** Shows nothing but what was asked for. */
-  private static final class Narrow implements PackedBlock.Window {
+  private static final class Narrow implements BlockReader.Window {
     private final byte[] block;
     private byte[] shown = {};
     int reads;
@@ -75,12 +75,12 @@ class LabelledBlockTest {
     Strings strings = some(count, mixed, labelBits);
     byte[] block = Packer.pack(strings);
     assertThat(entries(PackedBlock.unpack(block), 0, count)).isEqualTo(entries(strings, 0, count));
-    PackedBlock header = PackedBlock.ofOutline(PackedBlock.outline(block));
+    BlockReader header = BlockReader.ofOutline(BlockReader.outline(block));
     for (int from = 0; from < count; from++) {
       int to = Math.min(count, from + 1 + random.nextInt(300));
       Narrow window = new Narrow(block);
       Strings read = new Strings();
-      header.read(window, window, PackedBlock.keyOffsets(block), 0, from, to, read);
+      header.read(window, window, BlockReader.keyOffsets(block), 0, from, to, read);
       assertThat(window.reads).isOne();
       header.read(window, window, new int[0], 0, from, to, read);
       header.read(window, window, 0, from, read);

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class PackingTest {
   /** Shows only what was asked for, and junk after it, as a window over pages may. */
-  private static final class NarrowWindow implements PackedBlock.Window {
+  private static final class NarrowWindow implements BlockReader.Window {
     private final byte[] block;
     private byte[] shown = new byte[0];
 
@@ -46,7 +46,7 @@ class PackingTest {
 
     NarrowWindow offsets = new NarrowWindow(block);
     NarrowWindow data = new NarrowWindow(block);
-    PackedBlock header = PackedBlock.at(offsets, 0);
+    BlockReader header = BlockReader.at(offsets, 0);
     Strings backwards = new Strings(0, 0);
     for (int index = values.size() - 1; index >= 0; index--) {
       header.read(offsets, data, 0, index, backwards);

@@ -1,6 +1,6 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.BlockReader;
 import dev.permacode.core.wire.ByteReader;
 import dev.permacode.core.wire.ByteWriter;
 import java.nio.ByteBuffer;
@@ -23,14 +23,14 @@ final class BlockGuide {
 
   private static final int[] NO_OFFSETS = {};
 
-  /** Each {@link PackedBlock#outline} once. */
+  /** Each {@link BlockReader#outline} once. */
   private final byte[][] outlines;
 
   private final int[] outlineOfBlock;
   private final int[][] keyOffsets;
 
   /** Blocks share these, so a lookup seldom waits for memory to get one. */
-  private final AtomicReferenceArray<@Nullable PackedBlock> headers;
+  private final AtomicReferenceArray<@Nullable BlockReader> headers;
 
   private final boolean even;
 
@@ -52,11 +52,11 @@ final class BlockGuide {
   }
 
   /** The guide must not be empty. */
-  PackedBlock header(int block) {
+  BlockReader header(int block) {
     int outline = outlineOfBlock[block];
-    PackedBlock header = headers.get(outline);
+    BlockReader header = headers.get(outline);
     if (header == null) {
-      header = PackedBlock.ofOutline(outlines[outline]);
+      header = BlockReader.ofOutline(outlines[outline]);
       headers.set(outline, header);
     }
     return header;
@@ -69,8 +69,8 @@ final class BlockGuide {
   /** Asked whenever a block is read whole, so a slab's check covers this too. */
   boolean isTrueOf(int block, byte[] packed) {
     return isEmpty()
-        || (Arrays.equals(outlines[outlineOfBlock[block]], PackedBlock.outline(packed))
-            && Arrays.equals(keyOffsets[block], PackedBlock.keyOffsets(packed)));
+        || (Arrays.equals(outlines[outlineOfBlock[block]], BlockReader.outline(packed))
+            && Arrays.equals(keyOffsets[block], BlockReader.keyOffsets(packed)));
   }
 
   void write(ByteWriter out) {
@@ -110,8 +110,8 @@ final class BlockGuide {
     void add(byte[] block) {
       outlineOfBlock.add(
           outlines.computeIfAbsent(
-              ByteBuffer.wrap(PackedBlock.outline(block)), _ -> outlines.size()));
-      keyOffsets.add(PackedBlock.keyOffsets(block));
+              ByteBuffer.wrap(BlockReader.outline(block)), _ -> outlines.size()));
+      keyOffsets.add(BlockReader.keyOffsets(block));
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.

@@ -1,6 +1,6 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.BlockReader;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Shows a slab's bytes from a private, checked copy of their pages. Nothing is ever read from a
  * page that has not just passed its checksum; reads in rising order check each page once.
  */
-final class PageWindow implements PackedBlock.Window {
+final class PageWindow implements BlockReader.Window {
   private static final int SPARE_BYTES = 8;
 
   private @Nullable Slab slab;

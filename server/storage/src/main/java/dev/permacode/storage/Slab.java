@@ -2,7 +2,7 @@ package dev.permacode.storage;
 
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Permits;
-import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.BlockReader;
 import dev.permacode.core.wire.ByteReader;
 import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
@@ -68,14 +68,14 @@ final class Slab {
 
   /** The contents; and if they have no guide, the headers of the blocks that have been read. */
   record Opened(
-      Contents contents, Segments segments, AtomicReferenceArray<@Nullable PackedBlock> blocks) {
-    PackedBlock header(int block, PageWindow window) {
+      Contents contents, Segments segments, AtomicReferenceArray<@Nullable BlockReader> blocks) {
+    BlockReader header(int block, PageWindow window) {
       if (!contents.guide().isEmpty()) {
         return contents.guide().header(block);
       }
-      PackedBlock header = blocks.get(block);
+      BlockReader header = blocks.get(block);
       if (header == null) {
-        header = PackedBlock.at(window, contents.blockOffsets()[block]);
+        header = BlockReader.at(window, contents.blockOffsets()[block]);
         blocks.set(block, header);
       }
       return header;

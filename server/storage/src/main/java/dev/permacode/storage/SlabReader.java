@@ -1,5 +1,6 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.strings.BlockReader;
 import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Label;
 import dev.permacode.core.strings.OpenBlock;
@@ -30,7 +31,7 @@ final class SlabReader {
   private int stringBlock;
 
   // Of that block, once it has been entered.
-  private @Nullable PackedBlock entered;
+  private @Nullable BlockReader entered;
   private int startOfBlock;
   private int endOfBlock;
   private long blockOffset;
@@ -71,7 +72,7 @@ final class SlabReader {
 
   /** If so it holds that string. If not it still may, in another form. */
   boolean holdsPacked(int ordinal, OpenBlock strings, int index) {
-    PackedBlock header = enterBlockOf(ordinal);
+    BlockReader header = enterBlockOf(ordinal);
     return !(fromDisk && header.hasOffsets())
         && header.isPackedAs(offsets, data, blockOffset, indexInBlock(ordinal), strings, index);
   }
@@ -93,7 +94,7 @@ final class SlabReader {
 
   /** Adds a string to a list, from the bytes that {@link #want} names. */
   void readWanted(int ordinal, Strings into) {
-    PackedBlock header = enterBlockOf(ordinal);
+    BlockReader header = enterBlockOf(ordinal);
     int index = indexInBlock(ordinal);
     if (fromDisk && header.hasOffsets()) {
       header.read(offsets, data, keyOffsets(), blockOffset, index, index + 1, into);
@@ -105,9 +106,9 @@ final class SlabReader {
   /** Adds the bytes that {@link #holds} and {@link #hashAt} need for these strings. */
   void want(int from, int to, Ranges ranges) {
     for (int ordinal = from, end; ordinal < to; ordinal = end) {
-      PackedBlock header = enterBlockOf(ordinal);
+      BlockReader header = enterBlockOf(ordinal);
       end = Math.min(to, endOfBlock);
-      PackedBlock.Range keys =
+      BlockReader.Range keys =
           header.locate(
               offsets, keyOffsets(), blockOffset, indexInBlock(ordinal), indexInBlock(end));
       slab.want(ranges, keys.offset(), keys.length());
@@ -121,7 +122,7 @@ final class SlabReader {
 
   /** Adds the string at an ordinal to a list. */
   void read(int ordinal, Strings into) {
-    PackedBlock header = enterBlockOf(ordinal);
+    BlockReader header = enterBlockOf(ordinal);
     header.read(offsets, data, blockOffset, indexInBlock(ordinal), into);
   }
 
@@ -130,7 +131,7 @@ final class SlabReader {
    * took of the rising ordinals from {@code from} on.
    */
   int copyPacked(int[] ordinals, int from, Decoded into) {
-    PackedBlock header = enterBlockOf(ordinals[from]);
+    BlockReader header = enterBlockOf(ordinals[from]);
     if (header.hasLabels()) {
       return 0;
     }
@@ -154,7 +155,7 @@ final class SlabReader {
    */
   void read(int from, int to, Strings into) {
     for (int ordinal = from, end; ordinal < to; ordinal = end) {
-      PackedBlock header = enterBlockOf(ordinal);
+      BlockReader header = enterBlockOf(ordinal);
       end = Math.min(to, endOfBlock);
       header.read(
           offsets, data, keyOffsets(), blockOffset, indexInBlock(ordinal), indexInBlock(end), into);
@@ -178,19 +179,19 @@ final class SlabReader {
 
   /** Asks for the page that says where a string is, if there is one. */
   void wantOffset(int ordinal, Ranges ranges) {
-    PackedBlock header = enterBlockOf(ordinal);
+    BlockReader header = enterBlockOf(ordinal);
     if (header.hasOffsets()) {
       slab.want(ranges, blockOffset + header.placeOfOffset(indexInBlock(ordinal)), Long.BYTES);
     }
   }
 
   void wantString(int ordinal, Ranges ranges) {
-    PackedBlock header = enterBlockOf(ordinal);
-    PackedBlock.Range packed = header.locate(offsets, blockOffset, indexInBlock(ordinal));
+    BlockReader header = enterBlockOf(ordinal);
+    BlockReader.Range packed = header.locate(offsets, blockOffset, indexInBlock(ordinal));
     slab.want(ranges, packed.offset(), packed.length());
   }
 
-  private PackedBlock enterBlockOf(int ordinal) {
+  private BlockReader enterBlockOf(int ordinal) {
     moveToBlockOf(ordinal);
     if (entered == null) {
       entered = opened.header(stringBlock, offsets);

@@ -6,7 +6,7 @@ import dev.permacode.core.protocol.ImportPlan;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Routing;
 import dev.permacode.core.strings.Label;
-import dev.permacode.core.strings.PackedBlock;
+import dev.permacode.core.strings.LabelledBlock;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
@@ -101,7 +101,7 @@ public final class Sorted {
     long[] listed = new long[codes.length];
     long[] targets = new long[codes.length];
     listing.read(firstRank, listed, targets);
-    return PackedBlock.withLabels(
+    return LabelledBlock.of(
         block.strings().get(), i -> new Label(codes[i], listed[i] - firstPosition - i, targets[i]));
   }
 

@@ -1,0 +1,235 @@
+package dev.permacode.core.strings;
+
+import static dev.permacode.core.strings.PackedBlock.GROUP;
+import static dev.permacode.core.strings.PackedBlock.PADDING;
+
+import dev.permacode.core.Bytes;
+import java.util.Arrays;
+
+/**
+ * Reads some strings of a {@link PackedBlock} by their indexes, without having all of its bytes.
+ */
+public final class BlockReader {
+  /** How many keys lie between two {@link #keyOffsets}. */
+  private static final int KEYS_PER_OFFSET = 256;
+
+  private static final int[] NO_OFFSETS = {};
+
+  /** Shows part of a longer sequence of bytes. */
+  public interface Window {
+    /** Returns where the range starts in {@link #bytes}, with at least 4 spare bytes after it. */
+    int show(long offset, int length);
+
+    byte[] bytes();
+  }
+
+  private final BlockHeader header;
+
+  private BlockReader(BlockHeader header) {
+    this.header = header;
+  }
+
+  /** Reads the header of the block that starts at the offset. */
+  public static BlockReader at(Window window, long offset) {
+    int start = window.show(offset, BlockHeader.FIXED_BYTES);
+    start = window.show(offset, Bytes.getInt(window.bytes(), start + 1));
+    return new BlockReader(new BlockHeader(window.bytes(), start));
+  }
+
+  /**
+   * All of a block's header that reading by index needs: the header with both counts zero, and then
+   * its real length. Most of a shard's blocks have the same.
+   */
+  public static byte[] outline(byte[] block) {
+    byte[] header = BlockHeader.withCounts(block, 0, 0);
+    byte[] outline = Arrays.copyOf(header, header.length + Integer.BYTES);
+    Bytes.setInt(outline, header.length, Bytes.getInt(block, 1));
+    return outline;
+  }
+
+  /** Like {@link #at}, for any block that has this {@link #outline}. */
+  public static BlockReader ofOutline(byte[] outline) {
+    int length = Bytes.getInt(outline, outline.length - Integer.BYTES);
+    return new BlockReader(new BlockHeader(new BlockHeader(outline, 0), length));
+  }
+
+  /** Adds one string of the block at the offset to a list. Two windows keep scans sequential. */
+  public void read(Window offsets, Window data, long offset, int index, Strings into) {
+    int at = show(offsets, data, offset, index);
+    add(data.bytes(), at, into);
+  }
+
+  /**
+   * Whether one string is packed just as one of another block is. If not, they may still be the
+   * same.
+   */
+  public boolean isPackedAs(
+      Window offsets, Window data, long offset, int index, OpenBlock other, int otherIndex) {
+    int at = show(offsets, data, offset, index);
+    byte[] bytes = data.bytes();
+    int tag = header.uniform ? 0 : bytes[at++] & 0xFF;
+    return header.labels == null
+        && tag < Shapes.FIRST_PLAIN_TAG
+        && other.isPackedAs(otherIndex, header.table.shapes[tag], bytes, at);
+  }
+
+  /** One string's label. Its code is {@link Codes#NONE} if it has none. */
+  public Label label(Window offsets, Window data, long offset, int index) {
+    if (header.labels == null) {
+      return new Label(Codes.NONE, 0, 0);
+    }
+    int at = show(offsets, data, offset, index);
+    return header.labels.read(data.bytes(), skip(data.bytes(), at, 1) - header.labelBytes);
+  }
+
+  public boolean hasLabels() {
+    return header.labels != null;
+  }
+
+  /**
+   * A block of the strings at rising indexes, until it has {@code maxBytes} of them. This one must
+   * have no labels.
+   */
+  public byte[] select(Window offsets, Window data, long offset, int[] indexes, int maxBytes) {
+    if (header.uniform) {
+      int fit = (maxBytes - 1) / Math.max(1, header.table.shapes[0].length) + 1;
+      return selectUniform(data, offset + header.length, indexes, Math.min(indexes.length, fit));
+    }
+    Strings keys = new Strings(indexes.length, Slots.LONGEST_SHORT_KEY * indexes.length);
+    long shapesUsed = 0;
+    for (int i = 0, at = 0; i < indexes.length && keys.totalBytes() < maxBytes; i++) {
+      if (i == 0 || indexes[i] != indexes[i - 1] + 1 || indexes[i] % GROUP == 0) {
+        at = show(offsets, data, offset, indexes[i]);
+      }
+      int length = header.table.keyLength(data.bytes(), at);
+      int tag = data.bytes()[at] & 0xFF;
+      shapesUsed |= tag < Shapes.FIRST_PLAIN_TAG ? 1L << tag : 0;
+      int start = keys.extend(length);
+      Bytes.copy(data.bytes(), at, keys.bytes(), start, length);
+      at += length;
+    }
+    byte[] block = Packer.ofAll(new Keys(header.table, keys), maxBytes).block();
+    // Any other shape tells of other strings, which may have been erased.
+    return Long.bitCount(shapesUsed) == header.table.shapes.length
+        ? block
+        : Packer.pack(PackedBlock.unpack(block));
+  }
+
+  private byte[] selectUniform(Window data, long firstKey, int[] indexes, int count) {
+    byte[] block = Packer.emptyUniform(header.table, 0, count);
+    int stride = header.stride();
+    int start = block.length - PADDING - count * stride;
+    for (int from = 0, to = 1; from < count; from = to++) {
+      while (to < Math.min(count, from + KEYS_PER_OFFSET) && indexes[to] == indexes[to - 1] + 1) {
+        to++;
+      }
+      int at = data.show(firstKey + (long) indexes[from] * stride, (to - from) * stride);
+      Bytes.copy(data.bytes(), at, block, start + from * stride, (to - from) * stride);
+    }
+    return block;
+  }
+
+  /** Returns where a key starts in the data's bytes. */
+  private int show(Window offsets, Window data, long offset, int index) {
+    Range range = locate(offsets, offset, index);
+    int at = data.show(range.offset, range.length);
+    return header.uniform ? at : skip(data.bytes(), at, index % GROUP);
+  }
+
+  private int skip(byte[] bytes, int start, int keys) {
+    if (header.uniform) {
+      return start + keys * header.stride();
+    }
+    int at = start;
+    for (int left = keys; left > 0; left--) {
+      at += header.table.keyLength(bytes, at) + header.labelBytes;
+    }
+    return at;
+  }
+
+  private void add(byte[] bytes, int at, Strings into) {
+    if (header.uniform) {
+      Shape shape = header.table.shapes[0];
+      int start = into.extend(shape.length);
+      shape.unpack(bytes, at, into.bytes(), start);
+    } else {
+      header.table.unpack(bytes, at, into);
+    }
+    if (header.labels != null) {
+      into.setLabel(
+          into.count() - 1, header.labels.read(bytes, skip(bytes, at, 1) - header.labelBytes));
+    }
+  }
+
+  /**
+   * Where every 256th key of a block starts, and where the last ends. Kept in memory, they spare a
+   * read of the block's own table. Keys of one length need none.
+   */
+  public static int[] keyOffsets(byte[] block) {
+    BlockHeader header = new BlockHeader(block, 0);
+    if (header.uniform) {
+      return NO_OFFSETS;
+    }
+    int[] offsets = new int[(header.count + KEYS_PER_OFFSET - 1) / KEYS_PER_OFFSET + 1];
+    for (int i = 0; i < offsets.length; i++) {
+      int index = Math.min(i * KEYS_PER_OFFSET, header.count + GROUP - 1);
+      offsets[i] = Bytes.getInt(block, header.placeOfOffset(index));
+    }
+    return offsets;
+  }
+
+  /**
+   * Bytes that hold the strings {@code from} to {@code to}. It reads the table of offsets only if
+   * it needs {@link #keyOffsets} and is given none, as in a slab from before format 4.
+   */
+  public Range locate(Window offsets, int[] keyOffsets, long offset, int from, int to) {
+    if (header.uniform) {
+      return new Range(
+          offset + header.length + (long) from * header.stride(), (to - from) * header.stride());
+    } else if (keyOffsets.length > 0) {
+      int start = keyOffsets[from / KEYS_PER_OFFSET];
+      return new Range(offset + start, keyOffsets[(to - 1) / KEYS_PER_OFFSET + 1] - start);
+    }
+    long start = locate(offsets, offset, from).offset;
+    Range last = locate(offsets, offset, to - 1);
+    return new Range(start, (int) (last.offset - start) + last.length);
+  }
+
+  /** Adds those strings to a list, from those bytes. */
+  public void read(
+      Window offsets, Window data, int[] keyOffsets, long offset, int from, int to, Strings into) {
+    Range range = locate(offsets, keyOffsets, offset, from, to);
+    int start = data.show(range.offset, range.length);
+    byte[] bytes = data.bytes();
+    int at =
+        header.uniform
+            ? start
+            : skip(bytes, start, from % (keyOffsets.length > 0 ? KEYS_PER_OFFSET : GROUP));
+    for (int i = from; i < to; i++, at = skip(bytes, at, 1)) {
+      add(bytes, at, into);
+    }
+  }
+
+  /** Whether a string is found through a table of offsets. */
+  public boolean hasOffsets() {
+    return !header.uniform;
+  }
+
+  /** Where in the block a string's entry in the table of offsets is. */
+  public long placeOfOffset(int index) {
+    return header.placeOfOffset(index);
+  }
+
+  /** Part of a longer sequence of bytes. */
+  public record Range(long offset, int length) {}
+
+  /** The bytes that {@link #read} unpacks a string from. */
+  public Range locate(Window offsets, long offset, int index) {
+    if (header.uniform) {
+      return new Range(offset + header.length + (long) index * header.stride(), header.stride());
+    }
+    int entry = offsets.show(offset + header.placeOfOffset(index), 2 * Integer.BYTES);
+    int start = Bytes.getInt(offsets.bytes(), entry);
+    return new Range(offset + start, Bytes.getInt(offsets.bytes(), entry + 4) - start);
+  }
+}

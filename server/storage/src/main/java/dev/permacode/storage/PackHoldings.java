@@ -1,6 +1,5 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
@@ -10,16 +9,12 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -28,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Gives the slabs of one dictionary's pack files to its shards, and tells which are needed. */
+/** Opens one dictionary's pack files, takes in new ones, and deletes those that are not needed. */
 final class PackHoldings implements Holdings {
 
   final Readers readers = new Readers();
@@ -46,26 +41,11 @@ final class PackHoldings implements Holdings {
   private final IndexUpkeep indexUpkeep;
   private final PackFiles files;
   private final DepartedShards departed;
-
-  private final List<Slab> unconfirmed = new ArrayList<>();
-
-  private volatile Map<Integer, ShardHolding> shards = Map.of();
+  private final SlabsByShard slabs;
 
   private volatile Erased erased = Erased.NONE;
   private volatile RecentStrings recent;
   private boolean closed;
-
-  /** Slabs with the same start can stand in for each other. */
-  private record Start(int shard, Object stagingOrDigest) {
-    static Start of(Slab slab) {
-      return new Start(
-          slab.header().shard(),
-          switch (slab.header().origin()) {
-            case SlabHeader.Staged staged -> staged.id();
-            case SlabHeader.Merged merged -> merged.parentDigest();
-          });
-    }
-  }
 
   PackHoldings(Scheduler scheduler, Cache cache, DictionarySpec spec, int[] placed) {
     this.scheduler = scheduler;
@@ -74,6 +54,7 @@ final class PackHoldings implements Holdings {
     this.spec = spec;
     this.files = new PackFiles(scheduler, cache, spec, readers);
     this.departed = new DepartedShards(spec);
+    this.slabs = new SlabsByShard(spec, files, departed);
     this.hash = spec.hash();
     this.secondHash = spec.hash();
     this.recent = new RecentStrings(cache.pairs(), erased);
@@ -88,8 +69,8 @@ final class PackHoldings implements Holdings {
         }
       }
       List<Slab> found = files.slabs();
-      checkAlternatives(found);
-      takeInSlabs(found);
+      slabs.checkAlternatives(found);
+      slabs.takeIn(found);
       indexes.open(names);
     } catch (RuntimeException e) {
       close();
@@ -109,7 +90,7 @@ final class PackHoldings implements Holdings {
   private synchronized void takeInReadable(PackFile file) {
     if (files.forgetUnreadable(file.name())) {
       files.add(file);
-      takeInSlabs(file.slabs());
+      slabs.takeIn(file.slabs());
     } else {
       // It was given up while it was being opened.
       file.close();
@@ -119,17 +100,17 @@ final class PackHoldings implements Holdings {
   private void noteUnreadable(String name) {
     files.noteUnreadable(name);
     // It may hold any shard that was ever here.
-    IntStream.range(0, spec.shards()).forEach(this::noteIfDeparted);
+    IntStream.range(0, spec.shards()).forEach(slabs::noteIfDeparted);
   }
 
   @Override
   public void takeBackDeparted() {
     for (int shard : departed()) {
       Optional<List<Slab>> left = leftByReturned(shard);
-      left.ifPresent(this::checkAlternatives);
+      left.ifPresent(slabs::checkAlternatives);
       synchronized (this) {
         if (left.isPresent() && left.equals(leftByReturned(shard))) {
-          takeInSlabs(left.get());
+          slabs.takeIn(left.get());
           release(shard);
         }
       }
@@ -140,35 +121,6 @@ final class PackHoldings implements Holdings {
     return find(shard).flatMap(_ -> departed.slabsOf(shard));
   }
 
-  private Collection<List<Slab>> placedByStart(List<Slab> found) {
-    return found.stream()
-        .filter(slab -> shards.containsKey(slab.header().shard()))
-        .collect(Collectors.groupingBy(Start::of, LinkedHashMap::new, Collectors.toList()))
-        .values();
-  }
-
-  /** Only one will be kept, and another may have been written because this one is damaged. */
-  private void checkAlternatives(List<Slab> found) {
-    placedByStart(found).stream()
-        .filter(alternatives -> alternatives.size() > 1)
-        .flatMap(List::stream)
-        .collect(Collectors.groupingBy(Slab::file, LinkedHashMap::new, Collectors.toList()))
-        .forEach(PackCheck::markDamaged);
-  }
-
-  private void takeInSlabs(List<Slab> found) {
-    found.forEach(this::keepIfDeparted);
-    for (List<Slab> alternatives : placedByStart(found)) {
-      for (Slab slab : alternatives) {
-        switch (slab.header().origin()) {
-          case SlabHeader.Staged _ ->
-              shard(slab.header().shard()).addStaged(StagedSegment.of(spec, slab));
-          case SlabHeader.Merged _ -> unconfirmed.add(slab);
-        }
-      }
-    }
-  }
-
   @Override
   public DictionarySpec spec() {
     return spec;
@@ -176,45 +128,8 @@ final class PackHoldings implements Holdings {
 
   @Override
   public synchronized void place(int[] placed) {
-    Set<Integer> held = shards.keySet();
-    List<Slab> before =
-        Stream.concat(slabsInUse().stream(), unconfirmed.stream()).distinct().toList();
-    Map<Integer, ShardHolding> next = new TreeMap<>();
-    Arrays.stream(placed)
-        .forEach(
-            shard ->
-                next.put(
-                    shard, shards.getOrDefault(shard, new ShardHolding(shard, spec.emptyHead()))));
-    // Hashed, since every lookup asks, and still in order.
-    shards = new LinkedHashMap<>(next);
+    slabs.place(placed);
     indexes.noteChange();
-    before.forEach(this::keepIfDeparted);
-    keepLeftoversOf(
-        next.keySet().stream()
-            .filter(shard -> !held.contains(shard) && departed.slabsOf(shard).isEmpty())
-            .collect(Collectors.toSet()));
-    if (files.hasUnreadable()) {
-      held.forEach(this::noteIfDeparted);
-    }
-  }
-
-  /** A shard that returns takes back even what it had released, if that is still in a file. */
-  private void keepLeftoversOf(Set<Integer> arrived) {
-    files.slabs().stream()
-        .filter(slab -> arrived.contains(slab.header().shard()))
-        .forEach(departed::keep);
-  }
-
-  private void noteIfDeparted(int shard) {
-    if (!shards.containsKey(shard)) {
-      departed.note(shard);
-    }
-  }
-
-  private void keepIfDeparted(Slab slab) {
-    if (!shards.containsKey(slab.header().shard())) {
-      departed.keep(slab);
-    }
   }
 
   @Override
@@ -224,14 +139,7 @@ final class PackHoldings implements Holdings {
 
   @Override
   public synchronized List<Integer> departedKeepingFiles() {
-    if (departed.isEmpty() || files.hasUnreadable()) {
-      return departed();
-    }
-    Set<PackFile> needed =
-        Stream.concat(slabsInUse().stream(), unconfirmed.stream())
-            .map(Slab::file)
-            .collect(Collectors.toSet());
-    return departed.withSlabsOutside(needed);
+    return slabs.departedKeepingFiles();
   }
 
   @Override
@@ -246,54 +154,39 @@ final class PackHoldings implements Holdings {
 
   @Override
   public Collection<ShardHolding> shards() {
-    return shards.values();
+    return slabs.placed().values();
   }
 
   @Override
   public ShardHolding shard(int shard) {
-    ShardHolding holding = shards.get(shard);
-    if (holding == null) {
-      throw PermacodeException.unavailable("Shard " + shard + " is not on this node.");
-    }
-    return holding;
+    return slabs.shard(shard);
   }
 
   @Override
   public Optional<ShardHolding> find(int shard) {
-    return Optional.ofNullable(shards.get(shard));
+    return Optional.ofNullable(slabs.placed().get(shard));
   }
 
   @Override
   public synchronized List<Claim> unconfirmed() {
-    return unconfirmed.stream().map(PackHoldings::claimOf).toList();
-  }
-
-  private static Claim claimOf(Slab merged) {
-    Link link = Link.merged(merged);
-    return new Claim(merged.header().shard(), link.last(), link.digest());
+    return slabs.claims();
   }
 
   @Override
   public synchronized void confirm(Predicate<Claim> isKnown, Predicate<Claim> matches) {
-    unconfirmed.stream().filter(slab -> matches.test(claimOf(slab))).forEach(this::link);
+    slabs.link(matches);
     discard(isKnown);
     shards().forEach(ShardHolding::linkSpares);
   }
 
   @Override
   public synchronized void discard(Predicate<Claim> chosen) {
-    unconfirmed.removeIf(slab -> chosen.test(claimOf(slab)));
+    slabs.discard(chosen);
   }
 
   /** Slabs that the catalog has not vouched for, and those of a shard that has left. */
   synchronized List<Link> unconfirmedOf(int shard) {
-    Stream<Link> staged = departed.adoptedBy(shard);
-    Stream<Link> merged =
-        Stream.concat(unconfirmed.stream(), departed.slabsOf(shard).orElse(List.of()).stream())
-            .filter(slab -> slab.header().shard() == shard)
-            .filter(slab -> slab.header().origin() instanceof SlabHeader.Merged)
-            .map(Link::merged);
-    return Stream.concat(staged, merged).toList();
+    return slabs.unconfirmedOf(shard);
   }
 
   /** Takes in staged segments, once the file that holds them, if there is one, is durable. */
@@ -307,11 +200,7 @@ final class PackHoldings implements Holdings {
   /** Takes in a durable file from a repair or a compaction. */
   synchronized void addMerged(PackFile file) {
     files.add(file);
-    file.slabs().forEach(this::link);
-  }
-
-  private void link(Slab merged) {
-    find(merged.header().shard()).ifPresent(holding -> holding.add(Link.merged(merged)));
+    file.slabs().forEach(slabs::link);
   }
 
   @Override
@@ -325,15 +214,15 @@ final class PackHoldings implements Holdings {
   private synchronized List<String> retireUnused(Progress progress, long lastAttemptFound) {
     files.closeRetired(merging);
     List<String> unused = new ArrayList<>();
-    if (!unconfirmed.isEmpty()) {
+    if (slabs.hasUnconfirmed()) {
       return unused;
     }
-    if (shards().stream().filter(shard -> shard.prune(progress)).count() == shards.size()
+    if (shards().stream().filter(shard -> shard.prune(progress)).count() == shards().size()
         && files.hasUnreadable()
         && departed.isEmpty()
         && progress.isClosedThrough(lastAttemptFound)
-        && shards().stream().filter(ShardHolding::hasBeenRead).count() == shards.size()) {
-      unused.addAll(takeUnreadable(unreadable(), shards.keySet()));
+        && shards().stream().filter(ShardHolding::hasBeenRead).count() == shards().size()) {
+      unused.addAll(takeUnreadable(unreadable(), slabs.placed().keySet()));
     }
     Set<PackFile> used =
         Stream.concat(slabsInUse().stream(), departed.slabs())
@@ -361,7 +250,7 @@ final class PackHoldings implements Holdings {
   }
 
   private synchronized List<String> takeUnreadable(List<String> names, Set<Integer> proved) {
-    return departed.isEmpty() && proved.containsAll(shards.keySet())
+    return departed.isEmpty() && proved.containsAll(slabs.placed().keySet())
         ? names.stream().filter(files::forgetUnreadable).toList()
         : List.of();
   }
@@ -467,7 +356,7 @@ final class PackHoldings implements Holdings {
   }
 
   List<Slab> slabsInUse() {
-    return shards().stream().flatMap(ShardHolding::slabs).toList();
+    return slabs.inUse();
   }
 
   Stream<Slab> slabsInUse(PackFile file) {

@@ -7,16 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
 import dev.permacode.testkit.Ports;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** The simulator can replay a seed only if protocol code meets the world through core.env alone. */
 class ArchitectureTest {
+  private static final String STORAGE = "dev.permacode.storage";
+
   /** These connect the protocol to a real machine, or give defaults that the simulator replaces. */
   private static final Set<String> EDGES =
       Set.of(
@@ -87,6 +92,45 @@ class ArchitectureTest {
                 "dev.permacode.server");
     assertThat(product).extracting(JavaClass::getSimpleName).contains("Load", "Slab", "Spool");
     RULE.check(product);
+  }
+
+  @Test
+  void theNodeKnowsOfStorageOnlyItsFolderAndWhatHoldingsGivesIt() {
+    JavaClasses product =
+        new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages(STORAGE, "dev.permacode.server");
+    Set<JavaClass> front = new HashSet<>();
+    for (String entrance : List.of("Holdings", "DirectDisk", "Headroom", "RecordFile")) {
+      addWithSignatures(product.get(STORAGE + "." + entrance), front);
+    }
+
+    assertThat(front)
+        .extracting(JavaClass::getSimpleName)
+        .contains("Finder")
+        .doesNotContain("PackFile", "Slab", "Run", "SegmentProof");
+    noClasses()
+        .that()
+        .resideInAPackage("dev.permacode.server..")
+        .should()
+        .dependOnClassesThat(
+            describe(
+                "lie behind Holdings",
+                it -> isOfStorage(it) && !front.contains(it.getBaseComponentType())))
+        .check(product);
+  }
+
+  private static boolean isOfStorage(JavaClass type) {
+    return type.getPackageName().startsWith(STORAGE);
+  }
+
+  private static void addWithSignatures(JavaClass type, Set<JavaClass> found) {
+    if (isOfStorage(type) && found.add(type)) {
+      type.getMethods().stream()
+          .filter(method -> method.getModifiers().contains(JavaModifier.PUBLIC))
+          .flatMap(method -> method.getAllInvolvedRawTypes().stream())
+          .forEach(each -> addWithSignatures(each, found));
+    }
   }
 
   @Test

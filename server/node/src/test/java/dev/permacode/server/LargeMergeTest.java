@@ -10,7 +10,7 @@ import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.LocalDisk;
 import dev.permacode.core.env.SystemScheduler;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
@@ -39,7 +39,7 @@ class LargeMergeTest {
     return new LocalDisk(folder) {
       @Override
       public File createBulk(String name) {
-        if (name.contains(PackFile.SUFFIX) && made.incrementAndGet() == 9) {
+        if (name.contains(StoredFile.SUFFIX) && made.incrementAndGet() == 9) {
           begun.complete(true);
           mayEnd.join();
         }
@@ -49,7 +49,7 @@ class LargeMergeTest {
   }
 
   private static long packsOn(Disk disk) {
-    return disk.list().stream().filter(name -> name.endsWith(PackFile.SUFFIX)).count();
+    return disk.list().stream().filter(name -> name.endsWith(StoredFile.SUFFIX)).count();
   }
 
   @Test

@@ -22,7 +22,7 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.core.wire.Codec;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,7 +156,10 @@ class SeenVersionsTest {
 
   private void emptyThePack() throws IOException {
     String pack =
-        disk.list().stream().filter(name -> name.endsWith(PackFile.SUFFIX)).findAny().orElseThrow();
+        disk.list().stream()
+            .filter(name -> name.endsWith(StoredFile.SUFFIX))
+            .findAny()
+            .orElseThrow();
     Files.write(folder.resolve(pack), new byte[0]);
   }
 

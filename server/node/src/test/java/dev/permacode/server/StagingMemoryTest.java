@@ -24,7 +24,7 @@ import dev.permacode.core.protocol.Envelope;
 import dev.permacode.core.protocol.NodeRequest;
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.strings.Strings;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -170,7 +170,7 @@ class StagingMemoryTest {
         @Override
         public void write(long position, byte[] from, int offset, int length) {
           if (length >= LEAST_EXTENT_BYTES) {
-            Waiting waiting = name.contains(PackFile.SUFFIX) ? packs : indexes;
+            Waiting waiting = name.contains(StoredFile.SUFFIX) ? packs : indexes;
             waiting.most.accumulateAndGet(waiting.now.incrementAndGet(), Math::max);
             scheduler.sleep(Duration.ofMillis(200));
             waiting.now.decrementAndGet();

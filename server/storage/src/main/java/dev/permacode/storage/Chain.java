@@ -1,5 +1,6 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Head;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,5 +140,9 @@ public final class Chain {
       to++;
     }
     return links.subList(from, to);
+  }
+
+  public static PermacodeException notInShard() {
+    return PermacodeException.invalid("A code is not in the shard that was asked.");
   }
 }

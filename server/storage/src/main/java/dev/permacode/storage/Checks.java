@@ -63,8 +63,8 @@ public final class Checks {
    *
    * @param pace hears how many bytes are about to be read, and may hold the check back
    */
-  public Optional<String> findDamage(PackFile file, LongConsumer pace) {
-    return PackCheck.findDamage(holdings, file, pace);
+  public Optional<String> findDamage(StoredFile file, LongConsumer pace) {
+    return PackCheck.findDamage(holdings, (PackFile) file, pace);
   }
 
   /** The same for one replica, before another node gives up its own copy (R8). */

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The strings of some codes in turn, as blocks that together hold no more than one may. */
-public final class Decoded {
+final class Decoded {
   private final @Nullable IntPredicate isErased;
   private final List<byte[]> blocks = new ArrayList<>();
   private int packedCount;
@@ -20,7 +20,7 @@ public final class Decoded {
   final Strings plain = new Strings();
 
   /** The test, if there is one, knows of erasures that the stored strings don't show yet. */
-  public Decoded(@Nullable IntPredicate isErased) {
+  Decoded(@Nullable IntPredicate isErased) {
     this.isErased = isErased;
   }
 
@@ -49,7 +49,7 @@ public final class Decoded {
     packedPlainBytes += size.plainBytes();
   }
 
-  public List<byte[]> blocks() {
+  List<byte[]> blocks() {
     packPlain();
     return blocks;
   }

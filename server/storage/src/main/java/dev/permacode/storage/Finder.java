@@ -217,7 +217,7 @@ public final class Finder {
    * Adds the codes' strings until no more fit. Stops at a code that is not in the chain given for
    * its row, and returns whether there was none.
    */
-  public boolean decode(Chain[] chains, long[] codes, Decoded into) {
+  boolean decode(Chain[] chains, long[] codes, Decoded into) {
     return new ChainReader(indexes.hasOutgrownCache()).decode(chains, codes, into);
   }
 }

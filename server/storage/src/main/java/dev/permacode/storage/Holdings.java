@@ -3,9 +3,11 @@ package dev.permacode.storage;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.core.protocol.Head;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.storage.cache.Cache;
+import dev.permacode.storage.cache.Ranges;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +25,11 @@ public interface Holdings extends AutoCloseable {
   /** Opens the dictionary's files, for the shards that the catalog has just placed here. */
   static Holdings open(Scheduler scheduler, Cache cache, DictionarySpec spec, int[] placed) {
     return new PackHoldings(scheduler, cache, spec, placed);
+  }
+
+  /** All that lookups in these shards can read, the most useful first. */
+  static Ranges inWarmingOrder(Collection<ShardHolding> shards) {
+    return WarmingOrder.of(shards);
   }
 
   /** A merged slab's claim: that it leaves its shard with this digest, at this version. */
@@ -88,6 +95,18 @@ public interface Holdings extends AutoCloseable {
   Finder newFinder();
 
   /**
+   * The strings of as many of the first codes as one block may hold. Each code is in the chain and
+   * shard given for its row, or this throws.
+   */
+  List<byte[]> decode(Chain[] chains, int[] shards, long[] codes);
+
+  /** The position of each imported code's string, or none for a gap. */
+  long[] positionsOf(Lineage lineage, Chain[] chains, long[] codes);
+
+  /** The imported code that is listed at each position. */
+  long[] listedAt(Lineage lineage, Chain[] chains, long[] positions);
+
+  /**
    * For a repair: the strings of the ranges of codes, up to the first that can't be read or one
    * block's worth, from whatever slabs there are (R9).
    *
@@ -123,8 +142,6 @@ public interface Holdings extends AutoCloseable {
   /** Clears the cache of what searches have found, when there is reason to distrust them. */
   void forgetRecent();
 
-  Erased erased();
-
   /**
    * The size of the files that may still have an erased string. With none, they are durably gone.
    */
@@ -145,7 +162,7 @@ public interface Holdings extends AutoCloseable {
   /** All that the files hold must be from versions up to the head of this progress. */
   Ballast ballast(Progress progress);
 
-  List<PackFile> files();
+  List<? extends StoredFile> files();
 
   List<Integer> shardsInFiles();
 

@@ -1,6 +1,5 @@
 package dev.permacode.storage;
 
-import dev.permacode.core.PermacodeException;
 import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Label;
@@ -14,23 +13,19 @@ import org.jspecify.annotations.Nullable;
  * Reads the lists of codes in imported strings' {@link Label}s. Apart from searches, the rest of
  * storage knows a string only by its position, and calls that its code. Reusable; not thread-safe.
  */
-public final class Labels {
+final class Labels {
   private static final int BATCH = 1024;
 
   private final Lineage lineage;
   private @Nullable SlabReader reader;
 
   /** The lineage must reach as far as the chains. */
-  public Labels(Lineage lineage) {
+  Labels(Lineage lineage) {
     this.lineage = lineage;
   }
 
-  public static PermacodeException notInShard() {
-    return PermacodeException.invalid("A code is not in the shard that was asked.");
-  }
-
   /** The code that is listed at each position. */
-  public long[] listedAt(Chain[] chains, long[] positions) {
+  long[] listedAt(Chain[] chains, long[] positions) {
     long[] codes = new long[positions.length];
     forEach(chains, positions, (label, i) -> codes[i] = positions[i] + label.skipped());
     return codes;
@@ -39,7 +34,7 @@ public final class Labels {
   /**
    * The position of each code's string, or none for a gap. Each chain must be the one to list it.
    */
-  public long[] positionsOf(Chain[] chains, long[] codes) {
+  long[] positionsOf(Chain[] chains, long[] codes) {
     long[] guesses = codes.clone();
     @Nullable Bracket[] brackets = new Bracket[codes.length];
     Bracket whole = null;
@@ -99,7 +94,7 @@ public final class Labels {
     int start = link.countThrough(version.sizeBefore());
     int end = link.countThrough(version.size());
     if (start == end) {
-      throw notInShard();
+      throw Chain.notInShard();
     }
     long first = link.codeAt(start);
     long last = first + end - start - 1;
@@ -139,7 +134,7 @@ public final class Labels {
     Link link = linkOf(chain, position);
     int ordinal = link.ordinalOf(position);
     if (ordinal < 0 || lineage.importOf(position) == null) {
-      throw notInShard();
+      throw Chain.notInShard();
     }
     Slab slab = link.slab();
     readerOf(slab).want(ordinal, ordinal + 1, wanted);
@@ -158,7 +153,7 @@ public final class Labels {
   private static Link linkOf(Chain chain, long position) {
     Link link = chain.linkReaching(position);
     if (link == null) {
-      throw notInShard();
+      throw Chain.notInShard();
     }
     return link;
   }

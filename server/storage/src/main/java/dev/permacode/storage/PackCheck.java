@@ -107,7 +107,7 @@ final class PackCheck {
   static void requireSound(PackFile pack) {
     Optional<String> damage =
         new PackCheck(
-                pack, pack.name() + PackFile.UNFINISHED, pack.slabs(), Priority.REPAIR, _ -> {})
+                pack, pack.name() + StoredFile.UNFINISHED, pack.slabs(), Priority.REPAIR, _ -> {})
             .markFaults();
     if (damage.isPresent()) {
       throw changedByDisk(damage.get());

@@ -20,11 +20,7 @@ import java.util.stream.IntStream;
  * An immutable file of slabs from one step of one dictionary: the extents of their pages, and then
  * a {@link Frame} that holds the directory.
  */
-public final class PackFile {
-  public static final String SUFFIX = ".pack";
-
-  /** Ends the name of any file of a node's until it is durable. */
-  public static final String UNFINISHED = ".tmp";
+final class PackFile implements StoredFile {
 
   private final Scheduler scheduler;
   private final Cache cache;
@@ -99,15 +95,17 @@ public final class PackFile {
     return file;
   }
 
+  @Override
   public String name() {
     return name;
   }
 
+  @Override
   public long size() {
     return size;
   }
 
-  /** Whether its name now stands for a file of another size, or for none that can be looked at. */
+  @Override
   public boolean hasChangedSize() {
     try {
       return !disk().size(name).equals(OptionalLong.of(size));
@@ -116,6 +114,7 @@ public final class PackFile {
     }
   }
 
+  @Override
   public synchronized boolean hasDamagedSlab() {
     return slabs.stream().anyMatch(Slab::isDamaged);
   }
@@ -141,7 +140,7 @@ public final class PackFile {
     modified = time;
   }
 
-  /** Which of its slabs have been checked, so that a restart need not read them all again. */
+  @Override
   public synchronized CheckTimes.Indexed checks() {
     return new CheckTimes.Indexed(
         name,
@@ -149,7 +148,7 @@ public final class PackFile {
         IntStream.range(0, slabs.size()).filter(i -> !slabs.get(i).isChecked()).boxed().toList());
   }
 
-  /** Takes an earlier process's word, unless the file has been written to since. */
+  @Override
   public synchronized void recall(CheckTimes.Indexed earlier) {
     if (earlier.modified() == modified) {
       Set<Integer> except = Set.copyOf(earlier.except());

@@ -43,7 +43,7 @@ final class PackFiles {
   }
 
   boolean isOwn(String name) {
-    return name.startsWith(spec.identity()) && name.endsWith(PackFile.SUFFIX);
+    return name.startsWith(spec.identity()) && name.endsWith(StoredFile.SUFFIX);
   }
 
   /** It reads the disk, and needs no monitor. Empty if the file can't be read. */

@@ -3,6 +3,7 @@ package dev.permacode.storage;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
 import dev.permacode.core.protocol.DictionarySpec;
+import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.core.strings.KeyedHash;
@@ -274,6 +275,26 @@ final class PackHoldings implements Holdings {
     return new Finder(this, hash, secondHash);
   }
 
+  @Override
+  public List<byte[]> decode(Chain[] chains, int[] shards, long[] codes) {
+    Erased known = erased;
+    Decoded strings = new Decoded(known.isEmpty() ? null : i -> known.has(shards[i], codes[i]));
+    if (!newFinder().decode(chains, codes, strings)) {
+      throw Chain.notInShard();
+    }
+    return strings.blocks();
+  }
+
+  @Override
+  public long[] positionsOf(Lineage lineage, Chain[] chains, long[] codes) {
+    return new Labels(lineage).positionsOf(chains, codes);
+  }
+
+  @Override
+  public long[] listedAt(Lineage lineage, Chain[] chains, long[] positions) {
+    return new Labels(lineage).listedAt(chains, positions);
+  }
+
   Indexes indexes() {
     return indexes;
   }
@@ -323,8 +344,7 @@ final class PackHoldings implements Holdings {
     recent = closed ? recent : new RecentStrings(cache.pairs(), erased);
   }
 
-  @Override
-  public Erased erased() {
+  Erased erased() {
     return erased;
   }
 

@@ -38,7 +38,7 @@ final class PackWriter implements AutoCloseable {
     this.disk = cache.disk();
     this.spec = spec;
     this.priority = priority;
-    this.name = "%s-%016x%s".formatted(spec.identity(), scheduler.randomLong(), PackFile.SUFFIX);
+    this.name = "%s-%016x%s".formatted(spec.identity(), scheduler.randomLong(), StoredFile.SUFFIX);
   }
 
   Scheduler scheduler() {
@@ -62,7 +62,7 @@ final class PackWriter implements AutoCloseable {
       throw PermacodeException.unavailable("The file is no longer being written.");
     }
     if (started == null) {
-      CachedFile file = cache.createBulk(name + PackFile.UNFINISHED, priority);
+      CachedFile file = cache.createBulk(name + StoredFile.UNFINISHED, priority);
       started = new Started(file, new PackFile(scheduler, cache, name, file));
     }
     return started;
@@ -153,9 +153,9 @@ final class PackWriter implements AutoCloseable {
     append(directory, directory.length);
     writing.file().sync();
     writing.pack().noteSynced();
-    writing.pack().noteModified(disk.modified(name + PackFile.UNFINISHED));
+    writing.pack().noteModified(disk.modified(name + StoredFile.UNFINISHED));
     check.accept(writing.pack());
-    disk.rename(name + PackFile.UNFINISHED, name);
+    disk.rename(name + StoredFile.UNFINISHED, name);
     disk.syncDirectory();
     synchronized (this) {
       ended = true;
@@ -167,7 +167,7 @@ final class PackWriter implements AutoCloseable {
   public synchronized void close() {
     if (!ended && started != null) {
       started.pack().close();
-      disk.delete(name + PackFile.UNFINISHED);
+      disk.delete(name + StoredFile.UNFINISHED);
       disk.delete(name);
     }
     ended = true;

@@ -127,7 +127,7 @@ public final class RecordFile<T> {
   }
 
   private void replace(T record) {
-    String temporary = name + PackFile.UNFINISHED;
+    String temporary = name + StoredFile.UNFINISHED;
     byte[] frame = Frame.encode(type, record);
     disk.delete(temporary);
     try (Disk.File file = disk.create(temporary)) {

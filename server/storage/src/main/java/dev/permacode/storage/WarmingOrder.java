@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** The order in which a cache is best filled. */
-public final class WarmingOrder {
+final class WarmingOrder {
   /** A merged slab may span months, so it is ranked in pieces: up to so many for a shard. */
   private static final int PIECES = 512;
 
@@ -23,7 +23,7 @@ public final class WarmingOrder {
    * All that lookups in these shards can read. The index and the slabs' contents come first, and
    * then the newer strings, which return oftenest.
    */
-  public static Ranges of(Collection<ShardHolding> shards) {
+  static Ranges of(Collection<ShardHolding> shards) {
     Ranges ranges = new Ranges();
     // Each key asks every run, so the largest have the fewest questions for each page.
     shards.stream()

@@ -95,7 +95,7 @@ class FlippedBitTest {
   void aMissWaitsForTheCheckOfASlabThatWasFoundOnDisk() {
     TestReplica.load(List.of("apple"), replica);
     replica.index();
-    String file = replica.files(PackFile.SUFFIX).getFirst();
+    String file = replica.files(StoredFile.SUFFIX).getFirst();
     byte[] bytes = replica.disk.bytesOf(file);
     long salt = replica.holdings.slabsInUse().getFirst().header().salt();
     flip(bytes, salt, 8 * new String(bytes, StandardCharsets.ISO_8859_1).indexOf("ppl"));

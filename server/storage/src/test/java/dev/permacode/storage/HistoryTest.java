@@ -66,7 +66,7 @@ class HistoryTest {
     replica.tidy();
     replica.restart();
     replica.assertAnswers(reference.head());
-    assertThat(replica.files(PackFile.SUFFIX)).hasSizeLessThan(16);
+    assertThat(replica.files(StoredFile.SUFFIX)).hasSizeLessThan(16);
     assertThat(replica.disk.openFiles).isEqualTo(replica.disk.list().size());
   }
 
@@ -91,7 +91,7 @@ class HistoryTest {
     }
     TestReplica.load(numbered(0, 12_000), replica);
     replica.tidy();
-    assertThat(replica.files(PackFile.SUFFIX)).hasSize(1);
+    assertThat(replica.files(StoredFile.SUFFIX)).hasSize(1);
     replica.assertAnswers(reference.heads.get(2));
 
     TestReplica empty = new TestReplica(reference, 2);

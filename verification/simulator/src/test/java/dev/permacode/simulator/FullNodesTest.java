@@ -20,7 +20,7 @@ import dev.permacode.simulator.world.Damage;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
 import dev.permacode.simulator.world.Violation;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -195,7 +195,7 @@ class FullNodesTest {
                 // So that a copy which has gone is not back at once.
                 @Override
                 public void disk(SimProcess process, String operation, String file) {
-                  if (operation.equals("sync") && file.contains(PackFile.SUFFIX)) {
+                  if (operation.equals("sync") && file.contains(StoredFile.SUFFIX)) {
                     process.sleep(Duration.ofSeconds(3));
                   }
                 }

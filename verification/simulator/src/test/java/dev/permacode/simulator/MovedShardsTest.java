@@ -16,7 +16,7 @@ import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.Wiretap;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -552,7 +552,7 @@ class MovedShardsTest {
           public void disk(SimProcess process, String operation, String file) {
             if (process.equals(scene.host(7).process())
                 && operation.equals("sync")
-                && file.contains(PackFile.SUFFIX)) {
+                && file.contains(StoredFile.SUFFIX)) {
               process.sleep(Duration.ofHours(1));
             }
           }

@@ -12,7 +12,7 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.DiskError;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -32,7 +32,7 @@ class SignalsTest implements Observer {
 
   @Override
   public void disk(SimProcess process, String operation, String file) {
-    if (operation.equals("sync") && file.contains(PackFile.SUFFIX)) {
+    if (operation.equals("sync") && file.contains(StoredFile.SUFFIX)) {
       unwritable.stream()
           .filter(host -> host.process().equals(process))
           .forEach(host -> host.drive().failNext(DiskError.REFUSAL));

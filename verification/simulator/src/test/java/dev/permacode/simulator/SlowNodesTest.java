@@ -12,7 +12,7 @@ import dev.permacode.core.protocol.Request;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.cluster.Wiretap;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -37,7 +37,7 @@ class SlowNodesTest implements Observer {
   public void disk(SimProcess process, String operation, String file) {
     if (process.equals(scene.host(2).process())
         && operation.equals("sync")
-        && file.contains(PackFile.SUFFIX)) {
+        && file.contains(StoredFile.SUFFIX)) {
       process.sleep(sync);
     }
   }

@@ -41,10 +41,7 @@ final class StoragePlants {
           new Plant(
               "an erased string is decoded until its file is rewritten",
               "test ImportAndEraseTest aNodeThatMissedAnErasureHidesItAtOldVersionsThoughItCannotRewrite",
-              new Edit(
-                  "server.replica.Lookups",
-                  "erased.has(decode.shards()[i], decode.codes()[i])",
-                  "false")),
+              new Edit("storage.PackHoldings", "known.has(shards[i], codes[i])", "false")),
           new Plant(
               "R7 a replica keeps the result of a rebase that lost",
               new Edit(

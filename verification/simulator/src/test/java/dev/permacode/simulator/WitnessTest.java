@@ -20,7 +20,7 @@ import dev.permacode.simulator.cluster.SimWitness;
 import dev.permacode.simulator.cluster.SimWitness.Health;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -213,7 +213,7 @@ class WitnessTest extends ScriptedCluster {
   private long durablePacks() {
     return cluster.hosts().stream()
         .flatMap(host -> host.drive().durableImage().files().keySet().stream())
-        .filter(file -> file.endsWith(PackFile.SUFFIX))
+        .filter(file -> file.endsWith(StoredFile.SUFFIX))
         .count();
   }
 

@@ -7,8 +7,8 @@ import dev.permacode.records.CheckTimes;
 import dev.permacode.records.CheckTimes.Checked;
 import dev.permacode.records.CheckTimes.Indexed;
 import dev.permacode.storage.Holdings;
-import dev.permacode.storage.PackFile;
 import dev.permacode.storage.RecordFile;
+import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -102,7 +102,7 @@ final class CheckLog {
   }
 
   void noteIndexes(Holdings holdings) {
-    List<Indexed> known = holdings.files().stream().map(PackFile::checks).toList();
+    List<Indexed> known = holdings.files().stream().map(StoredFile::checks).toList();
     synchronized (this) {
       indexed.keySet().removeIf(name -> name.startsWith(holdings.spec().identity()));
       known.forEach(each -> indexed.put(each.name(), each));

@@ -12,8 +12,8 @@ import dev.permacode.core.protocol.Topology;
 import dev.permacode.core.wire.FormatLevel;
 import dev.permacode.records.NodeIdentity;
 import dev.permacode.storage.Holdings;
-import dev.permacode.storage.PackFile;
 import dev.permacode.storage.RecordFile;
+import dev.permacode.storage.StoredFile;
 import dev.permacode.storage.cache.Cache;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +48,7 @@ final class IdentityFiles {
   }
 
   private static boolean hasStrings(Disk disk) {
-    return disk.list().stream().anyMatch(name -> name.endsWith(PackFile.SUFFIX));
+    return disk.list().stream().anyMatch(name -> name.endsWith(StoredFile.SUFFIX));
   }
 
   private static List<Matcher> labels(Disk disk) {

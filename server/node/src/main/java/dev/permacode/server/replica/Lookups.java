@@ -11,11 +11,8 @@ import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.PackedCodes;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.Chain;
-import dev.permacode.storage.Decoded;
-import dev.permacode.storage.Erased;
 import dev.permacode.storage.Finder;
 import dev.permacode.storage.Holdings;
-import dev.permacode.storage.Labels;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -113,23 +110,16 @@ final class Lookups {
   Reply.Blocks decode(NodeRequest.Decode decode) {
     long[] codes = decode.codes();
     Chain[] chains = chainsOf(decode.shards(), codes, decode.at());
-    Erased erased = holdings.erased();
-    Decoded strings =
-        new Decoded(
-            erased.isEmpty() ? null : i -> erased.has(decode.shards()[i], decode.codes()[i]));
-    if (!holdings.newFinder().decode(chains, codes, strings)) {
-      throw Labels.notInShard();
-    }
-    return new Reply.Blocks(strings.blocks());
+    return new Reply.Blocks(holdings.decode(chains, decode.shards(), codes));
   }
 
   Reply.Blocks readLabels(NodeRequest.ReadLabels read) {
     Chain[] chains = chainsOf(read.shards(), read.codes(), read.at());
-    Labels labels = new Labels(history.lineage());
+
     long[] found =
         read.byPosition()
-            ? labels.listedAt(chains, read.codes())
-            : labels.positionsOf(chains, read.codes());
+            ? holdings.listedAt(history.lineage(), chains, read.codes())
+            : holdings.positionsOf(history.lineage(), chains, read.codes());
     return new Reply.Blocks(List.of(PackedCodes.pack(found)));
   }
 
@@ -139,7 +129,7 @@ final class Lookups {
       boolean sameShard = i > 0 && shardOfRow[i] == shardOfRow[i - 1];
       chains[i] = sameShard ? chains[i - 1] : proof.proven(shardOfRow[i], version);
       if (codes[i] > version.size()) {
-        throw Labels.notInShard();
+        throw Chain.notInShard();
       }
     }
     return chains;

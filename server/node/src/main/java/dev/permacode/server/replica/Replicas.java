@@ -7,7 +7,7 @@ import dev.permacode.core.protocol.Reply;
 import dev.permacode.core.protocol.Reply.Sighting;
 import dev.permacode.server.Activity;
 import dev.permacode.storage.Holdings;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -88,7 +88,7 @@ final class Replicas implements AutoCloseable {
     return machine.disk().list().stream()
         .anyMatch(
             name ->
-                name.startsWith("%016x".formatted(dictionary)) && name.endsWith(PackFile.SUFFIX));
+                name.startsWith("%016x".formatted(dictionary)) && name.endsWith(StoredFile.SUFFIX));
   }
 
   private void close(Replica replica) {
@@ -130,7 +130,7 @@ final class Replicas implements AutoCloseable {
     for (Replica replica :
         Activity.dueWithin(slept, machine.scheduler(), allOpen(), it -> it.activity)) {
       try {
-        if (replica.shards.holdings.files().stream().anyMatch(PackFile::hasChangedSize)) {
+        if (replica.shards.holdings.files().stream().anyMatch(StoredFile::hasChangedSize)) {
           replica.activity.note();
         }
       } catch (PermacodeException upkeepWillTell) {

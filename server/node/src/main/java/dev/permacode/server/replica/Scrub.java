@@ -2,8 +2,8 @@ package dev.permacode.server.replica;
 
 import dev.permacode.core.protocol.Reply;
 import dev.permacode.storage.Holdings;
-import dev.permacode.storage.PackFile;
 import dev.permacode.storage.RecordFile;
+import dev.permacode.storage.StoredFile;
 import java.lang.System.Logger.Level;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -76,7 +76,7 @@ final class Scrub {
         Stream.of(
                 records.stream().filter(RecordFile::hasVanished).map(Scrub::itemOf),
                 Stream.of(label()),
-                due.stream().flatMap(each -> itemsOf(each, PackFile::hasChangedSize)))
+                due.stream().flatMap(each -> itemsOf(each, StoredFile::hasChangedSize)))
             .flatMap(Function.identity())
             .toList(),
         item -> item.check().apply(Scrub::atFullSpeed).ifPresent(this::report));
@@ -84,8 +84,8 @@ final class Scrub {
     log.save(
         holdings()
             .flatMap(each -> each.files().stream())
-            .filter(PackFile::hasDamagedSlab)
-            .map(PackFile::name)
+            .filter(StoredFile::hasDamagedSlab)
+            .map(StoredFile::name)
             .toList());
   }
 
@@ -150,14 +150,14 @@ final class Scrub {
     return Stream.concat(sharedItems().stream(), allItemsOf(replica.shards.holdings));
   }
 
-  private static Stream<Item> itemsOf(Holdings holdings, Predicate<PackFile> chosen) {
+  private static Stream<Item> itemsOf(Holdings holdings, Predicate<StoredFile> chosen) {
     return holdings.files().stream()
         .filter(chosen)
         .map(p -> new Item(p.name(), p.size(), pace -> holdings.checks().findDamage(p, pace)));
   }
 
   private static Stream<Item> allItemsOf(Holdings holdings) {
-    long packBytes = holdings.files().stream().mapToLong(PackFile::size).sum();
+    long packBytes = holdings.files().stream().mapToLong(StoredFile::size).sum();
     Item indexes =
         new Item(
             holdings.spec().identity() + "-indexes",

@@ -1,7 +1,7 @@
 package dev.permacode.server.replica;
 
+import dev.permacode.storage.Holdings;
 import dev.permacode.storage.ShardHolding;
-import dev.permacode.storage.WarmingOrder;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Ranges;
 import java.time.Duration;
@@ -77,6 +77,6 @@ final class Warming {
                     shards.holdings.shards().stream()
                         .filter(it -> (shards.layout().holdersOf(it.shard())[0] == self) == served))
             .toList();
-    return WarmingOrder.of(chosen);
+    return Holdings.inWarmingOrder(chosen);
   }
 }

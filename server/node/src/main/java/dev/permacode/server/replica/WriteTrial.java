@@ -3,7 +3,7 @@ package dev.permacode.server.replica;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Scheduler;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.function.Function;
 
@@ -13,7 +13,7 @@ import java.util.function.Function;
  * show that the disk has healed.
  */
 final class WriteTrial {
-  private static final String NAME = "trial" + PackFile.SUFFIX + PackFile.UNFINISHED;
+  private static final String NAME = "trial" + StoredFile.SUFFIX + StoredFile.UNFINISHED;
   private static final int BYTES = 4096;
 
   private final Disk disk;

@@ -6,7 +6,7 @@ import dev.permacode.core.protocol.DictionarySpec;
 import dev.permacode.records.Frame;
 import dev.permacode.records.IndexDirectory;
 import dev.permacode.records.StoredRun;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import dev.permacode.storage.cache.Cache;
 import dev.permacode.storage.cache.Priority;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class IndexFileWriter implements RunOutput {
     this.disk = cache.disk();
     this.spec = spec;
     this.stem = "%s-%016x".formatted(spec.identity(), scheduler.randomLong());
-    String name = stem + IndexFile.SUFFIX + PackFile.UNFINISHED;
+    String name = stem + IndexFile.SUFFIX + StoredFile.UNFINISHED;
     try {
       this.file = new IndexFile(name, cache.createBulk(name, priority));
     } catch (RuntimeException e) {

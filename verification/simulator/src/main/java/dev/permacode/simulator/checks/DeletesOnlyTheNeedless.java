@@ -9,7 +9,7 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Ledger;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeMap;
@@ -54,13 +54,13 @@ final class DeletesOnlyTheNeedless extends Check {
 
   @Override
   public void disk(SimProcess process, String operation, String file) {
-    if (!exists() || !operation.equals("delete") || !file.contains(PackFile.SUFFIX)) {
+    if (!exists() || !operation.equals("delete") || !file.contains(StoredFile.SUFFIX)) {
       return;
     }
     deletions.add(new Deletion(process, file));
     // A writer that fails deletes both names. Its file may be whole, but nothing rests on it.
-    if (!file.endsWith(PackFile.SUFFIX)
-        || deletions.contains(new Deletion(process, file + PackFile.UNFINISHED))) {
+    if (!file.endsWith(StoredFile.SUFFIX)
+        || deletions.contains(new Deletion(process, file + StoredFile.UNFINISHED))) {
       return;
     }
     Drive.Image with = cluster.host(process.name()).orElseThrow().drive().durableImage();

@@ -5,7 +5,7 @@ import dev.permacode.simulator.cluster.Cluster;
 import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.world.Drive;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 
 /** R10. A folder's id never changes, and only a node whose id another folder has is refused. */
 final class OneIdentityEach extends Check {
@@ -18,7 +18,7 @@ final class OneIdentityEach extends Check {
     if (operation.equals("rename") && file.endsWith(" " + Autopsy.IDENTITY)) {
       Drive.Image disk = cluster.host(process.name()).orElseThrow().drive().currentImage();
       int was = Autopsy.memberIn(disk, Autopsy.IDENTITY);
-      int next = Autopsy.memberIn(disk, Autopsy.IDENTITY + PackFile.UNFINISHED);
+      int next = Autopsy.memberIn(disk, Autopsy.IDENTITY + StoredFile.UNFINISHED);
       require(
           was < 0 || next < 0 || was == next,
           () -> "the folder of member %d becomes that of %d".formatted(was, next));

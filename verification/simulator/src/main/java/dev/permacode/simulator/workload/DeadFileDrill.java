@@ -10,7 +10,7 @@ import dev.permacode.simulator.cluster.Host;
 import dev.permacode.simulator.cluster.Observer;
 import dev.permacode.simulator.world.DiskError;
 import dev.permacode.simulator.world.SimProcess;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -67,7 +67,7 @@ public final class DeadFileDrill implements Observer {
 
   @Override
   public void disk(SimProcess process, String operation, String file) {
-    if (over || !file.contains(PackFile.SUFFIX)) {
+    if (over || !file.contains(StoredFile.SUFFIX)) {
       return;
     }
     Host user = cluster.host(process.name()).orElseThrow();

@@ -1,7 +1,7 @@
 package dev.permacode.simulator.world;
 
 import dev.permacode.core.env.Disk;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -131,7 +131,7 @@ public final class Drive {
   }
 
   public List<String> packs() {
-    return names().stream().filter(name -> name.endsWith(PackFile.SUFFIX)).toList();
+    return names().stream().filter(name -> name.endsWith(StoredFile.SUFFIX)).toList();
   }
 
   public int size(String name) {

@@ -3,7 +3,7 @@ package dev.permacode.simulator.world;
 import dev.permacode.core.PermacodeException;
 import dev.permacode.core.env.Disk;
 import dev.permacode.core.env.Memory;
-import dev.permacode.storage.PackFile;
+import dev.permacode.storage.StoredFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -213,7 +213,7 @@ final class MountedDrive implements Disk {
 
     /** The catalog reads its spilled records in its monitor, where they must take no time. */
     private void await(Duration wait) {
-      if (wait.isPositive() && name.contains(PackFile.SUFFIX)) {
+      if (wait.isPositive() && name.contains(StoredFile.SUFFIX)) {
         process.awaitDisk(wait);
       } else if (wait.isPositive()) {
         process.spend(wait);

@@ -1,12 +1,15 @@
 package dev.permacode.vectors;
 
+import static dev.permacode.core.strings.Polymur.PRIME;
+import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
-import static jdk.incubator.vector.VectorOperators.UGT;
+import static jdk.incubator.vector.VectorOperators.XOR;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
 /** The only methods that may take or return a vector: see bin/lib/vectors.flags. */
@@ -23,7 +26,6 @@ final class Inlined {
   static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
 
   private static final long LOW_HALF = 0xFFFF_FFFFL;
-  private static final long PRIME = (1L << 61) - 1;
 
   private Inlined() {}
 
@@ -37,6 +39,22 @@ final class Inlined {
 
   static LongVector load(long[] array, int at) {
     return LongVector.fromArray(LONGS, array, at);
+  }
+
+  // The compiler knows that a product of two of these takes one instruction.
+
+  static LongVector lowHalf(LongVector words) {
+    return words.and(LOW_HALF);
+  }
+
+  static LongVector topHalf(LongVector words) {
+    return words.lanewise(LSHR, 32);
+  }
+
+  /** {@link #reduce} for three parts that are 32 bits apart, of which the lowest has no more. */
+  static LongVector reduceColumns(LongVector high, LongVector middle, LongVector low) {
+    LongVector below = middle.lanewise(LSHL, 32).and(PRIME).or(low);
+    return below.add(middle.lanewise(LSHR, 29)).add(high.lanewise(LSHL, 3));
   }
 
   /** The high half of a product. Both factors are under 2^63, so the middle sum can't overflow. */
@@ -54,29 +72,22 @@ final class Inlined {
     return low.and(PRIME).add(low.lanewise(LSHR, 61).or(high.lanewise(LSHL, 3)));
   }
 
-  /** A bit for each byte that is in neither of a pattern's ranges. */
-  static long misfits(
-      ByteVector text,
-      ByteVector lowest,
-      ByteVector more,
-      ByteVector otherLowest,
-      ByteVector otherMore) {
-    return text.sub(otherLowest)
-        .compare(UGT, otherMore, text.sub(lowest).compare(UGT, more))
-        .toLong();
+  /**
+   * The bytes that are not in a range. Its lowest byte and its count of more have their signs
+   * flipped, since AVX2 compares only signed numbers.
+   */
+  static VectorMask<Byte> outside(ByteVector text, ByteVector lowest, ByteVector more) {
+    return text.sub(lowest).compare(GT, more);
+  }
+
+  static ByteVector loadFlipped(byte[] array, int at) {
+    return load(array, at).lanewise(XOR, Byte.MIN_VALUE);
   }
 
   /** Each byte of the result takes one of the values whole, and one as its high half. */
   static ByteVector join(ByteVector values, ByteVector lows, ByteVector highs) {
     IntVector raised = highs.selectFrom(values).reinterpretAsInts().lanewise(LSHL, 4);
     return lows.selectFrom(values).or(raised.reinterpretAsBytes());
-  }
-
-  /** The bytes of input that a tag of Snappy would take if it began at each. */
-  static ByteVector sizesOfTags(ByteVector bytes) {
-    ByteVector kind = bytes.and((byte) 3);
-    ByteVector literal = lower(bytes, 2).and((byte) 63).add((byte) 1);
-    return kind.blend(literal, kind.eq((byte) 0)).add((byte) 1);
   }
 
   /** Leaves the next byte's bits at the top of each. The processor has no shift of bytes. */

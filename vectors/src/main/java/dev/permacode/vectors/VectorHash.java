@@ -1,5 +1,8 @@
 package dev.permacode.vectors;
 
+import static dev.permacode.core.strings.Polymur.LONGEST;
+import static dev.permacode.core.strings.Polymur.MIDDLING;
+import static dev.permacode.core.strings.Polymur.MIXER;
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.high;
 import static dev.permacode.vectors.Inlined.load;
@@ -10,8 +13,8 @@ import static jdk.incubator.vector.VectorOperators.XOR;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.permacode.core.strings.Kernels;
+import dev.permacode.core.strings.Polymur;
 import dev.permacode.core.strings.Strings;
-import java.lang.reflect.Field;
 import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 
@@ -21,10 +24,6 @@ import jdk.incubator.vector.LongVector;
  */
 final class VectorHash implements Kernels.Hashing {
   private static final int SHORTEST = 8;
-  private static final int LONGEST = 49;
-
-  /** Shorter strings have two products, not four. */
-  private static final int MIDDLING = 22;
 
   private static final int LANES = 8;
 
@@ -72,26 +71,14 @@ final class VectorHash implements Kernels.Hashing {
   private final long k7;
   private final long s;
 
-  /** The hasher's tweak must be 0. */
-  VectorHash(Hasher64 polymur) {
-    this.polymur = polymur;
-    k = key(polymur, "k");
-    k2 = key(polymur, "k2");
-    k3 = key(polymur, "k3");
-    k4 = key(polymur, "k4");
-    k7 = key(polymur, "k7");
-    s = key(polymur, "s");
-  }
-
-  /** The library has no other way to tell them, and deriving them again could only disagree. */
-  private static long key(Hasher64 polymur, String name) {
-    try {
-      Field field = polymur.getClass().getDeclaredField(name);
-      field.setAccessible(true);
-      return field.getLong(polymur);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("This hash4j has other keys.", e);
-    }
+  VectorHash(Polymur keys) {
+    polymur = keys.library();
+    k = keys.k();
+    k2 = keys.k2();
+    k3 = keys.k3();
+    k4 = keys.k4();
+    k7 = keys.k7();
+    s = keys.s();
   }
 
   @Override
@@ -190,7 +177,7 @@ final class VectorHash implements Kernels.Hashing {
 
   /** Leaves the hashes at the start of the array. */
   private void lastProduct(long[] words, int count) {
-    long mixer = 0xe9846af9b1a615dL;
+
     for (int row = 0; row < count; row += LANES) {
       int at = row * LANES;
       LongVector a = load(words, at + 40);
@@ -199,8 +186,8 @@ final class VectorHash implements Kernels.Hashing {
       LongVector low = before.add(a.mul(b));
       LongVector x =
           reduce(load(words, at + 8).add(high(a, b)).add(1, low.compare(ULT, before)), low);
-      x = x.lanewise(XOR, x.lanewise(LSHR, 32)).mul(mixer);
-      x = x.lanewise(XOR, x.lanewise(LSHR, 32)).mul(mixer);
+      x = x.lanewise(XOR, x.lanewise(LSHR, 32)).mul(MIXER);
+      x = x.lanewise(XOR, x.lanewise(LSHR, 32)).mul(MIXER);
       x.lanewise(XOR, x.lanewise(LSHR, 28)).add(s).intoArray(words, row);
     }
   }

@@ -2,15 +2,17 @@ package dev.permacode.vectors;
 
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.load;
-import static dev.permacode.vectors.Inlined.misfits;
+import static dev.permacode.vectors.Inlined.loadFlipped;
+import static dev.permacode.vectors.Inlined.outside;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.permacode.core.Bytes;
 import dev.permacode.core.strings.BytePattern;
 import dev.permacode.core.strings.Kernels;
+import dev.permacode.core.strings.Polymur;
 import dev.permacode.core.strings.Strings;
 import java.util.List;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorMask;
 
 final class VectorKernels implements Kernels {
   private static final ThreadLocal<VectorSnappy> SNAPPY =
@@ -29,8 +31,11 @@ final class VectorKernels implements Kernels {
   }
 
   @Override
-  public Hashing hashing(Hasher64 polymur) {
-    return Inlined.WIDE ? new VectorHash(polymur) : Hashing.oneByOne(polymur);
+  public Hashing hashing(Polymur polymur) {
+    if (Inlined.WIDE) {
+      return new VectorHash(polymur);
+    }
+    return VectorUuidHash.suits(polymur) ? new VectorUuidHash(polymur) : polymur;
   }
 
   @Override
@@ -49,21 +54,24 @@ final class VectorKernels implements Kernels {
     int[] offsets = strings.offsets();
     int count = strings.count();
     int length = pattern.length();
-    ByteVector lowest = load(pattern.lowest(), 0);
-    ByteVector more = load(pattern.more(), 0);
-    ByteVector otherLowest = load(pattern.otherLowest(), 0);
-    ByteVector otherMore = load(pattern.otherMore(), 0);
-    ByteVector lowest2 = load(pattern.lowest(), SECOND);
-    ByteVector more2 = load(pattern.more(), SECOND);
-    ByteVector otherLowest2 = load(pattern.otherLowest(), SECOND);
-    ByteVector otherMore2 = load(pattern.otherMore(), SECOND);
+    ByteVector lowest = loadFlipped(pattern.lowest(), 0);
+    ByteVector more = loadFlipped(pattern.more(), 0);
+    ByteVector otherLowest = loadFlipped(pattern.otherLowest(), 0);
+    ByteVector otherMore = loadFlipped(pattern.otherMore(), 0);
+    ByteVector lowest2 = loadFlipped(pattern.lowest(), SECOND);
+    ByteVector more2 = loadFlipped(pattern.more(), SECOND);
+    ByteVector otherLowest2 = loadFlipped(pattern.otherLowest(), SECOND);
+    ByteVector otherMore2 = loadFlipped(pattern.otherMore(), SECOND);
     for (int row = from; row < count; row++) {
-      long wrong = misfits(load(bytes, offsets[row]), lowest, more, otherLowest, otherMore);
+      ByteVector text = load(bytes, offsets[row]);
+      VectorMask<Byte> wrong =
+          outside(text, lowest, more).and(outside(text, otherLowest, otherMore));
       if (!Inlined.WIDE) {
-        wrong |=
-            misfits(load(bytes, offsets[row] + WIDTH), lowest2, more2, otherLowest2, otherMore2);
+        text = load(bytes, offsets[row] + WIDTH);
+        wrong =
+            wrong.or(outside(text, lowest2, more2).and(outside(text, otherLowest2, otherMore2)));
       }
-      if ((wrong | (offsets[row + 1] - offsets[row] - length)) != 0) {
+      if ((wrong.toLong() | (offsets[row + 1] - offsets[row] - length)) != 0) {
         return row;
       }
     }
@@ -77,9 +85,9 @@ final class VectorKernels implements Kernels {
     int[] ends = into.offsets();
     int first = into.count();
     int limit = (int) Math.min(end, (long) start + target.length - Strings.SLACK - ends[first]);
-    int added = first;
-    int at = start;
-    for (int size = ends[first]; added < first + most && at <= limit - Integer.BYTES; ) {
+    int added = first + addEven(source, start, limit, most, target, ends, first);
+    int at = start + ends[added] - ends[first] + Integer.BYTES * (added - first);
+    for (int size = ends[added]; added < first + most && at <= limit - Integer.BYTES; ) {
       int length = Bytes.getInt(source, at);
       if ((length | (Strings.MAX_VALUE_BYTES - length) | (limit - Integer.BYTES - at - length))
           < 0) {
@@ -100,5 +108,26 @@ final class VectorKernels implements Kernels {
     }
     into.countAdded(added - first);
     return at;
+  }
+
+  /** While values are as long as the first, none waits for the one before. Returns their count. */
+  private static int addEven(
+      byte[] source, int start, int limit, int most, byte[] target, int[] ends, int first) {
+    int room = limit - start - STEP;
+    int length = room > 0 ? Math.clamp(Bytes.getInt(source, start), 0, STEP) : 0;
+    int count = Math.min(most, room / (Integer.BYTES + length));
+    int added = 0;
+    for (int at = start, size = ends[first];
+        added < count && Bytes.getInt(source, at) == length;
+        added++) {
+      if (!Inlined.WIDE) {
+        load(source, at + Integer.BYTES + WIDTH).intoArray(target, size + WIDTH);
+      }
+      load(source, at + Integer.BYTES).intoArray(target, size);
+      at += Integer.BYTES + length;
+      size += length;
+      ends[first + added + 1] = size;
+    }
+    return added;
   }
 }

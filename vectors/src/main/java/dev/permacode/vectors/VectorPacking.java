@@ -3,7 +3,9 @@ package dev.permacode.vectors;
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.join;
 import static dev.permacode.vectors.Inlined.load;
+import static dev.permacode.vectors.Inlined.loadFlipped;
 import static dev.permacode.vectors.Inlined.lower;
+import static dev.permacode.vectors.Inlined.outside;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.UGT;
 
@@ -26,8 +28,8 @@ final class VectorPacking implements Kernels.Packing {
   private static final int TAGS = 256;
   private static final int SHORT = 64;
   private static final int LONGS = WIDTH / Long.BYTES;
-  private static final int STEP = 256;
-  private static final long[] NOTHING = new long[LONGS];
+  private static final int STEP = 128;
+  private static final long[] NOTHING = new long[STEP * LONGS];
   private static final ThreadLocal<long[]> PARTIAL_SLOTS =
       ThreadLocal.withInitial(() -> new long[STEP * LONGS]);
   private static final byte[] BUT_LAST = new byte[WIDTH];
@@ -148,20 +150,22 @@ final class VectorPacking implements Kernels.Packing {
     long[] partial = PARTIAL_SLOTS.get();
     for (int row = from, end; row < to; row = Math.max(end, row + 1)) {
       end = Math.min(Math.min(to, row + STEP), strings.nextNull(row));
+      if (!strings.allHaveLength(row, end, lengths[0])) {
+        return false;
+      }
       for (int i = 0; i < ofSlots.length; i++) {
-        boolean fit =
-            i + 1 < ofSlots.length
-                ? packEven(ofSlots[i], strings, row, end, partial, partial, 0, LONGS)
-                : packEven(
-                    ofSlots[i],
-                    strings,
-                    row,
-                    end,
-                    partial,
-                    slots,
-                    Slots.WORDS * (row - from),
-                    Slots.WORDS);
-        if (!fit) {
+        boolean isLast = i + 1 == ofSlots.length;
+        int firstWord = isLast ? Slots.WORDS * (row - from) : 0;
+        long[] earlier = ofSlots[i].sharesKey ? partial : NOTHING;
+        if (!packEven(
+            ofSlots[i],
+            strings.bytes(),
+            strings.start(row),
+            end - row,
+            earlier,
+            isLast ? slots : partial,
+            firstWord,
+            isLast ? Slots.WORDS : LONGS)) {
           return false;
         }
       }
@@ -172,41 +176,38 @@ final class VectorPacking implements Kernels.Packing {
   /** Takes one span of each string, and adds what the earlier spans made of it. */
   private boolean packEven(
       Span span,
-      Strings strings,
-      int from,
-      int to,
-      long[] partial,
+      byte[] bytes,
+      int start,
+      int count,
+      long[] earlier,
       long[] into,
       int firstWord,
       int stride) {
     byte[] vectors = span.vectors;
-    byte[] bytes = strings.bytes();
-    int[] offsets = strings.offsets();
-    long[] earlier = span.sharesKey ? partial : NOTHING;
-    int inText = span.inText;
+
     ByteVector highs = load(vectors, Span.HIGHS);
     ByteVector lows = load(vectors, Span.LOWS);
-    ByteVector lowest = load(vectors, Span.LOWEST);
-    ByteVector more = load(vectors, Span.MORE);
-    ByteVector otherLowest = load(vectors, Span.OTHER_LOWEST);
-    ByteVector otherMore = load(vectors, Span.OTHER_MORE);
+    ByteVector lowest = loadFlipped(vectors, Span.LOWEST);
+    ByteVector more = loadFlipped(vectors, Span.MORE);
+    ByteVector otherLowest = loadFlipped(vectors, Span.OTHER_LOWEST);
+    ByteVector otherMore = loadFlipped(vectors, Span.OTHER_MORE);
+    ByteVector zero = load(vectors, Span.LOWEST);
+    ByteVector otherZero = load(vectors, Span.OTHER_LOWEST).sub((byte) 10);
     ByteVector butLast = load(BUT_LAST, 0);
-    for (int row = from, at = firstWord, length = lengths[0]; row < to; row++, at += stride) {
-      ByteVector text = load(bytes, offsets[row] + inText);
-      ByteVector first = text.sub(lowest);
-      ByteVector other = text.sub(otherLowest);
-      VectorMask<Byte> notFirst = first.compare(UGT, more);
-      long wrong = other.compare(UGT, otherMore, notFirst).toLong();
-      if ((wrong | (offsets[row + 1] - offsets[row] - length)) != 0) {
-        return false;
-      }
-      ByteVector values = first.blend(other.add((byte) 10), notFirst).and(butLast);
-      join(values, lows, highs)
+    ByteVector wrong = ByteVector.zero(Inlined.BYTES);
+    int length = lengths[0];
+    for (int row = 0, from = start + span.inText, at = firstWord;
+        row < count;
+        row++, from += length, at += stride) {
+      ByteVector text = load(bytes, from);
+      VectorMask<Byte> notFirst = outside(text, lowest, more);
+      wrong = wrong.blend(butLast, outside(text, otherLowest, otherMore).and(notFirst));
+      join(text.sub(zero.blend(otherZero, notFirst)).and(butLast), lows, highs)
           .reinterpretAsLongs()
-          .or(load(earlier, ((row - from) * LONGS) & (earlier.length - 1)))
+          .or(load(earlier, row * LONGS))
           .intoArray(into, at);
     }
-    return true;
+    return wrong.lt((byte) 0).toLong() == 0;
   }
 
   @Override

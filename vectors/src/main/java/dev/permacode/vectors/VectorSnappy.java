@@ -3,8 +3,7 @@ package dev.permacode.vectors;
 import static dev.permacode.vectors.Inlined.INTS;
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.load;
-import static dev.permacode.vectors.VectorTags.MOST_WINDOWS;
-import static dev.permacode.vectors.VectorTags.WINDOW;
+import static dev.permacode.vectors.VectorTags.MOST_BYTES;
 import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
@@ -21,12 +20,15 @@ import jdk.incubator.vector.VectorMask;
 final class VectorSnappy {
   private static final int LONGEST_COPY = 64;
 
-  /** For what the last window's last tag may need. */
-  private static final int MARGIN = 2 * LONGEST_COPY;
+  /** For what the last tag in hand may need. */
+  private static final int MARGIN = VectorTags.LONGEST_TAG + LONGEST_COPY;
+
+  /** After a literal too long for the vectors, another may well cut their work short. */
+  private static final int CAUTIOUS_BYTES = 512;
 
   private static final int MOVE = 32;
   private static final int LANES = INTS.length();
-  private static final int MOST_TAGS = MOST_WINDOWS * WINDOW / 2 + 4 * LANES;
+  private static final int MOST_TAGS = MOST_BYTES / 2 + 4 * LANES;
   private static final int LONGEST_SHORT_LITERAL = 60;
 
   /** Long literals come in crowds, so this many short tags must pass before vectors are tried. */
@@ -61,12 +63,12 @@ final class VectorSnappy {
     if (!takeSize(block, end, size)) {
       return false;
     }
-    while (in < end) {
-      int windows = Math.min(MOST_WINDOWS, (end - in - MARGIN) / WINDOW);
+    for (int most = MOST_BYTES; in < end; ) {
+      int bytes = Math.min(most, end - in - MARGIN);
+      boolean plainly = bytes <= 0 || VectorTags.isLongLiteral(block[in]);
+      most = plainly ? CAUTIOUS_BYTES : MOST_BYTES;
       boolean isGood =
-          (windows > 0 && !isLongLiteral(block[in]))
-              ? takeWindows(block, windows, area, size)
-              : takePlainly(block, end, area, size);
+          plainly ? takePlainly(block, end, area, size) : takeMany(block, bytes, area, size);
       if (!isGood) {
         return false;
       }
@@ -85,48 +87,62 @@ final class VectorSnappy {
     return false;
   }
 
-  private static boolean isLongLiteral(int tag) {
-    return (tag & 0xF3) == 0xF0;
-  }
-
-  private boolean takeWindows(byte[] block, int windows, byte[] area, int size) {
+  private boolean takeMany(byte[] block, int bytes, byte[] area, int size) {
     int input = size + LONGEST_COPY;
-    System.arraycopy(block, in, area, input, windows * WINDOW + MARGIN);
-    int count = finder.find(area, input, windows, tags);
+    System.arraycopy(block, in, area, input, bytes + MARGIN);
+    int found = finder.find(block, in, bytes, tags);
+    int count = found;
     // One more literal, whose move says where the input and the output have got to.
     tags[count] = 0;
     measure(tags, count, sources, targets);
     place(count, input, out, sources, targets);
-    in += sources[count] - 1 - input;
-    out = targets[count];
-    if (out > size) {
-      return false;
+    while (targets[count] > size) {
+      count--;
     }
     for (int tag = 0; (tag = move(area, sources, targets, tag, count)) < count; tag++) {
-      if (!moveOdd(area, tags[tag] & 3, sources[tag] & Integer.MAX_VALUE, targets[tag])) {
+      int source = sources[tag] & Integer.MAX_VALUE;
+      if (VectorTags.isTooLong(tags[tag])) {
+        count = tag;
+      } else if ((tags[tag] & 3) == 0) {
+        System.arraycopy(area, source, area, targets[tag], targets[tag + 1] - targets[tag]);
+      } else if (!moveOdd(area, source, targets[tag])) {
         return false;
       }
     }
-    return true;
+    in +=
+        (sources[count] & Integer.MAX_VALUE)
+            - input
+            - ((tags[count] & 0xFF) == VectorTags.LENGTH_IN_ONE_BYTE ? 2 : 1);
+    out = targets[count];
+    return count == found || VectorTags.isTooLong(tags[count]);
   }
 
   /**
-   * Finds how far back each tag copies from: -1 for a literal, and 0, which is invalid, if it needs
-   * four bytes to say. Its size has its bytes of input in the high half, and of output in the low.
+   * Finds how far back each tag copies from. For a literal that is minus the bytes before it, and
+   * it is 0, which is invalid, if it needs four bytes to say. Its size has its bytes of input in
+   * the high half, and of output in the low.
    */
   private static void measure(int[] tags, int count, int[] distances, int[] sizes) {
     for (int at = 0; at <= count; at += LANES) {
       IntVector tag = load(tags, at);
       IntVector kind = tag.and(3);
       IntVector rest = tag.lanewise(LSHR, 8);
+      IntVector second = rest.and(0xFF);
       IntVector number = tag.lanewise(LSHR, 2);
       VectorMask<Integer> isLiteral = kind.eq(0);
       VectorMask<Integer> isNear = kind.eq(1);
-      IntVector length = number.and(63).add(1).blend(number.and(7).add(4), isNear);
-      IntVector near = rest.and(0xFF).or(tag.and(0xE0).lanewise(LSHL, 3));
-      IntVector distance = rest.and(0xFFFF).blend(near, isNear).blend(0, kind.eq(3));
-      distance.blend(-1, isLiteral).intoArray(distances, at);
-      kind.blend(length, isLiteral).add(1).lanewise(LSHL, 16).or(length).intoArray(sizes, at);
+      VectorMask<Integer> isLong = tag.and(0xFF).eq(VectorTags.LENGTH_IN_ONE_BYTE);
+      IntVector length =
+          number.and(63).blend(second, isLong).add(1).blend(number.and(7).add(4), isNear);
+      IntVector near = second.or(tag.and(0xE0).lanewise(LSHL, 3));
+      IntVector ofCopy = rest.and(0xFFFF).blend(near, isNear).blend(0, kind.eq(3));
+      IntVector distance = ofCopy.blend(-1, isLiteral).blend(-2, isLong);
+      distance.intoArray(distances, at);
+      kind.add(1)
+          .blend(length.sub(distance), isLiteral)
+          .lanewise(LSHL, 16)
+          .or(length)
+          .intoArray(sizes, at);
     }
   }
 
@@ -135,7 +151,7 @@ final class VectorSnappy {
    * won't do: the tag is long, overlaps itself, or is invalid.
    */
   private static void place(int count, int input, int output, int[] sources, int[] targets) {
-    IntVector ins = IntVector.broadcast(INTS, input + 1);
+    IntVector ins = IntVector.broadcast(INTS, input);
     IntVector outs = IntVector.broadcast(INTS, output);
     IntVector top = IntVector.broadcast(INTS, LANES - 1);
     IntVector by1 = load(LEFT, 0);
@@ -155,10 +171,10 @@ final class VectorSnappy {
       }
       IntVector before = sum.sub(size);
       IntVector target = outs.add(before.and(0xFFFF));
-      IntVector source = target.sub(distance);
+
       IntVector odd =
           distance.sub(length).blend(0, isLiteral).or(length.add(Integer.MAX_VALUE - MOVE));
-      source = source.blend(ins.add(before.lanewise(LSHR, 16)), isLiteral);
+      IntVector source = target.blend(ins.add(before.lanewise(LSHR, 16)), isLiteral).sub(distance);
       source.or(odd.and(Integer.MIN_VALUE)).intoArray(sources, at);
       target.intoArray(targets, at);
       IntVector all = top.selectFrom(sum);
@@ -170,7 +186,9 @@ final class VectorSnappy {
   /** Each move writes too much, and the next writes over that. Returns the first odd tag. */
   private static int move(byte[] area, int[] sources, int[] targets, int from, int count) {
     int tag = from;
-    for (; tag < count && sources[tag] >= 0; tag++) {
+    for (;
+        tag < count && Integer.compareUnsigned(sources[tag], area.length - (MOVE - 1)) < 0;
+        tag++) {
       ByteVector.fromArray(ByteVector.SPECIES_256, area, sources[tag])
           .intoArray(area, targets[tag]);
     }
@@ -178,8 +196,8 @@ final class VectorSnappy {
   }
 
   /** A source before the start has lost its sign, and so lies after the target. */
-  private static boolean moveOdd(byte[] area, int kind, int source, int target) {
-    int period = kind == 0 ? WIDTH : Math.min(WIDTH, target - source);
+  private static boolean moveOdd(byte[] area, int source, int target) {
+    int period = Math.min(WIDTH, target - source);
     if (period > 0) {
       load(REPEATS, period * LONGEST_COPY).selectFrom(load(area, source)).intoArray(area, target);
       if (!Inlined.WIDE) {
@@ -218,7 +236,7 @@ final class VectorSnappy {
       } else if (kind == 0) {
         System.arraycopy(block, in, area, out, (int) length);
         in += (int) length;
-      } else if (!moveOdd(area, kind, out - (int) number, out)) {
+      } else if (!moveOdd(area, out - (int) number, out)) {
         return false;
       }
       out += (int) length;

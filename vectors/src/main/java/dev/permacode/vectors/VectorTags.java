@@ -1,106 +1,119 @@
 package dev.permacode.vectors;
 
-import static dev.permacode.vectors.Inlined.BYTES;
-import static dev.permacode.vectors.Inlined.INTS;
 import static dev.permacode.vectors.Inlined.WIDTH;
 import static dev.permacode.vectors.Inlined.load;
-import static dev.permacode.vectors.Inlined.sizesOfTags;
-import static jdk.incubator.vector.VectorOperators.NE;
-import static jdk.incubator.vector.VectorOperators.ULT;
+import static dev.permacode.vectors.Inlined.lower;
+import static jdk.incubator.vector.VectorOperators.SUADD;
 
 import dev.permacode.core.Bytes;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorMask;
 
-/** Finds where Snappy's tags are, which only the one before can say of each. For one thread. */
+/**
+ * Finds where Snappy's tags are, which only the one before can say of each. To follow one such
+ * chain the processor would mostly wait, so it follows four, from places that are merely guessed. A
+ * wrong chain soon meets the true one, and is right from there on. For one thread.
+ */
 final class VectorTags {
-  /** A tag that starts in a window has its first three bytes in the window's wide vector. */
-  static final int WINDOW = 62;
+  private static final int CHAINS = 4;
+  private static final int CHAIN_BYTES = 2048;
+  private static final int MOST_STEPS = CHAIN_BYTES / 2;
+  static final int MOST_BYTES = CHAINS * CHAIN_BYTES;
 
-  static final int MOST_WINDOWS = 40;
+  /** With its literal. What is found after a longer one is wrong. */
+  static final int LONGEST_TAG = 255;
 
-  private static final int JUMPS = 6 * WIDTH;
-  private static final byte[] COUNTING = ByteVector.zero(BYTES).addIndex(1).toArray();
+  static final int LENGTH_IN_ONE_BYTE = 0xF0;
 
-  private final byte[] scratch = new byte[MOST_WINDOWS * JUMPS];
+  /** For each byte, the size that a tag would have if it began there. */
+  private final byte[] sizes = new byte[MOST_BYTES];
 
-  /** Lists the first bytes of the windows' tags, up to a long literal, and returns their count. */
-  int find(byte[] area, int input, int windows, int[] tags) {
-    if (Inlined.WIDE) {
-      findJumps(area, input, windows, scratch);
-      return findTags(area, input, windows, scratch, tags);
+  private final int[] guessedTags = new int[CHAINS * MOST_STEPS];
+  private final int[] guessedEnds = new int[CHAINS];
+
+  // How far the true chain has got.
+  private int at;
+  private int count;
+
+  /** Lists the first four bytes of the tags that start within a length, and returns their count. */
+  int find(byte[] block, int start, int length, int[] tags) {
+    findSizes(block, start, length, sizes);
+    at = 0;
+    count = 0;
+    int steps = length == MOST_BYTES ? followGuesses(block, start, sizes, guessedTags) : 0;
+    for (int chain = 0; chain < CHAINS && steps > 0; chain++) {
+      int guess = chain * CHAIN_BYTES;
+      for (int step = 0; step < steps; step++) {
+        follow(block, start, guess, tags);
+        if (at == guess) {
+          System.arraycopy(guessedTags, chain * MOST_STEPS + step, tags, count, steps - step);
+          count += steps - step;
+          at = guessedEnds[chain];
+          break;
+        }
+        guess += sizes[guess] & 0xFF;
+      }
     }
-    findSizes(area, input, windows * WINDOW, scratch);
-    return followTags(area, input, windows * WINDOW, scratch, tags);
-  }
-
-  private static void findSizes(byte[] area, int input, int length, byte[] sizes) {
-    for (int at = 0; at < length; at += WIDTH) {
-      sizesOfTags(load(area, input + at)).intoArray(sizes, at);
-    }
-  }
-
-  private static int followTags(byte[] area, int input, int length, byte[] sizes, int[] tags) {
-    int count = 0;
-    for (int at = 0; at < length && sizes[at] < WINDOW; ) {
-      int size = sizes[at];
-      tags[count++] = Bytes.getInt(area, input + at);
-      at += size;
-    }
+    follow(block, start, steps > 0 ? 0 : length, tags);
     return count;
   }
 
-  /**
-   * For each byte of each window, taken as a tag's start: where the next tag is, and then those 1,
-   * 2, 4, 8 and 16 on within the window, whose last tag leads to itself.
-   */
-  private static void findJumps(byte[] area, int input, int windows, byte[] jumps) {
-    ByteVector lanes = load(COUNTING, 0);
-    for (int window = 0; window < windows; window++) {
-      int at = window * JUMPS;
-      ByteVector next = sizesOfTags(load(area, input + window * WINDOW)).add(lanes);
-      ByteVector on1 = lanes.blend(next, next.compare(ULT, (byte) WINDOW));
-      ByteVector on2 = on1.selectFrom(on1);
-      ByteVector on4 = on2.selectFrom(on2);
-      ByteVector on8 = on4.selectFrom(on4);
-      next.intoArray(jumps, at);
-      on1.intoArray(jumps, at + WIDTH);
-      on2.intoArray(jumps, at + 2 * WIDTH);
-      on4.intoArray(jumps, at + 3 * WIDTH);
-      on8.intoArray(jumps, at + 4 * WIDTH);
-      on8.selectFrom(on8).intoArray(jumps, at + 5 * WIDTH);
+  static boolean isLongLiteral(int tag) {
+    return (tag & 0xF3) == LENGTH_IN_ONE_BYTE;
+  }
+
+  static boolean isTooLong(int tag) {
+    return isLongLiteral(tag)
+        && ((tag & 0xFF) != LENGTH_IN_ONE_BYTE || (tag >> 8 & 0xFF) + 3 > LONGEST_TAG);
+  }
+
+  private static void findSizes(byte[] block, int start, int length, byte[] sizes) {
+    for (int at = 0; at < length; at += WIDTH) {
+      ByteVector first = load(block, start + at);
+      ByteVector second = load(block, start + at + 1);
+      ByteVector kind = first.and((byte) 3);
+      ByteVector literal = lower(first, 2).and((byte) 63).add((byte) 1);
+      ByteVector size = kind.blend(literal, kind.eq((byte) 0)).add((byte) 1);
+      VectorMask<Byte> isLong = first.eq((byte) LENGTH_IN_ONE_BYTE);
+      size.blend(second.lanewise(SUADD, (byte) 3), isLong).intoArray(sizes, at);
     }
   }
 
-  private static int findTags(byte[] area, int input, int windows, byte[] jumps, int[] tags) {
-    ByteVector lanes = load(COUNTING, 0);
-    ByteVector inWord = lanes.and((byte) 3);
-    VectorMask<Byte> by1 = lanes.and((byte) 4).compare(NE, (byte) 0);
-    VectorMask<Byte> by2 = lanes.and((byte) 8).compare(NE, (byte) 0);
-    VectorMask<Byte> by4 = lanes.and((byte) 16).compare(NE, (byte) 0);
-    VectorMask<Byte> by8 = lanes.and((byte) 32).compare(NE, (byte) 0);
-    ByteVector entry = ByteVector.zero(BYTES);
-    int count = 0;
-    for (int window = 0; window < windows; window++) {
-      int at = window * JUMPS;
-      ByteVector bytes = load(area, input + window * WINDOW);
-      ByteVector on16 = load(jumps, at + 5 * WIDTH);
-      ByteVector low = entry.blend(entry.selectFrom(load(jumps, at + WIDTH)), by1);
-      low = low.blend(low.selectFrom(load(jumps, at + 2 * WIDTH)), by2);
-      low = low.blend(low.selectFrom(load(jumps, at + 3 * WIDTH)), by4);
-      low = low.blend(low.selectFrom(load(jumps, at + 4 * WIDTH)), by8);
-      ByteVector high = low.selectFrom(on16);
-      ByteVector toLast = on16.selectFrom(on16);
-      ByteVector last = entry.selectFrom(toLast);
-      low.add(inWord).selectFrom(bytes).reinterpretAsInts().intoArray(tags, count);
-      high.add(inWord).selectFrom(bytes).reinterpretAsInts().intoArray(tags, count + INTS.length());
-      count += (low.lt(last).trueCount() + high.lt(last).trueCount()) >> 2;
-      if ((tags[count] & 0xF3) == 0xF0) {
+  private void follow(byte[] block, int start, int until, int[] tags) {
+    byte[] known = sizes;
+    int next = at;
+    int found = count;
+    for (; next < until; next += known[next] & 0xFF) {
+      tags[found++] = Bytes.getInt(block, start + next);
+    }
+    at = next;
+    count = found;
+  }
+
+  /** Returns how many steps each has taken when the first reaches the next one's start. */
+  private int followGuesses(byte[] block, int start, byte[] known, int[] tags) {
+    int a = 0;
+    int b = CHAIN_BYTES;
+    int c = 2 * CHAIN_BYTES;
+    int d = 3 * CHAIN_BYTES;
+    int step = 0;
+    for (; step < MOST_STEPS; step++) {
+      if (a >= CHAIN_BYTES || b >= 2 * CHAIN_BYTES || c >= 3 * CHAIN_BYTES || d >= MOST_BYTES) {
         break;
       }
-      count++;
-      entry = entry.selectFrom(toLast.selectFrom(load(jumps, at)).sub((byte) WINDOW));
+      tags[step] = Bytes.getInt(block, start + a);
+      tags[MOST_STEPS + step] = Bytes.getInt(block, start + b);
+      tags[2 * MOST_STEPS + step] = Bytes.getInt(block, start + c);
+      tags[3 * MOST_STEPS + step] = Bytes.getInt(block, start + d);
+      a += known[a] & 0xFF;
+      b += known[b] & 0xFF;
+      c += known[c] & 0xFF;
+      d += known[d] & 0xFF;
     }
-    return count;
+    guessedEnds[0] = a;
+    guessedEnds[1] = b;
+    guessedEnds[2] = c;
+    guessedEnds[3] = d;
+    return step;
   }
 }

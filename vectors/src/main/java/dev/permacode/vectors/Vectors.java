@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.sun.management.ThreadMXBean;
 import dev.permacode.core.strings.KernelSwitch;
 import dev.permacode.core.strings.Kernels;
+import dev.permacode.core.strings.Polymur;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Slots;
 import dev.permacode.core.strings.Strings;
@@ -121,7 +122,8 @@ public final class Vectors {
 
   private static Runnable exerciseOf(
       Kernels kernels, List<Kernels.Routes> shapes, Strings strings) {
-    Kernels.Hashing hashing = kernels.hashing(Hashing.polymurHash2_0(0, 0));
+    Kernels.Hashing hashing =
+        kernels.hashing(Polymur.of(Hashing.polymurHash2_0(0, 0)).orElseThrow());
     Kernels.Packing packing = kernels.packing(shapes);
     int count = strings.count();
     byte[] prefixed = Samples.prefixed(strings);

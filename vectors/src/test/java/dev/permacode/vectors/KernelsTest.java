@@ -10,6 +10,7 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Keys;
 import dev.permacode.core.strings.PackedBlock;
 import dev.permacode.core.strings.Packer;
+import dev.permacode.core.strings.Polymur;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Slots;
 import dev.permacode.core.strings.Strings;
@@ -68,14 +69,46 @@ class KernelsTest {
             .toArray(String[]::new);
     for (int trial = 0; trial < TRIALS; trial++) {
       KeyedHash hash = new KeyedHash(random.nextLong(), Long.SIZE);
-      Strings strings = trial % 4 == 0 ? column(templates()) : column(templates);
+      Strings strings =
+          switch (trial % 4) {
+            case 0 -> column(templates());
+            case 1 -> column(templates[random.nextInt(templates.length)], templates[2 * 36 + 1]);
+            default -> column(templates);
+          };
       int from = random.nextInt(9);
-      bothWays(
-          () -> {
-            long[] hashes = new long[strings.count() + 3];
-            hash.ofRange(strings, from, strings.count(), hashes, 3);
-            return hashes;
-          });
+      long[] hashes =
+          bothWays(
+              () -> {
+                long[] into = new long[3 + strings.count() - from];
+                hash.ofRange(strings, from, strings.count(), into, 3);
+                return Arrays.copyOfRange(into, 3, into.length);
+              });
+      assertThat(hashes)
+          .isEqualTo(
+              IntStream.range(from, strings.count()).mapToLong(i -> hash.of(strings, i)).toArray());
+    }
+  }
+
+  @Test
+  void hashesWithTheLargestKeys() {
+    for (int trial = 0; trial < TRIALS; trial++) {
+      long[] k =
+          random.longs(5, Polymur.PRIME - (1L << random.nextInt(50, 61)), Polymur.PRIME).toArray();
+      Polymur keys =
+          new Polymur(
+              null,
+              k[0],
+              k[1],
+              2 * k[2],
+              k[3] << random.nextInt(2),
+              k[4] / 32 * 15,
+              random.nextLong());
+      Strings strings = Samples.strings(random, 200, "?".repeat(36), "\u00ff".repeat(36));
+      long[] plain = new long[200];
+      long[] quick = new long[200];
+      keys.ofRange(strings, 0, 200, plain, 0);
+      kernels.hashing(keys).ofRange(strings, 0, 200, quick, 0);
+      assertThat(quick).isEqualTo(plain);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.permacode.core.strings;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import java.util.List;
 
 /**
@@ -9,22 +8,11 @@ import java.util.List;
  */
 public interface Kernels {
   /** The room that {@link #expandSnappy} needs after its output. */
-  int SNAPPY_SLACK = 4 << 10;
+  int SNAPPY_SLACK = 9 << 10;
 
   /** The twin of {@link KeyedHash#ofRange}, for all 64 bits. */
   interface Hashing {
     void ofRange(Strings strings, int from, int to, long[] into, int at);
-
-    static Hashing oneByOne(Hasher64 hasher) {
-      return (strings, from, to, into, at) -> {
-        byte[] bytes = strings.bytes();
-        int[] offsets = strings.offsets();
-        for (int i = from; i < to; i++) {
-          into[at + i - from] =
-              hasher.hashBytesToLong(bytes, offsets[i], offsets[i + 1] - offsets[i]);
-        }
-      };
-    }
   }
 
   /** The twins of {@link KeyPacker} and {@link KeyUnpacker}, for one table of shapes. */
@@ -53,7 +41,7 @@ public interface Kernels {
    */
   record Routes(BytePattern pattern, int[] nibbles, int packedLength) {}
 
-  Hashing hashing(Hasher64 polymur);
+  Hashing hashing(Polymur polymur);
 
   Packing packing(List<Routes> shapes);
 

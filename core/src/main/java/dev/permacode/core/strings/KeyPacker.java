@@ -53,7 +53,7 @@ public final class KeyPacker {
     }
     for (int first = from; first < to; first += batch) {
       int count = Math.min(batch, to - first);
-      sortByLength(strings.offsets(), first, count);
+      sortByLength(strings, first, count);
       for (int tag = 0; tag < groups.length; tag++) {
         if (groups[tag].count > 0) {
           tryShape(tag, strings, first);
@@ -88,14 +88,11 @@ public final class KeyPacker {
   }
 
   /** Strings of one length often come in long runs. */
-  private void sortByLength(int[] offsets, int first, int count) {
-    int length = offsets[first + 1] - offsets[first];
-    int differing = 0;
-    for (int i = first; i < first + count; i++) {
-      differing |= (offsets[i + 1] - offsets[i]) ^ length;
-    }
-    int tag = table.firstOfLength(length);
-    if (differing == 0 && tag != Shapes.NO_SHAPE) {
+  private void sortByLength(Strings strings, int first, int count) {
+    int[] offsets = strings.offsets();
+    int tag = table.firstOfLength(strings.length(first));
+    if (tag != Shapes.NO_SHAPE
+        && strings.allHaveLength(first, first + count, strings.length(first))) {
       System.arraycopy(COUNTING, 0, groups[tag].members, 0, count);
       groups[tag].count = count;
       return;

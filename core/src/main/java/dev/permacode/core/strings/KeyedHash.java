@@ -6,6 +6,7 @@ import dev.permacode.core.Bytes;
 import dev.permacode.core.Digests;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -20,6 +21,7 @@ public final class KeyedHash {
   private static final int DIGEST_BYTES = 24;
 
   private final Hasher64 hasher;
+  private final @Nullable Polymur polymur;
   private final long mask;
   private volatile Kernels.@Nullable Hashing hashing;
   private final long seed;
@@ -27,6 +29,7 @@ public final class KeyedHash {
   /** Keeps the top {@code bits} bits: 64, except in tests that want collisions. */
   public KeyedHash(long seed, int bits) {
     this.hasher = Hashing.polymurHash2_0(0, seed);
+    this.polymur = bits == Long.SIZE ? Polymur.of(hasher).orElse(null) : null;
     this.seed = seed;
     this.mask = -1L << (Long.SIZE - bits);
   }
@@ -50,10 +53,10 @@ public final class KeyedHash {
 
   public void ofRange(Strings strings, int from, int to, long[] into, int at) {
     Kernels kernels = KernelSwitch.forStrings(to - from);
-    if (kernels != null && mask == -1) {
-      Kernels.Hashing made = hashing;
+    if (polymur != null) {
+      Kernels.Hashing made = kernels == null ? polymur : hashing;
       if (made == null) {
-        hashing = made = kernels.hashing(hasher);
+        hashing = made = Objects.requireNonNull(kernels).hashing(polymur);
       }
       made.ofRange(strings, from, to, into, at);
       for (int index = from; strings.hasLabels() && index < to; index++) {

@@ -70,6 +70,18 @@ public final class Strings {
     return offsets[index + 1] - offsets[index];
   }
 
+  public boolean allHaveLength(int from, int to, int length) {
+    int[] starts = offsets;
+    if (starts[to] - starts[from] != (to - from) * length) {
+      return false;
+    }
+    int differing = 0;
+    for (int i = from; i < to; i++) {
+      differing |= (starts[i + 1] - starts[i]) ^ length;
+    }
+    return differing == 0;
+  }
+
   public int nullCount() {
     return nulls == null ? 0 : nulls.cardinality();
   }

@@ -1,6 +1,6 @@
 package dev.permacode.core.values;
 
-import dev.permacode.core.strings.BytePattern;
+import dev.permacode.core.Bytes;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.Strings;
 import java.util.ArrayList;
@@ -17,12 +17,9 @@ import java.util.function.ObjIntConsumer;
 public final class Twins {
   private static final int MOST_LOOKED_UP = 64;
 
-  /** Random UUIDs in the standard order. */
-  private static final BytePattern USUAL = Uuids.textPattern(false);
-
-  static {
-    USUAL.allowOnly(14, '0' + ByteOrder.RANDOM);
-  }
+  // In the second word of a random UUID's text in the standard order: a hyphen, and the version.
+  private static final long USUAL_PLACES = 0xFFL | 0xFFL << 48;
+  private static final long USUAL = '-' | (long) ('0' + ByteOrder.RANDOM) << 48;
 
   private final boolean showsStandard;
   private final boolean showsMicrosofts;
@@ -46,7 +43,7 @@ public final class Twins {
     Strings pairs = new Strings();
     for (int row = 0;
         row < values.count() && left > 0;
-        row = showsStandard ? USUAL.skipSome(values, row + 1) : row + 1) {
+        row = showsStandard ? skipUsual(values, row + 1) : row + 1) {
       if (!values.isNull(row) && mayBeOfANewOrder(values, row)) {
         left--;
         String cell = Cells.of(values, row);
@@ -69,6 +66,19 @@ public final class Twins {
         return;
       }
     }
+  }
+
+  private static int skipUsual(Strings values, int from) {
+    byte[] bytes = values.bytes();
+    int[] offsets = values.offsets();
+    int row = from;
+    for (int count = values.count(); row < count; row++) {
+      if (offsets[row + 1] - offsets[row] != Uuids.CHARACTERS
+          || (Bytes.getLong(bytes, offsets[row] + Long.BYTES) & USUAL_PLACES) != USUAL) {
+        break;
+      }
+    }
+    return row;
   }
 
   /** Every row is asked, so it looks only at the two places of the version. */

@@ -13,7 +13,7 @@ import java.util.Optional;
 public final class Uuids {
   public static final int BYTES = 16;
 
-  private static final int CHARACTERS = 36;
+  static final int CHARACTERS = 36;
   private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
 
   /** A bit for each place of a hyphen in the canonical text. */

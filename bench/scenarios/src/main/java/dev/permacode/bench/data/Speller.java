@@ -55,7 +55,7 @@ public final class Speller {
       case INTEGER -> decimal(shortScramble.apply(id));
       case URL -> {
         append(LONG_PREFIX);
-        lettersAndDigits(180 + below(41));
+        lettersAndDigits(280 + below(41));
       }
       case MIXED, MIXED_EVEN -> mixed(id);
       case PREFIX -> {

@@ -10,16 +10,19 @@ import dev.permacode.core.strings.Packer;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Slots;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 
-/** Turns a wave's lanes into pieces, and numbers the wave's distinct strings from 1. */
+/**
+ * Turns a wave's lanes into pieces, and numbers each group's distinct strings from its first
+ * position.
+ */
 final class Cutter {
   private static final long GROUP_BYTES = 512 << 10;
 
@@ -37,7 +40,7 @@ final class Cutter {
   private final List<Group> groups = new ArrayList<>();
   private final Permits cores;
   private final Queue<Ranker> rankers = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger numbered = new AtomicInteger(1);
+
   private final int positions;
 
   /** In pages: for each slot's position, the number of its string. */
@@ -112,7 +115,7 @@ final class Cutter {
 
   private void cut(Group group, Ranker ranker, List<Piece> pieces) {
     int count = ranker.run(group.from(), group.to());
-    int first = numbered.getAndAdd(count);
+    int first = partitions.firstPosition(group.from());
     keepNumbers(group, ranker, first);
     int tag = ranker.commonShape();
     Keys keys = ranker.keys(tag < 0 ? count : 0);
@@ -160,25 +163,29 @@ final class Cutter {
   WayBack keepWayBack(Spool spool) {
     lanes.forEach(Lane::giveBackKeys);
     lanes.forEach(lane -> lane.rows.keep(lane.slotLimit(), spool));
+    int[] starts =
+        IntStream.concat(groups.stream().mapToInt(Group::from), IntStream.of(geometry.partitions()))
+            .map(partitions::firstPosition)
+            .toArray();
     WayBack.Page[] pages = new WayBack.Page[numbers.length()];
     scheduler.parallel(
         pages.length,
         Wave.threadsFor(scheduler, positions),
-        page -> pages[page] = keepPage(page, spool));
+        page -> pages[page] = keepPage(page, starts, spool));
     return new WayBack(
-        geometry,
-        numbered.get(),
-        positions,
-        List.of(pages),
-        lanes.stream().map(lane -> lane.rows).toList());
+        geometry, positions, List.of(pages), lanes.stream().map(lane -> lane.rows).toList());
   }
 
-  private WayBack.Page keepPage(int page, Spool spool) {
-    int first = page << geometry.pageBits();
-    int end = Math.min(positions, first + geometry.pageLength());
+  private WayBack.Page keepPage(int page, int[] starts, Spool spool) {
+    int first = Math.max(1, page << geometry.pageBits());
+    int end = Math.min(positions, (page + 1) << geometry.pageBits());
+    int from = Arrays.binarySearch(starts, first);
+    int to = Arrays.binarySearch(starts, end);
     return new WayBack.Page(
+        starts[from >= 0 ? from : ~from - 1],
+        starts[to >= 0 ? to : ~to],
         spool.keep(numbers.get(page)),
-        spool.keep(partitions.blocksBetween(Math.max(1, first), end)));
+        spool.keep(partitions.blocksBetween(first, end)));
   }
 
   /** In place of {@link #keepWayBack}, if no codes are wanted. */

@@ -21,7 +21,7 @@ final class Lane {
   /** The slot of a null. Its block belongs to no partition. */
   static final int NO_SLOT = 0;
 
-  private static final int MOST_RECENT = 1 << 13;
+  private static final long LOW_HALF = 0xFFFF_FFFFL;
 
   final LaneRows rows;
 
@@ -40,24 +40,27 @@ final class Lane {
   private int longEnd;
   private long longKeyBytes;
 
-  private int[] partitionOfBlock = new int[0];
-  private int nextBlock;
-  private int blocksLeftInPage;
+  private int[] partitionOfBlock = {-1};
+  private int nextBlock = 1;
   private final int[] blockCounts;
-  private final int[] nextSlots;
   private long bytes;
 
-  /** Slots by hash, each with some more of its hash. A hot key is nearly always found here. */
-  private final long[] recent;
+  /**
+   * For each partition, its last slot and some of that key's hash. A hot key is nearly always it.
+   */
+  private final long[] lasts;
 
   // The rows in hand.
   private final Strings keys = new Strings();
   private final long[] hashes;
   private final long[] words;
   private final int[] slotOfRow;
-  private final int[] repeats;
-  private final int[] fresh;
-  private int freshCount;
+  private final int[] longRows;
+
+  /** Each is a slot, and a row that seems to have its key. */
+  private final long[] repeats;
+
+  private int repeatCount;
 
   Lane(Geometry geometry, Shapes shapes, int number, int mostLanes) {
     this.geometry = geometry;
@@ -67,16 +70,19 @@ final class Lane {
     this.mostLanes = mostLanes;
     this.slotBits = geometry.pageBits() - 1;
     this.blockCounts = new int[geometry.partitions()];
-    this.nextSlots = new int[geometry.partitions()];
-    this.recent = new long[Math.min(MOST_RECENT, geometry.pageLength())];
+    this.lasts = new long[geometry.partitions()];
+    Arrays.fill(lasts, (long) lastInBlock() << 32);
     this.hashes = new long[geometry.stepRows()];
     this.words = Slots.roomFor(geometry.stepRows());
-    this.repeats = new int[geometry.stepRows()];
-    this.fresh = new int[geometry.stepRows()];
+    this.repeats = new long[geometry.stepRows()];
+    this.longRows = new int[geometry.stepRows()];
+
     this.slotOfRow = new int[geometry.stepRows()];
     addPage();
-    nextBlock++;
-    blocksLeftInPage--;
+  }
+
+  private int lastInBlock() {
+    return (1 << geometry.blockBits()) - 1;
   }
 
   /** The memory that its rows take, and will take while they are cut. */
@@ -96,95 +102,94 @@ final class Lane {
     }
     geometry.hash().ofRange(batch, from, to, hashes, 0);
     boolean hasLongKeys = packer.packSlots(batch, from, to, hashes, geometry.shards(), keys, words);
-    int guessed = 0;
-    freshCount = 0;
+    if (partitionOfBlock.length <= nextBlock + to - from) {
+      partitionOfBlock = Arrays.copyOf(partitionOfBlock, 2 * nextBlock + to - from);
+    }
+    repeatCount = 0;
     for (int row = from, end; row < to; row = end + 1) {
       end = Math.min(to, batch.nextNull(row));
-      guessed = guessRepeats(row - from, end - from, guessed);
+      assignSlots(row - from, end - from);
       if (end < to) {
         slotOfRow[end - from] = NO_SLOT;
       }
     }
-    confirmRepeats(guessed);
-    assignSlots();
+    addPages();
     if (hasLongKeys) {
-      keepLongKeys();
+      keepLongKeys(to - from);
     }
-    fillSlots();
+    fillSlots(0, to - from);
+    confirmRepeats();
     rows.add(slotOfRow, to - from);
     return to;
   }
 
-  // Each step is a tight loop of its own, with no branch by chance, so that its misses overlap.
+  // Each step is a tight loop of its own, with no call, so that it fits the registers and its
+  // misses overlap.
 
-  /**
-   * Goes by hash alone, and lists each row as fresh or as a repeat. Returns the count of repeats.
-   */
-  private int guessRepeats(int from, int to, int earlier) {
-    long[] table = recent;
-    int repeated = earlier;
-    int others = freshCount;
+  /** A row whose hash looks like its partition's last gets no slot yet, and is listed. */
+  private void assignSlots(int from, int to) {
+    long[] table = lasts;
+    int inBlock = lastInBlock();
     for (int row = from; row < to; row++) {
-      long entry = table[bucketOf(hashes[row], table)];
-      int matches = (int) ((((entry ^ hashes[row]) & 0xFFFF_FFFFL) - 1) >>> 63);
-      slotOfRow[row] = (int) (entry >>> 32);
-      repeats[repeated] = row;
-      fresh[others] = row;
-      repeated += matches;
-      others += 1 - matches;
-    }
-    freshCount = others;
-    return repeated;
-  }
-
-  private static int bucketOf(long hash, long[] table) {
-    return (int) (hash >>> 32 ^ hash >>> 51) & (table.length - 1);
-  }
-
-  private void confirmRepeats(int count) {
-    for (int i = 0; i < count; i++) {
-      if (!holds(slotOfRow[repeats[i]], repeats[i])) {
-        fresh[freshCount++] = repeats[i];
+      long hash = hashes[row];
+      int partition = KeyedHash.range(hash, table.length);
+      int slot = (int) (table[partition] >>> 32);
+      if ((int) table[partition] == (int) hash) {
+        repeats[repeatCount++] = (long) slot << 32 | row;
+        slot = NO_SLOT;
+      } else {
+        if ((++slot & inBlock) == 0) {
+          blockCounts[partition]++;
+          partitionOfBlock[nextBlock] = partition;
+          slot = nextBlock++ * (inBlock + 1);
+        }
+        table[partition] = (long) slot << 32 | (hash & LOW_HALF);
       }
+      slotOfRow[row] = slot;
     }
   }
 
-  private void assignSlots() {
-    long[] table = recent;
-    int[] next = nextSlots;
-    int inBlock = (1 << geometry.blockBits()) - 1;
-    for (int i = 0, count = freshCount; i < count; i++) {
-      long hash = hashes[fresh[i]];
-      int partition = KeyedHash.range(hash, next.length);
-      int slot = next[partition];
-      if ((slot & inBlock) == 0) {
-        slot = addBlock(partition);
-      }
-      next[partition] = slot + 1;
-      table[bucketOf(hash, table)] = (long) slot << 32 | (hash & 0xFFFF_FFFFL);
-      slotOfRow[fresh[i]] = slot;
-    }
-  }
-
-  private void fillSlots() {
-    for (int i = 0, count = freshCount; i < count; i++) {
-      int row = fresh[i];
-      long[] page = pageOf(slotOfRow[row]);
-      int at = startOf(slotOfRow[row]);
+  private void fillSlots(int from, int to) {
+    for (int row = from; row < to; row++) {
+      int slot = slotOfRow[row];
+      long[] page = pageOf(slot);
+      int at = startOf(slot);
+      page[at] = words[WORDS * row];
       page[at + 2] = words[WORDS * row + 2];
       page[at + 1] = words[WORDS * row + 1];
-      page[at] = words[WORDS * row];
     }
   }
 
-  private void keepLongKeys() {
+  private void confirmRepeats() {
+    for (int i = 0; i < repeatCount; i++) {
+      int row = (int) repeats[i];
+      slotOfRow[row] = (int) (repeats[i] >>> 32);
+      if (slotOfRow[row] <= lastInBlock() || !holds(slotOfRow[row], row)) {
+        addAlone(row);
+      }
+    }
+  }
+
+  /** For a row that only looked like a repeat. */
+  private void addAlone(int row) {
+    int partition = KeyedHash.range(hashes[row], lasts.length);
+    lasts[partition] = (lasts[partition] & ~LOW_HALF) | (~hashes[row] & LOW_HALF);
+    assignSlots(row, row + 1);
+    addPages();
+    if (Slots.isLong(words[WORDS * row])) {
+      words[WORDS * row + 2] = keepLong(row);
+    }
+    fillSlots(row, row + 1);
+  }
+
+  private void keepLongKeys(int rowCount) {
     int count = 0;
-    for (int i = 0; i < freshCount; i++) {
-      repeats[count] = fresh[i];
-      count += Slots.oneIfLong(words[WORDS * fresh[i]]);
+    for (int row = 0; row < rowCount; row++) {
+      longRows[count] = row;
+      count += Slots.oneIfLong(words[WORDS * row]) & (-slotOfRow[row] >>> 31);
     }
     for (int i = 0; i < count; i++) {
-      words[WORDS * repeats[i] + 2] = keepLong(repeats[i]);
+      words[WORDS * longRows[i] + 2] = keepLong(longRows[i]);
     }
   }
 
@@ -239,32 +244,21 @@ final class Lane {
     return all;
   }
 
-  /** Returns its first slot. */
-  private int addBlock(int partition) {
-    if (blocksLeftInPage == 0) {
+  private void addPages() {
+    while (pageCount << slotBits < slotLimit()) {
       addPage();
     }
-    blocksLeftInPage--;
-    blockCounts[partition]++;
-    partitionOfBlock[nextBlock] = partition;
-    return nextBlock++ << geometry.blockBits();
   }
 
   private void addPage() {
-    int numbersPerPage = 1 << (slotBits - geometry.blockBits());
-    nextBlock = pageCount * numbersPerPage;
-    if (nextBlock == partitionOfBlock.length) {
-      pages = Arrays.copyOf(pages, 2 * pageCount + 1);
-      partitionOfBlock = Arrays.copyOf(partitionOfBlock, pages.length * numbersPerPage);
+    if (pageCount == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * pageCount);
     }
-    Arrays.fill(partitionOfBlock, nextBlock, nextBlock + numbersPerPage, -1);
-    long[] page = Pages.LONGS.take(geometry.pageLength());
-    // This also brings it into the cache in order, where the rows would fetch it line by line.
-    Arrays.fill(page, 0);
+    long[] page = Pages.LONGS.take(WORDS << slotBits);
+
     pages[pageCount++] = page;
-    blocksLeftInPage = (page.length / WORDS) >> geometry.blockBits();
-    bytes += (long) Long.BYTES * (page.length + blocksLeftInPage + numbersPerPage);
-    bytes += (long) Integer.BYTES * (page.length / WORDS);
+    bytes += (long) Long.BYTES * (page.length + (3 << (slotBits - geometry.blockBits())));
+    bytes += (long) Integer.BYTES << slotBits;
   }
 
   long[] pageOf(int slot) {
@@ -285,7 +279,7 @@ final class Lane {
   }
 
   int slotsIn(int partition) {
-    int unused = -nextSlots[partition] & ((1 << geometry.blockBits()) - 1);
+    int unused = ~(int) (lasts[partition] >>> 32) & lastInBlock();
     return (blockCounts[partition] << geometry.blockBits()) - unused;
   }
 

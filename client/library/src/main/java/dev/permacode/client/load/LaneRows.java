@@ -3,7 +3,6 @@ package dev.permacode.client.load;
 import dev.permacode.core.env.Spool;
 import dev.permacode.core.strings.Codes;
 import dev.permacode.core.strings.PackedCodes;
-import dev.permacode.core.strings.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -143,14 +142,11 @@ final class LaneRows {
     for (int i = Math.max(0, rows - ROWS_TO_FIND_A_NEW_BLOCK); i < rows; i++) {
       newest = Math.max(newest, slotOfRow[first + i]);
     }
-    // The last third of the numbers in a page of keys belong to no slot.
-    int inPage = geometry.pageLength() / 2 - 1;
-    int slotsInPage = geometry.pageLength() / Slots.WORDS;
     long sum = 0;
     for (int slot = newest, left = rows; left > 0 && slot >= 0; left -= CODES_PER_LINE) {
-      slot = Math.min(slot, (slot & ~inPage) + slotsInPage);
+
       long[] page = codesOfSlots[slot >>> geometry.pageBits()];
-      sum += page[slot & (page.length - 1)];
+      sum += page[slot & (geometry.pageLength() - 1)];
       slot -= CODES_PER_LINE;
     }
     return sum;

@@ -1,5 +1,6 @@
 package dev.permacode.client.load;
 
+import dev.permacode.core.strings.Slots;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
@@ -18,7 +19,9 @@ final class Pages<T> {
   /** Smaller pages are for runs with little memory, and are not kept. */
   static final int MOST_BITS = 15;
 
-  static final Pages<long[]> LONGS = new Pages<>(1 << MOST_BITS, long[]::new);
+  /** Of the size for slots. Codes use two thirds of each. */
+  static final Pages<long[]> LONGS = new Pages<>(Slots.WORDS << (MOST_BITS - 1), long[]::new);
+
   static final Pages<int[]> INTS = new Pages<>(1 << MOST_BITS, int[]::new);
   static final Pages<byte[]> BYTES = new Pages<>(Long.BYTES << MOST_BITS, byte[]::new);
 
@@ -31,9 +34,9 @@ final class Pages<T> {
     this.maker = maker;
   }
 
-  /** Its content is unknown. */
+  /** It may be longer, and its content is unknown. */
   T take(int length) {
-    T page = length == keptLength ? poll() : null;
+    T page = length <= keptLength && length > keptLength / 2 ? poll() : null;
     return page != null ? page : maker.apply(length);
   }
 

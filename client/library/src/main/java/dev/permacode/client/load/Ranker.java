@@ -8,14 +8,13 @@ import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.Keys;
 import dev.permacode.core.strings.Shapes;
 import dev.permacode.core.strings.Slots;
-import dev.permacode.core.strings.Strides;
 import dev.permacode.core.strings.Strings;
 import java.util.Arrays;
 
 /**
  * Sorts and deduplicates a few partitions in the cache, with neither a sort nor a hash table. Each
  * slot sets the bit that its hash names, and its rank is the number of set bits before that one. It
- * is then compared with the first slot that had this rank (R3). The few that differ <em>clash</em>,
+ * is then compared with the last slot that has this rank (R3). The few that differ <em>clash</em>,
  * and are merged in afterwards. Reusable; not thread-safe.
  */
 final class Ranker {
@@ -38,6 +37,9 @@ final class Ranker {
   private long bitsPerPlace;
 
   private long[] inHand = new long[0];
+  private int blockInHand;
+  private int differing;
+  private int countInHand;
   private final int[] toCompare = new int[Strings.STRIDE];
 
   /** Pairs: the slot that has a rank, and another that wants it. */
@@ -68,21 +70,32 @@ final class Ranker {
     int first = partitions.firstBlock(from);
     int end = partitions.firstBlock(to);
     int step = count <= MOST_IN_HAND ? end - first : MOST_IN_HAND >> geometry.blockBits();
-    for (int block = first; block < end; block += step) {
-      Strides.over(partitions.copy(block, Math.min(end, block + step), inHand), this::mark);
-    }
+    blockInHand = -1;
+    forEachInHand(first, end, step, this::mark);
     keptCount = countBits(mapWords);
     makeRoomToKeep(keptCount);
-    Arrays.fill(kept, 0, WORDS * keptCount, 0);
-    for (int block = first, done = 0; block < end; block += step) {
-      int before = done;
-      done +=
-          count <= MOST_IN_HAND
-              ? count
-              : partitions.copy(block, Math.min(end, block + step), inHand);
-      Strides.over(done - before, (start, stop) -> confirm(rank(start, stop, before), before));
-    }
+    forEachInHand(first, end, step, this::rank);
+    forEachInHand(
+        first, end, step, (start, stop, before) -> confirm(compare(start, stop, before), before));
     return mergeClashes();
+  }
+
+  /** For a range of the slots in hand, which come after so many others. */
+  private interface Pass {
+    void over(int from, int to, int before);
+  }
+
+  private void forEachInHand(int firstBlock, int endBlock, int step, Pass pass) {
+    for (int block = firstBlock, before = 0; block < endBlock; block += step) {
+      if (block != blockInHand) {
+        countInHand = partitions.copy(block, Math.min(endBlock, block + step), inHand);
+        blockInHand = block;
+      }
+      for (int from = 0; from < countInHand; from += Strings.STRIDE) {
+        pass.over(from, Math.min(countInHand, from + Strings.STRIDE), before);
+      }
+      before += countInHand;
+    }
   }
 
   private int prepare(int from, int to, int count) {
@@ -114,12 +127,12 @@ final class Ranker {
     return (int) (((Slots.place(head) - leastPlace) * bitsPerPlace) >>> 32);
   }
 
-  private void mark(int from, int to) {
-    long[] bits = map;
-    long[] slots = inHand;
+  /** Leaves each slot's bit in place of its rank. */
+  private void mark(int from, int to, int before) {
     for (int i = from; i < to; i++) {
-      int bit = bitOf(slots[WORDS * i]);
-      bits[bit >>> 5] |= 1L << (bit & 31);
+      int bit = bitOf(inHand[WORDS * i]);
+      ranks[before + i] = bit;
+      map[bit >>> 5] |= 1L << (bit & 31);
     }
   }
 
@@ -134,36 +147,33 @@ final class Ranker {
     return (int) sum;
   }
 
-  private int rankOf(long head) {
-    int bit = bitOf(head);
+  private int rankOf(int bit) {
     long word = map[bit >>> 5];
     return (int) (word >>> 32) + Integer.bitCount((int) word << ~bit) - 1;
   }
 
-  /** Has no branch. Returns how many slots differ from the one that has their rank. */
-  private int rank(int from, int to, int before) {
-    long[] slots = inHand;
-    long[] owners = kept;
-    int[] found = ranks;
-    for (int i = from; i < to; i++) {
-      found[before + i] = rankOf(slots[WORDS * i]);
+  private void rank(int from, int to, int before) {
+    for (int i = before + from; i < before + to; i++) {
+      ranks[i] = rankOf(ranks[i]);
     }
-    int differing = 0;
     for (int i = from; i < to; i++) {
-      int at = WORDS * found[before + i];
-      long ifFree = (~owners[at] & (owners[at] - 1)) >> 63;
-      long head = owners[at] | (slots[WORDS * i] & ifFree);
-      long second = owners[at + 1] | (slots[WORDS * i + 1] & ifFree);
-      long third = owners[at + 2] | (slots[WORDS * i + 2] & ifFree);
-      long difference =
-          (head ^ slots[WORDS * i])
-              | (second ^ slots[WORDS * i + 1])
-              | (third ^ slots[WORDS * i + 2]);
-      owners[at] = head;
-      owners[at + 1] = second;
-      owners[at + 2] = third;
-      toCompare[differing] = i;
-      differing += (int) ((difference | -difference) >>> 63);
+      int at = WORDS * ranks[before + i];
+      kept[at] = inHand[WORDS * i];
+      kept[at + 2] = inHand[WORDS * i + 2];
+      kept[at + 1] = inHand[WORDS * i + 1];
+    }
+  }
+
+  /** Lists the slots that differ from the one that has their rank. */
+  private int compare(int from, int to, int before) {
+    differing = 0;
+    for (int i = from; i < to; i++) {
+      int at = WORDS * ranks[before + i];
+      if (kept[at] != inHand[WORDS * i]
+          || kept[at + 2] != inHand[WORDS * i + 2]
+          || kept[at + 1] != inHand[WORDS * i + 1]) {
+        toCompare[differing++] = i;
+      }
     }
     return differing;
   }
@@ -229,7 +239,7 @@ final class Ranker {
     for (int i = 0; i < merged; i++) {
       int clash = WORDS * deduplicator.distinct()[i];
       System.arraycopy(clashes, clash, kept, WORDS * (ranked + i), WORDS);
-      int rank = rankOf(clashes[clash]);
+      int rank = rankOf(bitOf(clashes[clash]));
       distinct = list(ranked + i, ranked + i + 1, list(passed, rank, distinct));
       passed = rank + 1;
     }

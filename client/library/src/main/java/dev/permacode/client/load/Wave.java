@@ -22,11 +22,11 @@ record Wave(List<Piece> pieces, List<Shelf> shelves, @Nullable WayBack wayBack) 
     if (way == null) {
       return;
     }
-    way.makeRoomForCodes(scheduler);
+
     AtomicBoolean missed = new AtomicBoolean();
     Consumer<List<Piece>> write =
         some -> {
-          scheduler.parallel(some.size(), way.threads(scheduler), i -> some.get(i).writeCodes(way));
+          some.forEach(piece -> way.take(piece.answers()));
           missed.compareAndSet(false, some.stream().anyMatch(piece -> piece.misses() > 0));
         };
     write.accept(pieces);

@@ -123,16 +123,16 @@ public final class Finder {
    */
   public Found findNew(int shard, Chain chain, long size, OpenBlock strings, long[] hashes) {
     // Taken first, so that it is closed if the search proves wrong.
-    RecentStrings recent = holdings.recent();
+    RecentStrings.Search recent = holdings.recent().searchFor(secondHash, strings, hashes);
     List<Part> all = List.of(new Part(shard, chain, 0, hashes.length));
-    long[] codes = find(all, size, strings, hashes, into -> recent.find(strings, hashes, into));
+    long[] codes = find(all, size, strings, hashes, recent);
     SecondSearch search = new SecondSearch(holdings.spec(), holdings.shard(shard), chain, size);
     Found found = new Found(codes, new long[codes.length], new Checked(size, search.count()));
     Misses misses = new Misses(secondHash, strings, hashes, found.misses);
     // Before the search: a key that changes in the list after this has no term, or the wrong one.
     noteTerms(found, misses);
     confirm(search, new Part(shard, chain, 0, found.missCount), size, misses);
-    recent.add(shard, chain, strings, hashes, codes);
+    recent.add(shard, chain, codes);
     return found;
   }
 

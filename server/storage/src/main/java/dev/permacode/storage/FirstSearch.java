@@ -28,6 +28,9 @@ final class FirstSearch {
   /** Fills in the codes that need no search, and returns whether there may be any. */
   interface Known {
     boolean fill(long[] codes);
+
+    /** If there may be, it hears of each other code as that is found. */
+    default void noteFound(int key, long code) {}
   }
 
   private final Lookup lookup;
@@ -35,6 +38,7 @@ final class FirstSearch {
   private final OpenBlock strings;
   private final long[] hashes;
   private final long[] codes;
+  private final Known known;
   private final boolean someKnown;
   private boolean someDiffered;
 
@@ -45,6 +49,7 @@ final class FirstSearch {
     this.strings = strings;
     this.hashes = hashes;
     this.codes = new long[hashes.length];
+    this.known = known;
     this.someKnown = known.fill(codes);
   }
 
@@ -119,6 +124,9 @@ final class FirstSearch {
       someDiffered = true;
     } else {
       codes[key] = code;
+      if (someKnown) {
+        known.noteFound(key, code);
+      }
     }
   }
 
@@ -151,7 +159,8 @@ final class FirstSearch {
     Cell rest = Cell.anywhereIn(part.view.covered(), count);
     for (int key = part.from; rest.from() < count && key < part.to; key++) {
       if (codes[key] <= Codes.NONE) {
-        codes[key] = lookup.codeIn(part.view.ranks(), rest, strings, hashes, key);
+        codes[key] = Codes.NONE;
+        note(key, lookup.codeIn(part.view.ranks(), rest, strings, hashes, key));
       }
     }
     for (int key = part.from; key < part.to; key++) {

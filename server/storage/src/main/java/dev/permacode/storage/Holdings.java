@@ -7,12 +7,12 @@ import dev.permacode.core.protocol.Lineage;
 import dev.permacode.core.protocol.Progress;
 import dev.permacode.core.protocol.StagingId;
 import dev.permacode.storage.cache.Cache;
-import dev.permacode.storage.cache.Ranges;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -27,15 +27,12 @@ public interface Holdings extends AutoCloseable {
     return new PackHoldings(scheduler, cache, spec, placed);
   }
 
-  /** All that lookups in these shards can read, the most useful first. */
-  static Ranges inWarmingOrder(Collection<ShardHolding> shards) {
-    return WarmingOrder.of(shards);
-  }
-
   /** A merged slab's claim: that it leaves its shard with this digest, at this version. */
   record Claim(int shard, Head last, long digest) {}
 
   DictionarySpec spec();
+
+  void addTo(CachePlan plan, IntPredicate chosenShards);
 
   // Which shards are here.
 

@@ -10,6 +10,7 @@ import dev.permacode.storage.index.HeldPages;
 import dev.permacode.storage.index.Outline.Cell;
 import dev.permacode.storage.index.Pairs;
 import dev.permacode.storage.index.Run;
+import dev.permacode.storage.index.RunFilter;
 import dev.permacode.storage.index.RunReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,26 @@ final class Lookup {
 
   /** Adds a match for each entry that has a key's fingerprint. */
   void probe(List<Probe> probes) {
+    int count = wanted.count();
+    List<Probe> narrowed = new ArrayList<>(probes);
+    narrowed.replaceAll(this::narrow);
+    narrowed.removeIf(probe -> probe.from == probe.to);
+    probeRuns(narrowed);
+    wanted.cutTo(count);
+  }
+
+  /** To the keys that pass its run's filter, if there is one. They are added to the wanted. */
+  private Probe narrow(Probe probe) {
+    RunFilter filter = probe.run.filter().orElse(null);
+    if (filter == null) {
+      return probe;
+    }
+    int first = wanted.count();
+    filter.addPassing(probe.run, wanted, probe.from, probe.to);
+    return new Probe(probe.ranks, probe.run, first, wanted.count());
+  }
+
+  private void probeRuns(List<Probe> probes) {
     for (Probe probe : probes) {
       index.want(probe.run, wanted, probe.from, probe.to, ranges);
     }

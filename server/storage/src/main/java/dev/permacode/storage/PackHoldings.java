@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -332,6 +333,13 @@ final class PackHoldings implements Holdings {
     if (positions.length > 0) {
       forgetRecent();
     }
+  }
+
+  @Override
+  public void addTo(CachePlan plan, IntPredicate chosenShards) {
+    shards().stream()
+        .filter(shard -> chosenShards.test(shard.shard()))
+        .forEach(shard -> plan.add(shard, indexes));
   }
 
   RecentStrings recent() {

@@ -1,6 +1,9 @@
 package dev.permacode.storage;
 
+import dev.permacode.core.Digests;
+import dev.permacode.core.PermacodeException;
 import dev.permacode.core.strings.Codes;
+import dev.permacode.core.strings.KeyedHash;
 import dev.permacode.core.strings.OpenBlock;
 import dev.permacode.core.strings.Strings;
 import dev.permacode.storage.cache.PairTable;
@@ -28,35 +31,67 @@ final class RecentStrings implements AutoCloseable {
     this.erased = erased;
   }
 
-  /** Fills in the codes that it has, of whichever version. Returns whether it has looked. */
-  boolean find(OpenBlock strings, long[] hashes, long[] codes) {
-    boolean looks = isFor(strings);
-    if (looks) {
-      pairs.find(unpacked(strings), hashes, codes);
+  /** One search's use of the pairs. Not thread-safe. */
+  final class Search implements FirstSearch.Known {
+    private final KeyedHash hash;
+    private final long[] hashes;
+    private final Strings plain = new Strings(0, 0);
+
+    /** Each code once more, mixed with its string's hash, from the moment of its finding. */
+    private final long[] seals;
+
+    private Search(KeyedHash hash, OpenBlock strings, long[] hashes) {
+      this.hash = hash;
+      this.hashes = hashes;
+      if (table.hasMemory() && !strings.hasLabels()) {
+        strings.unpack(plain);
+      }
+      this.seals = new long[plain.count()];
     }
-    return looks;
-  }
 
-  private boolean isFor(OpenBlock strings) {
-    return table.hasMemory() && !strings.hasLabels();
-  }
-
-  private static Strings unpacked(OpenBlock strings) {
-    Strings plain = new Strings(strings.count(), 0);
-    strings.unpack(plain);
-    return plain;
-  }
-
-  /** Takes in what a search of the chain has found. */
-  void add(int shard, Chain chain, OpenBlock strings, long[] hashes, long[] codes) {
-    if (isFor(strings)) {
-      long[] barred = erasedCodes(shard, chain);
-      long[] allowed =
-          Arrays.stream(codes)
-              .map(code -> Arrays.binarySearch(barred, code) < 0 ? code : Codes.NONE)
-              .toArray();
-      pairs.add(unpacked(strings), hashes, allowed);
+    /** The codes may be of any version. */
+    @Override
+    public boolean fill(long[] codes) {
+      if (seals.length > 0) {
+        pairs.find(
+            plain,
+            hashes,
+            (key, code) -> {
+              codes[key] = code;
+              noteFound(key, code);
+            });
+      }
+      return seals.length > 0;
     }
+
+    @Override
+    public void noteFound(int key, long code) {
+      seals[key] = Digests.mix(hashes[key]) + code;
+    }
+
+    /** Takes in what the search of the chain has found. */
+    void add(int shard, Chain chain, long[] codes) {
+      if (seals.length > 0) {
+        long[] barred = erasedCodes(shard, chain);
+        long[] allowed =
+            Arrays.stream(codes)
+                .map(code -> Arrays.binarySearch(barred, code) < 0 ? code : Codes.NONE)
+                .toArray();
+        pairs.add(plain, hashes, allowed, this::requireAsFound);
+      }
+    }
+
+    /** A pair that was wrong before it had its checksum would be repeated for days (R4). */
+    private void requireAsFound(int key, long code) {
+      if (Digests.mix(hash.of(plain, key)) + code != seals[key]) {
+        throw PermacodeException.damaged(
+            "A string or its code changed after it was found. Test this machine's memory.");
+      }
+    }
+  }
+
+  Search searchFor(KeyedHash hash, OpenBlock strings, long[] hashes) {
+    return new Search(hash, strings, hashes);
   }
 
   private long[] erasedCodes(int shard, Chain chain) {

@@ -13,6 +13,7 @@ import dev.permacode.storage.cache.Priority;
 import dev.permacode.storage.cache.Ranges;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -106,7 +107,7 @@ class CacheTest {
   @Test
   void aBatchLargerThanTheCacheIsReadInStepsAndNothingTwice() {
     CachedFile served = open("served", CAPACITY);
-    cache.keep(pages(served, CAPACITY, 1), () -> true);
+    cache.keep(List.of(), pages(served, CAPACITY, 1), () -> true);
     CachedFile file = open("a", 8 * CAPACITY);
     byte[] expected = disk.bytesOf("a");
     long before = cache.usage().reads();
@@ -148,7 +149,7 @@ class CacheTest {
   void scansPushOutNoLookupsPagesAndLookupsPushOutNothingThatIsKept() {
     CachedFile served = open("served", 500);
     CachedFile other = open("other", 4 * CAPACITY);
-    cache.keep(pages(served, 500, 1), () -> true);
+    cache.keep(List.of(), pages(served, 500, 1), () -> true);
     readsToUse(other, 400, 1);
 
     byte[] all = new byte[4 * CAPACITY * PAGE_BYTES];
@@ -164,8 +165,8 @@ class CacheTest {
   void whatIsNoLongerNeededMakesWayForWhatIs() {
     CachedFile old = open("old", CAPACITY);
     CachedFile fresh = open("new", 800);
-    cache.keep(pages(old, CAPACITY, 1), () -> true);
-    cache.keep(pages(fresh, 750, 1), () -> true);
+    cache.keep(List.of(), pages(old, CAPACITY, 1), () -> true);
+    cache.keep(List.of(), pages(fresh, 750, 1), () -> true);
     assertThat(readsToUse(fresh, 750, 1)).isZero();
   }
 
@@ -176,11 +177,11 @@ class CacheTest {
     cache.keepDuring(
         pages(checked, 250, 1),
         () -> {
-          cache.keep(pages(served, CAPACITY, 1), () -> true);
+          cache.keep(List.of(), pages(served, CAPACITY, 1), () -> true);
           readsToUse(served, CAPACITY, 1);
           assertThat(readsToUse(checked, 250, 1)).isZero();
         });
-    cache.keep(pages(served, CAPACITY, 1), () -> true);
+    cache.keep(List.of(), pages(served, CAPACITY, 1), () -> true);
     assertThat(readsToUse(served, 750, 1)).isZero();
   }
 
@@ -191,7 +192,7 @@ class CacheTest {
     CachedFile large = open("large", 4 * CAPACITY);
 
     for (int pass = 0; pass < 3; pass++) {
-      cache.keep(pages(large, 4 * CAPACITY, 1), () -> true);
+      cache.keep(List.of(), pages(large, 4 * CAPACITY, 1), () -> true);
       cache.fillUnused(pages(large, 4 * CAPACITY, 1), () -> true);
     }
 

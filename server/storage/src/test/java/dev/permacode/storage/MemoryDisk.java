@@ -35,6 +35,8 @@ final class MemoryDisk implements Disk {
   /** May change the array, as faulty memory would. */
   Consumer<byte[]> beforeWrite = _ -> {};
 
+  Consumer<byte[]> beforeCaching = _ -> {};
+
   Runnable afterRename = () -> {};
 
   /** Some tests' files fit its cache, and some don't. */
@@ -54,7 +56,25 @@ final class MemoryDisk implements Disk {
   @Override
   public Memory newCacheMemory(long bytes) {
     cached = new HeapMemory(bytes);
-    return cached;
+    Memory memory = cached;
+    return new Memory() {
+      @Override
+      public long size() {
+        return memory.size();
+      }
+
+      @Override
+      public void read(long position, byte[] into, int offset, int length) {
+        memory.read(position, into, offset, length);
+      }
+
+      @Override
+      public void write(long position, byte[] from, int offset, int length) {
+        byte[] page = Arrays.copyOfRange(from, offset, offset + length);
+        beforeCaching.accept(page);
+        memory.write(position, page, 0, length);
+      }
+    };
   }
 
   void flipInEveryCachedPage(Random random) {

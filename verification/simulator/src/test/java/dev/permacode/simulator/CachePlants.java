@@ -28,8 +28,15 @@ final class CachePlants {
               "test CachedPairsTest flippedBitsChangeNoCode",
               new Edit(
                   "storage.cache.PairBucket",
-                  "sizeAt(at) > 0 && isSound(at) ?",
-                  "sizeAt(at) > 0 ?")),
+                  "code != Codes.NONE && isSound(at) ?",
+                  "code != Codes.NONE ?")),
+          new Plant(
+              "R4 a filter's blocks are read unchecked",
+              "test CachedPairsTest flippedBitsInAFilterHideNoString",
+              new Edit(
+                  "storage.index.RunFilter",
+                  "&& RunPage.isSound(into, RunPage.CHECKSUM_AT, salt, number)",
+                  "")),
           new Plant(
               "dictionaries share their cached pairs",
               "test CachedPairsTest anotherDictionarySeesNone",
@@ -41,7 +48,7 @@ final class CachePlants {
           new Plant(
               "an erased string is cached again",
               "test CachedPairsTest anErasedStringLeavesThemAndNeverReturns",
-              new Edit("storage.RecentStrings", "hashes, allowed);", "hashes, codes);")),
+              new Edit("storage.RecentStrings", "hashes, allowed,", "hashes, codes,")),
           new Plant(
               "verify reads the cache",
               BYTES,

@@ -21,7 +21,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A dictionary that has outgrown its nodes' caches, so that they keep pairs. */
+/** A dictionary that has outgrown its nodes' caches, so that they keep pairs and filters. */
 class CachedPairsTest {
   private static final String IDS = Cluster.DICTIONARY;
 
@@ -29,6 +29,8 @@ class CachedPairsTest {
   private final Scene.Client client = scene.new Client();
   private final Random random = new Random(1);
 
+  private final List<String> all = fresh(20_000);
+  private final long[] codesOfAll;
   private final List<String> returning;
   private final long[] codes = LongStream.rangeClosed(1, 60).toArray();
 
@@ -39,7 +41,7 @@ class CachedPairsTest {
       host.startIfDown();
     }
     scene.world.runFor(Duration.ofSeconds(10));
-    load(IDS, fresh(20_000));
+    codesOfAll = load(IDS, all);
     scene.world.runFor(Duration.ofSeconds(10));
     Strings first = client.call(it -> it.dictionary(IDS).latest().decode(new Codes(codes)));
     returning =
@@ -81,6 +83,13 @@ class CachedPairsTest {
       scene.cluster.hosts().forEach(host -> host.drive().flipCachedBits(100));
       assertThat(load(IDS, returning)).isEqualTo(codes);
     }
+  }
+
+  @Test
+  void flippedBitsInAFilterHideNoString() {
+    scene.world.runFor(Duration.ofSeconds(20));
+    scene.cluster.hosts().forEach(host -> host.drive().flipCachedBits(100));
+    assertThat(load(IDS, all)).isEqualTo(codesOfAll);
   }
 
   @Test

@@ -1,11 +1,9 @@
 package dev.permacode.server.replica;
 
+import dev.permacode.storage.CachePlan;
 import dev.permacode.storage.Holdings;
-import dev.permacode.storage.ShardHolding;
 import dev.permacode.storage.cache.Cache;
-import dev.permacode.storage.cache.Ranges;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * Fills the cache by long reads, which cost a hundredth of the disk's time that a load's misses
@@ -52,31 +50,40 @@ final class Warming {
 
   private void fill() {
     long changes = changes();
-    cache.keep(rangesOf(true), () -> !replicas.isStopping());
+    boolean needed = !holdsAllWithRoomToSpare();
+    if (needed) {
+      planFor(true).keep(cache, () -> !replicas.isStopping());
+    }
     warm = true;
     if (isIdle()) {
       cache.prepareToGrow();
     }
-    // The other shards are needed for pinned reads, and when their servers fail.
-    cache.fillUnused(rangesOf(false), this::isIdle);
+    if (needed) {
+      // The other shards are needed for pinned reads, and when their servers fail.
+      planFor(false).fillUnused(cache, this::isIdle);
+    }
     changesSeen = isIdle() ? changes : changesSeen;
     machine.scheduler().sleep(REST);
+  }
+
+  /** What is written enters the cache, so a young dictionary needs no pass. */
+  private boolean holdsAllWithRoomToSpare() {
+    Cache.Usage usage = cache.usage();
+    return usage.heldBytes() <= usage.capacityBytes() / 2
+        && usage.heldBytes() >= replicas.holdings().stream().mapToLong(Holdings::bytes).sum();
   }
 
   private boolean isIdle() {
     return !replicas.isStopping() && !replicas.isServingALoad();
   }
 
-  private Ranges rangesOf(boolean served) {
+  private CachePlan planFor(boolean served) {
     int self = machine.membership().id();
-    List<ShardHolding> chosen =
-        replicas.allOpen().stream()
-            .map(replica -> replica.shards)
-            .flatMap(
-                shards ->
-                    shards.holdings.shards().stream()
-                        .filter(it -> (shards.layout().holdersOf(it.shard())[0] == self) == served))
-            .toList();
-    return Holdings.inWarmingOrder(chosen);
+    CachePlan plan = new CachePlan();
+    for (Replica replica : replicas.allOpen()) {
+      Shards shards = replica.shards;
+      shards.holdings.addTo(plan, shard -> (shards.layout().holdersOf(shard)[0] == self) == served);
+    }
+    return plan;
   }
 }

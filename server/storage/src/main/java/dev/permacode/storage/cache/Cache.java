@@ -9,6 +9,7 @@ import dev.permacode.storage.cache.DiskQueue.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -78,6 +79,21 @@ public final class Cache {
   public CachedFile createBulk(String name, Priority priority) {
     Disk.File stored = disk.createBulk(name, queue.turnsToWrite(priority));
     return new CachedFile(this, files.incrementAndGet(), stored, name);
+  }
+
+  /** They have room once a {@link #keep} has named them. */
+  public UnsavedPages newUnsavedPages(int count) {
+    return new UnsavedPages(this, files.incrementAndGet() << CachedFile.PAGE_BITS, count);
+  }
+
+  /** How much a {@link #keep} has room for, beside the pairs. */
+  public long leastKeptBytes() {
+    int others = pages.share(Tier.SPARE) + pages.share(Tier.ASKED) + pagesOfPairs();
+    return (long) (pages.capacity() - others) * PAGE_BYTES;
+  }
+
+  private int pagesOfPairs() {
+    return Math.ceilDiv(pages.capacity(), PAGES_PER_PAGE_OF_PAIRS);
   }
 
   /**
@@ -175,12 +191,14 @@ public final class Cache {
   /**
    * Says what the next loads will need, the most useful first, and reads as much of it as fits.
    * That stays until the next call, whatever else is read. For one thread at a time.
+   *
+   * @param unsaved these come before all else, and must fit
    */
-  public void keep(Ranges ranges, BooleanSupplier mayGoOn) {
+  public void keep(Collection<UnsavedPages> unsaved, Ranges ranges, BooleanSupplier mayGoOn) {
     // While half of the strings fit, the rest are scanned, and pairs would save no read.
     boolean lending = !pairs.hasMemory() && ranges.pages() > 2L * pages.capacity();
     if (lending) {
-      pages.setAside(Math.ceilDiv(pages.capacity(), PAGES_PER_PAGE_OF_PAIRS));
+      pages.setAside(pagesOfPairs());
     } else if (pairs.hasMemory() && ranges.pages() < pages.capacity()) {
       pages.takeBack(pairs.moveTo(new long[0]));
     }
@@ -188,8 +206,10 @@ public final class Cache {
     keptForNow.forEach(forNow::addAll);
     Ranges wanted = forNow.first(pages.capacity() / 4);
     wanted.addAll(ranges);
-    Ranges fitting = wanted.first(pages.share(Tier.KEPT));
+    int unsavedPages = unsaved.stream().mapToInt(UnsavedPages::count).sum();
+    Ranges fitting = wanted.first(pages.share(Tier.KEPT) - unsavedPages);
     BitSet frames = new BitSet();
+    unsaved.stream().flatMapToLong(UnsavedPages::keys).forEach(key -> frames.set(pages.find(key)));
     fitting.forPages(0, Long.MAX_VALUE, (_, key) -> frames.set(pages.find(key)));
     pages.keepOnly(frames);
     if (lending) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A file whose bytes never change once they are written, read through the {@link Cache}. */
 public final class CachedFile implements Disk.File {
   /** A page's key is its file's number and then its own, so a file may have a terabyte. */
-  private static final int PAGE_BITS = 28;
+  static final int PAGE_BITS = 28;
 
   /** A miss after so many cached pages in a row is taken for a pass through the file. */
   private static final int SEQUENTIAL_PAGES = 4;

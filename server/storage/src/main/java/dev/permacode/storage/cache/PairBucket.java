@@ -42,7 +42,9 @@ final class PairBucket {
 
   long codeOf(int owner, Strings strings, int index) {
     int at = find(owner, strings, index);
-    return sizeAt(at) > 0 && isSound(at) ? wordAt(at) >>> CODE_SHIFT : Codes.NONE;
+    // Before the check, or a bit could flip between the two.
+    long code = sizeAt(at) > 0 ? wordAt(at) >>> CODE_SHIFT : Codes.NONE;
+    return code != Codes.NONE && isSound(at) ? code : Codes.NONE;
   }
 
   void putFirst(int owner, Strings strings, int index, long code) {

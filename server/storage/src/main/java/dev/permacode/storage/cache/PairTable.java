@@ -28,6 +28,11 @@ public final class PairTable {
 
   private long hits;
 
+  /** Takes the code of the string at an index. */
+  public interface CodeConsumer {
+    void accept(int index, long code);
+  }
+
   PairTable(Memory memory) {
     this.memory = memory;
   }
@@ -90,28 +95,36 @@ public final class PairTable {
 
     private Owner() {}
 
-    /** Gives each string its code, or {@link Codes#NONE} if it is not here. */
-    public void find(Strings strings, long[] hashes, long[] codes) {
+    /** Tells of each string that is here. */
+    public void find(Strings strings, long[] hashes, CodeConsumer found) {
       forEach(
-          codes.length,
+          hashes.length,
           i -> {
             if (number != NOBODY) {
               readBucketOf(hashes[i]);
-              codes[i] = bucket.codeOf(number, strings, i);
-              hits += codes[i] == Codes.NONE ? 0 : 1;
+              long code = bucket.codeOf(number, strings, i);
+              if (code != Codes.NONE) {
+                found.accept(i, code);
+                hits++;
+              }
             }
             return number != NOBODY;
           });
     }
 
-    /** Takes in the strings that have codes. Those that were added longest ago make way. */
-    public void add(Strings strings, long[] hashes, long[] codes) {
+    /**
+     * Takes in the strings that have codes. Those that were added longest ago make way.
+     *
+     * @param check is told what each entry gives under its checksum, and throws to keep it out
+     */
+    public void add(Strings strings, long[] hashes, long[] codes, CodeConsumer check) {
       forEach(
           codes.length,
           i -> {
             if (PairBucket.canHold(strings.length(i), codes[i]) && takeNumber()) {
               readBucketOf(hashes[i]);
               bucket.putFirst(number, strings, i, codes[i]);
+              check.accept(i, bucket.codeOf(number, strings, i));
               bucket.writeBack(memory);
             }
             return !closed;

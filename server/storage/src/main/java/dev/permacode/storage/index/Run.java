@@ -33,6 +33,8 @@ public final class Run {
   private final AtomicReferenceArray<@Nullable SoftReference<Outline>> outlines =
       new AtomicReferenceArray<>(Copy.values().length);
 
+  private volatile @Nullable RunFilter filter;
+
   Run(StoredRun header, IndexFile file, long position) {
     this(header, file, position, new byte[0]);
   }
@@ -135,6 +137,19 @@ public final class Run {
 
   boolean staysInMemory(int page) {
     return file == null || file.bytes.isKept(position + (long) page * RunPage.BYTES);
+  }
+
+  /** It has one only while the cache has no room for it. */
+  public Optional<RunFilter> filter() {
+    return Optional.ofNullable(filter);
+  }
+
+  public void setFilter(@Nullable RunFilter to) {
+    filter = to;
+  }
+
+  public void wantOutline(Ranges ranges) {
+    want(ranges, header.pages(), (int) (bytes() / RunPage.BYTES) - header.pages());
   }
 
   public void wantAll(Ranges ranges) {

@@ -22,12 +22,12 @@ class PairTableTest {
   }
 
   private static void add(PairTable.Owner to, List<String> values, long... codes) {
-    to.add(Strings.of(values), new long[codes.length], codes);
+    to.add(Strings.of(values), new long[codes.length], codes, (_, _) -> {});
   }
 
   private static long[] find(PairTable.Owner in, List<String> values) {
     long[] codes = new long[values.size()];
-    in.find(Strings.of(values), new long[codes.length], codes);
+    in.find(Strings.of(values), new long[codes.length], (i, code) -> codes[i] = code);
     return codes;
   }
 

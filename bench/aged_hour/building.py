@@ -19,8 +19,7 @@ def build(options: Options, cluster: Cluster, loads: Loads, state: State) -> Non
     began = time.monotonic()
     cluster.start(new=not (cluster.machines[0].folder / "node").exists())
     if not json.loads(run(options.permacode, "status", "--json"))["dictionaries"]:
-        shards = options.shards * options.nodes
-        run(options.permacode, "create", "user_id", "--shards", shards, "--as", "bytes")
+        loads.create("user_id")
     loads.generate(0)
     files, codes = loads.inputs(), loads.work / "codes"
     codes.mkdir()
@@ -45,6 +44,4 @@ def build(options: Options, cluster: Cluster, loads: Loads, state: State) -> Non
 def load_in_cuts(loads: Loads, file: int, cuts: int) -> None:
     """Makes a version of each cut of a file but the last."""
     for cut in range(file * cuts, (file + 1) * cuts - 1):
-        folder, parts = loads.work / f"cut-{cut}", FILES * cuts
-        loads.bench("generate", 0, "--out", folder, "--part", f"{cut}/{parts}", files=parts)
-        loads.load_alone([folder])
+        loads.load_alone([loads.generate_cut(cut, FILES * cuts)])

@@ -15,7 +15,8 @@ from .cluster import Cluster
 from .loads import Loads, Outcome, tally
 from .machine import MIB
 from .options import Options
-from .processes import CantRun, Failed, Process, run, wait_for
+from .other_work import OTHER_WORK
+from .processes import CantRun, Failed, run
 from .report import Report
 from .state import State
 
@@ -78,10 +79,10 @@ class Hours:
                 self.hour(kind)
             case "worst":
                 self.hour(kind, returning=kind)
-            case "steady":
+            case "steady" | "merging":
                 if first:
                     self.replay_last_days()
-                self.hour(kind, returning=kind)
+                self.hour(kind, returning="steady")
             case "recent":
                 for _ in range(24 if first else 0):
                     self.hour("fast", returning=kind, writers=1)
@@ -141,7 +142,7 @@ class Hours:
         if not self.options.cache:
             self.cluster.evict()
         self.cluster.cap_disks(kind != "fast")
-        before, sockets, due = self.cluster.usage(), self.victim.sockets(), fault
+        sockets, due = self.victim.sockets(), fault
 
         def fail_once_busy() -> None:
             nonlocal due
@@ -151,12 +152,9 @@ class Hours:
 
         meanwhile = fail_once_busy if fault else self.cluster.require_running
         with contextlib.ExitStack() as beside:
-            if kind == "busy":
-                log = self.loads.work / "verify"
-                verify = [self.options.permacode, "verify", "user_id"]
-                beside.callback(Process(verify, log, log).end)
-                wait_for("verify to read", lambda: self.cluster.usage(before)[0].reads > 8, 60)
-                before = self.cluster.usage()
+            if kind in OTHER_WORK:
+                beside.enter_context(OTHER_WORK[kind](self.cluster, self.loads))
+            before = self.cluster.usage()
             outcome = self.loads.load(writers or self.options.writers, meanwhile)
             used = self.cluster.usage(before)
         self.cluster.cap_disks(False)

@@ -46,6 +46,12 @@ class Loads:
         self.clear()
         return self.bench("generate", hour, "--out", self.work / "in", *more)
 
+    def generate_cut(self, cut: int, cuts: int) -> Path:
+        """One of so many equal parts of the dictionary's first strings."""
+        folder = self.work / f"cut-{cut}"
+        self.bench("generate", 0, "--out", folder, "--part", f"{cut}/{cuts}", files=cuts)
+        return folder
+
     def residue(self, hour: int, *more: str) -> str:
         codes = self.work / "codes"
         return self.bench("check", hour, "--codes", codes, "--ledger", self.ledger, *more)
@@ -56,10 +62,14 @@ class Loads:
     def inputs(self) -> list[Path]:
         return sorted((self.work / "in").iterdir())
 
-    def load_alone(self, files: list[Path], *more: object) -> None:
+    def create(self, name: str) -> None:
+        shards = self.options.shards * self.options.nodes
+        run(self.options.permacode, "create", name, "--shards", shards, "--as", "bytes")
+
+    def load_alone(self, files: list[Path], *more: object, into: str = "user_id") -> None:
         """With one writer, and untimed."""
         limits = ("--memory", "1500m", "--timeout", self.options.timeout)
-        run(self.options.permacode, "load", "user_id", *files, *limits, *more)
+        run(self.options.permacode, "load", into, *files, *limits, *more)
 
     def load(self, writers: int, meanwhile: Callable[[], None]) -> Outcome:
         """Loads what was generated."""

@@ -153,6 +153,9 @@ class Machine:
     def index_bytes(self) -> int:
         return sum(file.stat().st_size for file in self.folder.glob("node/data/*.index"))
 
+    def is_writing_a_pack(self) -> bool:
+        return any(self.folder.glob("node/data/*.pack.tmp"))
+
     def usage(self) -> Usage:
         disk = list(map(int, Path(f"/sys/dev/block/{self.device}/stat").read_text().split()))
         ticks = 0

@@ -1,0 +1,45 @@
+"""Background work that has just begun when an hour starts."""
+
+import contextlib
+from collections.abc import Iterator
+
+from .cluster import Cluster
+from .loads import Loads
+from .processes import Process, run, wait_for
+
+# Four packs of 170 MB, and one shard's whole index, in strings of 17.5 bytes.
+STRINGS_IN_LARGEST_MERGE = 50_000_000
+PACKS_IN_A_MERGE, REPLICAS = 8, 3
+
+
+@contextlib.contextmanager
+def verifying(cluster: Cluster, loads: Loads) -> Iterator[None]:
+    log, before = loads.work / "verify", cluster.usage()
+    verify = Process([cluster.options.permacode, "verify", "user_id"], log, log)
+    try:
+        wait_for("verify to read", lambda: cluster.usage(before)[0].reads > 8, 60)
+        yield
+    finally:
+        verify.end()
+
+
+@contextlib.contextmanager
+def merging(cluster: Cluster, loads: Loads) -> Iterator[None]:
+    """Nodes choose when to merge, so a second dictionary is loaded until that is due."""
+    o = cluster.options
+    each = STRINGS_IN_LARGEST_MERGE * o.nodes // (o.shrink * REPLICAS * PACKS_IN_A_MERGE)
+    cluster.cap_disks(False)
+    loads.create("merged")
+    for cut in range(PACKS_IN_A_MERGE):
+        files = loads.generate_cut(cut, max(PACKS_IN_A_MERGE, loads.strings // each))
+        cluster.cap_disks(cut == PACKS_IN_A_MERGE - 1)
+        loads.load_alone([files], into="merged")
+    wait_for(
+        "the merges to start", lambda: all(m.is_writing_a_pack() for m in cluster.machines), 60
+    )
+    yield
+    cluster.cap_disks(False)
+    run(o.permacode, "drop", "merged", "--confirm", "merged")
+
+
+OTHER_WORK = {"busy": verifying, "merging": merging}

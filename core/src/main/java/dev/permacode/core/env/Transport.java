@@ -26,7 +26,10 @@ public interface Transport {
     return call(to, whole.array());
   }
 
-  /** The receiving side. It runs on a network thread, so it must not block. */
+  /** Whether its connections outlast its user, so that the next finds them open. */
+default boolean keepsConnections() { return false; }
+
+/** The receiving side. It runs on a network thread, so it must not block. */
   @FunctionalInterface
   interface Handler {
     CompletableFuture<byte[]> handle(byte[] request);

@@ -163,7 +163,7 @@ public final class OpenBlock {
       return new Selection(selected, from + taken, taken * length, true);
     }
     Packer packer = new Packer(Objects.requireNonNull(keys), chosen, from, limit, maxBytes);
-    byte[] selected = packer.end() - from == count() ? block : packer.block();
+    byte[] selected = packer.end() - from == count() ? block : packer.blockToKeep();
     return new Selection(selected, packer.end(), packer.plainBytes(), packer.isWellPacked());
   }
 }

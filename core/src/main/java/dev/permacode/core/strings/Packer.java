@@ -9,7 +9,9 @@ public final class Packer {
   /** Below this, a block keeps only some of a table that was made for many more strings. */
   private static final int KEY_BYTES_PER_TABLE_BYTE = 4;
 
-  private final Shapes table;
+  private static final int SMALL_TABLE_BYTES = 512;
+
+private final Shapes table;
   private final Strings keys;
   private final int[] chosen;
   private final int from;
@@ -102,7 +104,12 @@ public final class Packer {
     return ofAll(new Keys(fewer, kept), Integer.MAX_VALUE).asItIs();
   }
 
-  private int tagOf(int index) {
+  /** Like {@link #block}, unless the strings are so few that they will be packed again anyway. */
+byte[] blockToKeep() {
+return table.encoded.length <= SMALL_TABLE_BYTES ? asItIs() : block();
+}
+
+private int tagOf(int index) {
     return keys.bytes()[keys.start(chosen[index])] & 0xFF;
   }
 

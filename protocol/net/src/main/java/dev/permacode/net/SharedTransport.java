@@ -38,7 +38,10 @@ public final class SharedTransport implements Transport, AutoCloseable {
   }
 
   @Override
-  public void close() {
+public boolean keepsConnections() { return true; }
+
+@Override
+public void close() {
     isClosed = true;
     for (CompletableFuture<byte[]> reply : open.values()) {
       reply.completeExceptionally(PermacodeException.unavailable("This client has been closed."));

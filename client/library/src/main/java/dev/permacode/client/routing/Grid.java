@@ -29,7 +29,13 @@ public final class Grid {
   /** With more than this for each node, sending the bytes twice costs more than the messages. */
   private static final long MAX_WEIGHT_PER_NODE = 128 << 10;
 
-  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  /** A writer reaches up to so many groups of nodes directly. A new peer costs it 5 ms. */
+private static final int MOST_GROUPS = 2;
+
+/** A peer then costs only two calls, and a slow relay would hold up its whole row and column. */
+private static final int MOST_GROUPS_IF_CONNECTED = 16;
+
+private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
   private final ShardMap shardMap;
   private final Scheduler scheduler;
@@ -50,7 +56,8 @@ public final class Grid {
     this.liveness = liveness;
     this.width = Tree.widthFor(nodes, 1);
     this.row = writer % width;
-    this.worthwhile = writers >= fanOut && nodes > 2 * fanOut;
+    boolean connected = shardMap.context.transport().keepsConnections();
+this.worthwhile = writers >= fanOut && nodes > (connected ? MOST_GROUPS_IF_CONNECTED : MOST_GROUPS) * fanOut;
   }
 
   /** Whether to send work of this size through the grid. Once the answer is no, it stays no. */
